@@ -140,7 +140,8 @@ impl Checkpoint {
             }
         }
         engine.export_records(|record| append_encoded(&LogRecord::Engine(record), &mut records));
-        for record in context.leases.registry.export_records() {
+        let discards = context.discarded_ranges.export_records(namespace);
+        for record in context.leases.registry.export_records().chain(discards) {
             append_encoded(&record, &mut records);
         }
         let state = Box::new(ShardState {

@@ -8,6 +8,7 @@ use varve_proto::{MonotonicTime, ShardCounters, ShardId, Timestamp, TransactionI
 use varve_txn::{Conflict, LockMode, LockSet, SendPolicy, WaiterId};
 
 use crate::database::Database;
+use crate::discarded_keys::DiscardedRanges;
 use crate::latency::{Latencies, RequestTimer};
 use crate::lease::{Leases, RevocationWait};
 use crate::membership::Membership;
@@ -28,6 +29,7 @@ pub(crate) struct Context {
     pub(crate) settings: Settings,
     pub(crate) now: Now,
     pub(crate) database: Database,
+    pub(crate) discarded_ranges: DiscardedRanges,
     pub(crate) membership: Membership,
     pub(crate) leases: Leases,
     pub(crate) tasks: Tasks,

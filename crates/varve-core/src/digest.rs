@@ -5,10 +5,10 @@ use std::ops::ControlFlow;
 
 use serde::Serialize;
 use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, create_decode_error};
-use varve_proto::codec::{DecodeError, decode_value, encode_value};
+use varve_proto::codec::{DecodeError, decode_next, decode_value, encode_value};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{CheckpointSummary, ShardState, StartError};
+use crate::{CheckpointSummary, LogRecord, ShardState, StartError};
 
 /// Hashes the namespace, file locks, inode counts, sessions and prepared transactions in `store`.
 ///
@@ -16,19 +16,30 @@ use crate::{CheckpointSummary, ShardState, StartError};
 /// positions, on hash table order, or on the disk format in which a value was last written.
 pub fn compute_state_digest(store: &dyn StoreReader) -> Result<u64, StartError> {
     let mut hasher = Xxh3::new();
+    let state = ShardState::read_from_store(store)?;
+    let mut sessions = state.load_sessions(store)?;
+    let (mut records, mut discarded_ranges) = (state.records.as_slice(), Vec::new());
+    while !records.is_empty() {
+        if let LogRecord::KeysDiscarded(record) = decode_next(&mut records)? {
+            hash_value(&mut hasher, &record.file_locks);
+            sessions.remove_sessions(&record.keys);
+            discarded_ranges.push(record.keys);
+        }
+    }
     for (start, end) in
         StoreKey::list_namespace_ranges().into_iter().chain([StoreKey::get_file_lock_range()])
     {
         let mut result: io::Result<()> = Ok(());
         store.scan_range(&start, &end, &mut |key, value| {
+            if discarded_ranges.iter().any(|keys| *keys.start <= *key && *key < *keys.end) {
+                return ControlFlow::Continue(());
+            }
             result =
                 hash_pair(&mut hasher, key, value).map_err(|error| create_decode_error(key, error));
             if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         result?;
     }
-    let state = ShardState::read_from_store(store)?;
-    let sessions = state.load_sessions(store)?;
     let mut prepared = CheckpointSummary::read_from_store(store)?.prepared;
     prepared.sort_unstable_by_key(|record| record.header.id);
     hash_value(&mut hasher, &(state.counts, state.incarnations, prepared));

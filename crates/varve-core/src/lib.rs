@@ -17,6 +17,7 @@ mod coordinator;
 mod database;
 mod digest;
 mod directory_read;
+mod discarded_keys;
 mod error;
 mod fair_queue;
 mod incarnation;
@@ -50,6 +51,7 @@ pub use checkpoint::{Checkpoint, ShardState, create_initial_writes, create_repla
 pub use cluster_snapshot::{CheckpointSummary, ClusterSnapshotState};
 pub use context::Now;
 pub use digest::compute_state_digest;
+pub use discarded_keys::DiscardedKeys;
 pub use error::{FatalError, ProtocolError, StartError};
 pub use incarnation::LogVersion;
 pub use latency::LatencyHistogram;

@@ -108,4 +108,5 @@ pub enum LogRecord {
         client: ClientId,
         is_registered: bool,
     },
+    KeysDiscarded(Box<crate::DiscardedKeys>),
 }

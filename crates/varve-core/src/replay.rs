@@ -1,5 +1,7 @@
 //! Restart: load the checkpoint, replay the log, and lock what is in doubt.
 
+use std::ops::Range;
+
 use varve_namespace::{Action, LoadedValue, StoreKey, StoreReader};
 use varve_proto::codec::decode_next;
 use varve_proto::limits::MAX_SHARD_COUNT;
@@ -37,6 +39,7 @@ impl Replay {
             id: config.shard,
             now: Now::default(),
             database: Database::new(config.shard, counts, config.settings.engine.clone()),
+            discarded_ranges: Default::default(),
             membership: Membership::new(&config, incarnations),
             leases: Leases::new(config.settings.grant_count, config.settings.lease_term),
             tasks: Default::default(),
@@ -53,6 +56,12 @@ impl Replay {
             replay.apply_record(decode_next(&mut records)?, store)?;
         }
         Ok(replay)
+    }
+
+    /// Reports that the store hid `keys` from [`Self::load_checkpoint`], which must be the previous
+    /// call. The sessions and file locks among them never return.
+    pub fn discard_keys(&mut self, keys: Range<Vec<u8>>) {
+        self.context.discarded_ranges.add_gap(keys, &self.sessions);
     }
 
     /// Visits the keys that `shard` may read (`true`) or create (`false`) when it replays
@@ -137,7 +146,7 @@ impl Replay {
         store: &dyn StoreReader,
     ) -> Result<(), StartError> {
         self.check_record(&record)?;
-        let Context { database, membership, outbox, .. } = &mut *self.context;
+        let Context { database, discarded_ranges, membership, outbox, .. } = &mut *self.context;
         match record {
             LogRecord::Transaction(record) if record.is_local() => {
                 database.engine.consume_id(record.header.id);
@@ -178,6 +187,9 @@ impl Replay {
                 self.context.leases.registry.apply_record(client, is_registered)
             }
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
+            LogRecord::KeysDiscarded(record) => {
+                discarded_ranges.apply_record(*record, &mut self.sessions, &mut database.namespace)
+            }
         }
         Ok(())
     }
@@ -266,6 +278,10 @@ impl Replay {
         }
         context.counters.in_doubt_at_start_count = in_doubt.len() as u64;
         context.set_time(now);
+        // They are durable before the shard serves, like the `Started` record that follows.
+        for record in context.discarded_ranges.export_records(&context.database.namespace) {
+            context.outbox.append_record(&record);
+        }
         let checkpointer = Checkpointer::new(self.checkpoint_position, now.monotonic);
         Ok(ShardStateMachine::start_incarnation(context, coordinator, checkpointer, incarnation))
     }

@@ -1,7 +1,7 @@
 //! Sessions and the reply table, which make a retry apply at most once.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
 use varve_namespace::{StoreKey, StoreReader, create_decode_error};
@@ -168,6 +168,14 @@ impl Sessions {
     pub(crate) fn remove_session(&mut self, id: SessionId) {
         if self.sessions.remove(&id).is_some_and(|session| !session.is_dirty) {
             self.dirty_ids.push(id);
+        }
+    }
+
+    /// Removes the sessions whose store keys are in `keys`.
+    pub(crate) fn remove_sessions(&mut self, keys: &Range<Vec<u8>>) {
+        let ids = self.sessions.iter().map(|(&id, _)| id);
+        for id in Vec::from_iter(ids.filter(|&id| keys.contains(&StoreKey::Session(id).encode()))) {
+            self.remove_session(id);
         }
     }
 

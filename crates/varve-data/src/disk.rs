@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use rustix::fs::{Dev, FallocateFlags, OFlags};
 use varve_log::DirectoryStorage;
+use varve_log::server_directory::count_free_bytes;
 use varve_log::server_directory::lock_directory;
 use varve_net::{ClusterId, PAYLOAD_ALIGNMENT};
 use varve_objects::{Disk, DiskSpace, IndexRow, IndexWrite};
@@ -110,7 +111,7 @@ fn measure_space(directory: &File) -> io::Result<DiskSpace> {
     let reserved_bytes = (total_bytes / 16).min(MAX_RESERVED_BYTES);
     let reserved_inode_count = (status.f_files / 16).min(MAX_RESERVED_INODE_COUNT);
     Ok(DiskSpace {
-        free_bytes: (status.f_bavail * status.f_frsize).saturating_sub(reserved_bytes),
+        free_bytes: count_free_bytes(&status).saturating_sub(reserved_bytes),
         total_bytes,
         free_inode_count: status.f_favail.saturating_sub(reserved_inode_count),
         total_inode_count: status.f_files,

@@ -1,5 +1,6 @@
 //! Key ranges of a store that cannot be read: behind a bad block, or because a copy lacks them.
 
+use std::cell::RefCell;
 use std::io;
 use std::ops::{ControlFlow, Range};
 
@@ -185,18 +186,38 @@ fn bisect_prefixes(mut low: u128, mut high: u128, condition: impl Fn(u128) -> bo
     high
 }
 
-/// Scans as if the unreadable ranges of the store were empty.
-pub(crate) struct GapSkippingReader<'a>(pub(crate) &'a dyn StoreReader);
+/// The unreadable ranges that a replay may skip.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SkippedGaps {
+    None,
+    /// Only those whose keys this store never shows again.
+    LostRanges,
+    All,
+}
+
+/// Scans as if unreadable ranges of the store were empty.
+pub(crate) struct GapSkippingReader<'a> {
+    pub(crate) store: &'a dyn StoreReader,
+    pub(crate) skipped_gaps: SkippedGaps,
+    pub(crate) skipped_ranges: RefCell<Vec<Range<Bytes>>>,
+}
 
 impl StoreReader for GapSkippingReader<'_> {
     fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.0.get_value(key)
+        self.store.get_value(key)
     }
 
     fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> io::Result<()> {
+        if self.skipped_gaps == SkippedGaps::None {
+            return self.store.scan_range(start, end, visit);
+        }
         let mut start = Bytes::copy_from_slice(start);
-        while let Err(gap) = scan_until_gap(self.0, &start, end, visit) {
-            start = gap.keys.end;
+        while let Err(gap) = scan_until_gap(self.store, &start, end, visit) {
+            if self.skipped_gaps == SkippedGaps::LostRanges && is_damage(&gap.cause) {
+                return Err(gap.cause);
+            }
+            start = gap.keys.end.clone();
+            self.skipped_ranges.borrow_mut().push(gap.keys);
         }
         Ok(())
     }

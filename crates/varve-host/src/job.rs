@@ -10,7 +10,7 @@ use varve_core::{
 use varve_proto::{MetadataServerId, ShardId, StoreGeneration};
 use varve_replica::LogPoint;
 
-use crate::gaps::{GapSkippingReader, is_damage};
+use crate::gaps::{GapSkippingReader, SkippedGaps, is_damage};
 use crate::{
     ChunkLocation, ChunkRead, CopyId, CopyWrites, KeyChunk, Leadership, RejectedCopy, ScrubRead,
     Shard, TableFileJob,
@@ -208,7 +208,7 @@ pub struct LogReplay {
     pub batches: Vec<Bytes>,
     /// Unreadable sessions and file locks count as expired. Set only if no copy can read them,
     /// because the shard would otherwise never start.
-    pub(crate) skips_gaps: bool,
+    pub(crate) skipped_gaps: SkippedGaps,
 }
 
 impl LogReplay {
@@ -218,8 +218,13 @@ impl LogReplay {
 
     /// Returns the state before the first batch.
     pub fn load_checkpoint(&self, store: &dyn StoreReader) -> Result<Replay, StartError> {
-        let store = if self.skips_gaps { &GapSkippingReader(store) } else { store };
-        Replay::load_checkpoint(self.config.clone(), store)
+        let (skipped_gaps, skipped_ranges) = (self.skipped_gaps, Default::default());
+        let reader = GapSkippingReader { store, skipped_gaps, skipped_ranges };
+        let mut replay = Replay::load_checkpoint(self.config.clone(), &reader)?;
+        for keys in reader.skipped_ranges.into_inner() {
+            replay.discard_keys(keys.start.into()..keys.end.into());
+        }
+        Ok(replay)
     }
 
     /// Replays on this thread alone. A driver may instead use [`Replay`] itself, to prefetch keys.

@@ -22,6 +22,7 @@ use self::table_repair::TableRepair;
 pub use self::table_repair::{ChunkLocation, TableFileJob};
 use crate::context::Context;
 use crate::copy::CopyDemands;
+use crate::gaps::SkippedGaps;
 use crate::{
     CheckpointSource, Job, Leadership, LogReplay, ReplicaBase, RetainedTable, StoreId,
     TransferMessage, WriteFailure,
@@ -304,11 +305,13 @@ impl Store {
         }
         let config =
             Config { shard: self.shard, shard_count: context.conditions.shard_count, settings };
-        Box::new(LogReplay {
-            config,
-            batches: batches.collect(),
-            skips_gaps: self.lacks_intact_copy(context),
-        })
+        let skipped_gaps = match self.activity {
+            _ if !self.lacks_intact_copy(context) => SkippedGaps::None,
+            Some(Activity::Starting) => SkippedGaps::All,
+            // A follower cannot log what it skips, and the leader's next table would hide the loss.
+            _ => SkippedGaps::LostRanges,
+        };
+        Box::new(LogReplay { config, batches: batches.collect(), skipped_gaps })
     }
 
     /// Returns whether no other copy can supply the keys that this store cannot read.

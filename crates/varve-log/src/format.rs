@@ -9,7 +9,8 @@ pub(crate) const FRAGMENT_HEADER_BYTES: usize = 48;
 const LOG_MAGIC: &[u8; 8] = b"VARVELOG";
 const FRAGMENT_MAGIC: &[u8; 4] = b"VRVF";
 
-pub(crate) fn compute_checksum(bytes: &[u8]) -> u64 {
+/// CRC-64/NVME.
+pub fn compute_checksum(bytes: &[u8]) -> u64 {
     crc_fast::crc64_nvme(bytes)
 }
 

@@ -172,8 +172,9 @@ impl<S: Storage> LogReader<S> {
                 }
             }
             let index = self.fragments.iter().position(|it| it.header.batch_start > self.position);
+            // That batch may lack its first fragment. It is then skipped too, or is a torn tail.
             self.position =
-                index.map_or(self.durable_position, |it| self.fragments[it].header.position);
+                index.map_or(self.durable_position, |it| self.fragments[it].header.batch_start);
             self.consumed_count = index.unwrap_or(self.fragments.len());
         }
     }

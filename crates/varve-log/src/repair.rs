@@ -163,4 +163,40 @@ mod tests {
         append_bytes(&mut log, 9..10);
         assert!(open_log(&storage).unwrap().1.ends_with(&[5, 6, 7, 8, 9]));
     }
+
+    #[test]
+    fn batch_without_its_first_fragment_is_not_replayed() {
+        for later_count in [0, 1] {
+            let storage = create_log(2);
+            let (mut log, _) = open_log(&storage).unwrap();
+            log.append_batch(&[9; 100]).unwrap();
+            append_bytes(&mut log, 10..10 + later_count);
+            storage.damage_file("segment-000001", |bytes| bytes[64..].fill(0)).unwrap();
+            let mut expected = Vec::from_iter((0..5).chain(10..10 + later_count));
+            let (mut log, replayed) = open_log(&storage).unwrap();
+            assert_eq!(replayed, expected);
+            append_bytes(&mut log, 20..22);
+            expected.extend(20..22);
+            assert_eq!(open_log(&storage).unwrap().1, expected);
+        }
+    }
+
+    #[test]
+    fn log_without_its_segments_continues_after_a_gap() {
+        let storage = create_log(2);
+        let (mut log, _) = open_log(&storage).unwrap();
+        LogStart::open(storage.clone()).unwrap().trim_prefix(&mut log, LogPosition(5)).unwrap();
+        storage.remove_file("segment-000001").unwrap();
+        let (mut log, replayed) = open_log(&storage).unwrap();
+        assert!(replayed.is_empty() && log.get_position() > LogPosition(6));
+        append_bytes(&mut log, 20..22);
+        assert_eq!(open_log(&storage).unwrap().1, [20, 21]);
+    }
+
+    #[test]
+    fn truncated_start_file_is_read_from_its_first_block() {
+        let storage = create_log(2);
+        storage.damage_file("start", |bytes| bytes.truncate(64)).unwrap();
+        assert_eq!(open_log(&storage).unwrap().1, [0, 1, 2, 3, 4, 5]);
+    }
 }

@@ -7,6 +7,8 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use rustix::fs::StatVfs;
+
 /// A killed server holds its lock until the kernel has torn the process down.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server's files reveal names and contents, regardless of their permissions in the namespace.
@@ -57,6 +59,15 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path).and_then(|file| file.sync_all()).map_err(add_context("fsync", path))
 }
 
+/// Returns the bytes that an unprivileged process can allocate on `volume`.
+pub fn count_free_bytes(volume: &StatVfs) -> u64 {
+    // While an allocation fails, XFS reports a negative count.
+    if volume.f_bavail > volume.f_blocks {
+        return 0;
+    }
+    volume.f_bavail.saturating_mul(volume.f_frsize)
+}
+
 /// Excludes other servers from `path` until the returned file is dropped.
 pub fn lock_directory(path: &Path) -> io::Result<File> {
     let file = File::open(path).map_err(add_context("open", path))?;
@@ -72,5 +83,19 @@ pub fn lock_directory(path: &Path) -> io::Result<File> {
             }
             Err(TryLockError::Error(error)) => return Err(add_context("lock", path)(error)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn negative_count_of_free_blocks_means_a_full_volume() {
+        let mut volume = rustix::fs::statvfs("/").unwrap();
+        (volume.f_frsize, volume.f_blocks, volume.f_bavail) = (4096, 100, 3);
+        assert_eq!(count_free_bytes(&volume), 3 * 4096);
+        volume.f_bavail = (-32i64).cast_unsigned();
+        assert_eq!(count_free_bytes(&volume), 0);
     }
 }

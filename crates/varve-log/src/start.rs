@@ -40,9 +40,13 @@ impl<S: Storage> LogStart<S> {
         storage.sync_file(&file).add_context("fsync", FILE_NAME)?;
         storage.drop_cache(&file).add_context("drop the cache of", FILE_NAME)?;
         let mut latest = None;
+        let file_bytes = storage.get_size(&file).add_context("stat", FILE_NAME)?;
         for slot in 0..2 {
             let mut bytes = [0; SLOT_BYTES];
             let offset = slot * u64::from(header.block_bytes);
+            if offset + SLOT_BYTES as u64 > file_bytes {
+                break;
+            }
             storage.read_at(&file, offset, &mut bytes).add_context("read", FILE_NAME)?;
             let position = LogPosition(u64::from_le_bytes(*bytes.first_chunk().expect("16 bytes")));
             if encode_block(&header, position).starts_with(&bytes) {

@@ -6,6 +6,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use rustix::fs::{Advice, IFlags, fadvise, ioctl_getflags, ioctl_setflags};
+use rustix::io::Errno;
+
+/// The unit in which a read fails.
+const PAGE_BYTES: usize = 4096;
 
 /// One directory of files. Clones refer to the same directory.
 pub trait Storage: Clone {
@@ -33,12 +37,18 @@ pub trait Storage: Clone {
 #[derive(Debug, Clone)]
 pub struct DirectoryStorage {
     directory: PathBuf,
+    ignores_read_errors: bool,
 }
 
 impl DirectoryStorage {
     /// `directory` must exist.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into() }
+        Self { directory: directory.into(), ignores_read_errors: false }
+    }
+
+    /// Makes a read return zeros where it fails with `EIO`. Only a reader may use the result.
+    pub fn with_zeros_for_unreadable_blocks(self) -> Self {
+        Self { ignores_read_errors: true, ..self }
     }
 }
 
@@ -77,7 +87,25 @@ impl Storage for DirectoryStorage {
     }
 
     fn read_at(&self, file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        file.read_exact_at(buffer, offset)
+        let is_unreadable = |error: &io::Error| Errno::from_io_error(error) == Some(Errno::IO);
+        let mut result = file.read_exact_at(buffer, offset);
+        if result.as_ref().is_err_and(is_unreadable) {
+            // Read-ahead caches large folios, all pages of which fail with one bad block.
+            fadvise(file, 0, None, Advice::Random)?;
+            self.drop_cache(file)?;
+            result = file.read_exact_at(buffer, offset);
+        }
+        match result {
+            Err(error) if self.ignores_read_errors && is_unreadable(&error) => {
+                if buffer.len() <= PAGE_BYTES {
+                    buffer.fill(0);
+                    return Ok(());
+                }
+                let mut pages = (offset..).step_by(PAGE_BYTES).zip(buffer.chunks_mut(PAGE_BYTES));
+                pages.try_for_each(|(offset, page)| self.read_at(file, offset, page))
+            }
+            result => result,
+        }
     }
 
     fn write_at(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -10,6 +10,10 @@ use crate::{
     Batch, LogError, LogHeader, LogReader, Segment, SegmentPlan, Storage, read_log_header,
 };
 
+/// The gap that stands for a log whose segments are all missing. It exceeds any log, so that their
+/// positions are not used again.
+const MISSING_LOG_BYTES: u64 = 1 << 44;
+
 struct UsedSegment<S: Storage> {
     segment: Segment<S>,
     /// Offset of the first free block.
@@ -56,7 +60,7 @@ impl<S: Storage> LogWriter<S> {
         let (header, segments) = Self::open_segments(&storage)?;
         let mut reader = LogReader::scan_segments(header, segments, start.0)?;
         if start.0 > 0 && reader.fragments.is_empty() {
-            return Err(LogError::MissingPosition(start.0).into());
+            reader.position += MISSING_LOG_BYTES;
         }
         while let Some(batch) = reader.read_intact_batch()? {
             replay_batch(batch)?;

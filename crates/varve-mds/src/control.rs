@@ -17,6 +17,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
+use varve_log::server_directory::count_free_bytes;
 use varve_net::{
     DescriptorClass, Purpose, Role, ServerIdentity, ServerTable, StartedHandshake,
     check_descriptor_reserve, set_connection_timeout,
@@ -239,7 +240,7 @@ fn measure_disk_space(volumes: &[PathBuf; 2]) -> Result<Event> {
     let measure_volume = |path| {
         let volume =
             rustix::fs::statvfs(path).with_context(|| format!("cannot statvfs {path:?}"))?;
-        anyhow::Ok((volume.f_bavail * volume.f_frsize, volume.f_blocks * volume.f_frsize))
+        anyhow::Ok((count_free_bytes(&volume), volume.f_blocks * volume.f_frsize))
     };
     let (free_bytes, total_bytes) = measure_volume(&volumes[0])?.min(measure_volume(&volumes[1])?);
     Ok(Event::DiskSpace { free_bytes, total_bytes })

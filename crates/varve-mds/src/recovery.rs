@@ -3,6 +3,7 @@
 //! Replay is sequential, and reads each key that it modifies from the store. With a cold cache,
 //! those reads would dominate the restart, so other threads fetch the keys ahead of it.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,10 +14,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_core::{Replay, ShardState, StartError};
-use varve_host::{LogReplay, LogRestorer, RestoredLog, StoreSummary};
-use varve_log::{DirectoryStorage, LogError, LogStart, LogWriter, erase_unreadable_blocks};
+use varve_host::{LogEntry, LogReplay, LogRestorer, RestoredLog, StoreSummary};
+use varve_log::{
+    DirectoryStorage, LogError, LogReader, LogStart, LogWriter, erase_unreadable_blocks,
+};
 use varve_namespace::{LoadedValue, StoreKey};
-use varve_proto::{MetadataServerId, ShardId};
+use varve_proto::{LogPosition, MetadataServerId, ShardId};
+use varve_replica::decode_stored_map;
 
 use crate::directory::BLOCK_BYTES;
 use crate::store::{Database, Store};
@@ -29,7 +33,8 @@ const CHUNK_BYTES: usize = 128 << 10;
 /// The contents of a log, its writer and its start file.
 type OpenedLog = (RestoredLog, LogWriter<DirectoryStorage>, LogStart<DirectoryStorage>);
 
-/// With replicas, an unreadable block costs only the copies that had records in it.
+/// With replicas, damage costs only the copies that had records in it. `replica_count` is from the
+/// cluster file, which may be older than the map in the log.
 pub(crate) fn open_log(
     server: MetadataServerId,
     replica_count: usize,
@@ -37,17 +42,46 @@ pub(crate) fn open_log(
     database: &Arc<Database>,
 ) -> Result<OpenedLog> {
     let storage = DirectoryStorage::new(log_directory);
-    match read_log(server, replica_count, storage.clone(), database) {
-        Err(error)
-            if replica_count > 1
-                && error.downcast_ref().is_some_and(LogError::is_unreadable_block) =>
-        {
+    let error = match read_log(server, 1, storage.clone(), database) {
+        Err(error) if replica_count > 1 => error,
+        result => return result,
+    };
+    let logged_count = read_replica_count(server, log_directory)?;
+    if logged_count == Some(1) {
+        return Err(error.context("the cluster has no replicas, whatever the cluster file says"));
+    }
+    let result = read_log(server, replica_count, storage.clone(), database);
+    match result {
+        Err(error) if error.downcast_ref().is_some_and(LogError::is_unreadable_block) => {
+            if logged_count.is_none() {
+                return Err(error.context("no readable batch shows that the cluster has replicas"));
+            }
             let block_count = erase_unreadable_blocks(&storage)?;
             tracing::error!(%error, "erased {block_count} unreadable blocks of the update log");
             read_log(server, replica_count, storage, database)
         }
         result => result,
     }
+}
+
+/// Returns the replica count of the latest readable cluster map in the log. Changes nothing.
+pub(crate) fn read_replica_count(
+    server: MetadataServerId,
+    log_directory: &Path,
+) -> Result<Option<usize>> {
+    let storage = DirectoryStorage::new(log_directory).with_zeros_for_unreadable_blocks();
+    // Released segments may have the only readable map.
+    let mut reader = LogReader::open_damaged(&storage, LogPosition(0))?;
+    let mut states = BTreeMap::new();
+    while let Some(batch) = reader.read_intact_batch()? {
+        let home = server.to_unreplicated_shard();
+        for entry in LogEntry::decode_batch(home, batch.position, batch.records)? {
+            if let LogEntry::State { key, value } = entry {
+                states.insert(key, Bytes::copy_from_slice(value));
+            }
+        }
+    }
+    Ok(decode_stored_map(&mut states)?.map(|map| map.replica_count))
 }
 
 fn read_log(
@@ -61,7 +95,7 @@ fn read_log(
         .with_replica_count(replica_count);
     let mut end = start.get_position();
     let log = LogWriter::open_with_gaps(storage, start.get_position(), |batch| {
-        if batch.position != end {
+        if batch.position != end && replica_count > 1 {
             tracing::error!(
                 "the update log is damaged from position {} to {}",
                 end.0,

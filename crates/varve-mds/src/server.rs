@@ -17,10 +17,9 @@ use crate::inbox::{Event, Inbox};
 use crate::lease_term::adopt_lease_term;
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
-use crate::recovery::open_log;
+use crate::recovery::{open_log, read_replica_count};
 use crate::store::{
-    Database, ShardHook, StoreWorkers, Worker, replace_unreadable_database,
-    start_compaction_threads,
+    ShardHook, StoreWorkers, Worker, open_or_replace_database, start_compaction_threads,
 };
 use crate::system::{generate_random_number, read_monotonic_time, spawn_thread};
 
@@ -140,17 +139,23 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
         if options.pins_event_loop { avoid_claimable_cpus } else { || () };
     start_compaction_threads(prepare_background_thread)?;
     let host = options.server;
-    if options.config.replica_count > 1 {
-        replace_unreadable_database(&directory.store_directory, options.server)?;
-    }
-    let database = Database::open(&directory.store_directory, host, options.store_cache_bytes)?;
+    let replica_count = options.config.replica_count;
+    let database = open_or_replace_database(
+        &directory.store_directory,
+        host,
+        options.store_cache_bytes,
+        || {
+            let logged_count = read_replica_count(host, &directory.log_directory)?;
+            Ok(logged_count.unwrap_or(replica_count).min(replica_count) > 1)
+        },
+    )?;
     directory
         .migrate_format(&database)
         .context("cannot convert the directory to the current disk version")?;
     control.set_database(&database);
     let describe_failure = || format!("cannot replay the update log {:?}", directory.log_directory);
     let (restored, log, log_start) =
-        open_log(host, options.config.replica_count, &directory.log_directory, &database)
+        open_log(host, replica_count, &directory.log_directory, &database)
             .with_context(describe_failure)?;
     let config = HostConfig {
         server: host,

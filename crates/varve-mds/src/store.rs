@@ -6,6 +6,7 @@
 mod damage_tests;
 mod database;
 mod jobs;
+mod manifest;
 mod memory;
 mod options;
 mod recovery;
@@ -17,14 +18,17 @@ mod writer;
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use rocksdb::properties::{TOTAL_SST_FILES_SIZE, num_files_at_level};
 use rocksdb::{
     BoundColumnFamily, CStrLike, DBPinnableSlice, IngestExternalFileOptions, SstFileWriter,
     WriteBatch,
 };
+use rustix::fs::{MemfdFlags, memfd_create};
 use varve_core::{ScanVisitor, StoreReader};
 use varve_host::{LostRanges, StoreId};
 
@@ -32,7 +36,7 @@ pub(crate) use self::database::Database;
 
 pub(crate) use self::jobs::{ShardHook, Worker};
 pub(crate) use self::options::start_compaction_threads;
-pub(crate) use self::recovery::replace_unreadable_database;
+pub(crate) use self::recovery::open_or_replace_database;
 use self::snapshot::RawReader;
 pub(crate) use self::snapshot::Snapshot;
 pub(crate) use self::workers::{StoreWorkers, complete_cached_reads};
@@ -75,8 +79,28 @@ impl Store {
     ) -> io::Result<()> {
         // After a crash, the staging file may be a second link to a live table file.
         remove_file_if_present(&self.get_staging_path())?;
+        self.write_table(&self.get_staging_path(), writes)
+    }
+
+    /// Returns the table file for `writes`. It is built in memory, so no disk can have damaged it.
+    fn encode_table<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> io::Result<Bytes> {
+        let file = memfd_create("table", MemfdFlags::CLOEXEC)?;
+        // RocksDB accepts only a path.
+        let path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        self.write_table(&path, writes)?;
+        Ok(std::fs::read(path)?.into())
+    }
+
+    fn write_table<'a>(
+        &self,
+        path: &Path,
+        writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> io::Result<()> {
         let mut writer = SstFileWriter::create(&self.database.options);
-        writer.open(self.get_staging_path()).map_err(convert_error)?;
+        writer.open(path).map_err(convert_error)?;
         for (key, value) in writes {
             match value {
                 Some(value) => writer.put(key, value),
@@ -87,7 +111,7 @@ impl Store {
         writer.finish().map_err(convert_error)
     }
 
-    /// `table` is the staging file of another server's checkpoint.
+    /// `table` is from [`Self::encode_table`], on any server.
     fn stage_table(&self, table: &[u8]) -> io::Result<()> {
         remove_file_if_present(&self.get_staging_path())?;
         let mut file = File::create_new(self.get_staging_path())?;

@@ -9,9 +9,9 @@ mod table;
 mod tests;
 mod waits;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::decode_value;
@@ -64,6 +64,31 @@ impl Namespace {
             }
         })?;
         result
+    }
+
+    /// Returns the locks whose store keys are in `keys`, in order.
+    pub fn list_file_locks(&self, keys: &Range<Vec<u8>>) -> Vec<(InodeId, FileLock)> {
+        let mut locks = Vec::from_iter(self.file_locks.iterate_locks().filter(|(inode, lock)| {
+            keys.contains(&StoreKey::FileLocks((*inode, lock.get_owner())).encode())
+        }));
+        locks.sort_unstable_by_key(|(inode, lock)| (*inode, lock.get_owner(), lock.start));
+        locks
+    }
+
+    /// Makes [`Self::list_file_locks`] return `locks` for `keys`.
+    pub fn replace_file_locks(&mut self, keys: &Range<Vec<u8>>, locks: &[(InodeId, FileLock)]) {
+        let mut owners = BTreeMap::<_, Vec<_>>::new();
+        for (inode, lock) in self.list_file_locks(keys) {
+            owners.entry((inode, lock.get_owner())).or_default();
+        }
+        for &(inode, lock) in locks {
+            owners.entry((inode, lock.get_owner())).or_default().push(lock);
+        }
+        for ((inode, owner), locks) in owners {
+            if self.file_locks.get_locks(inode, owner) != locks {
+                self.store_locks(inode, owner, locks);
+            }
+        }
     }
 
     /// Answers `Query::FileLocks`.

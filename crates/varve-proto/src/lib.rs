@@ -69,4 +69,4 @@ pub use xattr::*;
 pub const WIRE_VERSION: u32 = 4;
 
 /// Version of a metadata server's directory.
-pub const DISK_VERSION: u32 = 3;
+pub const DISK_VERSION: u32 = 4;

@@ -36,6 +36,6 @@ pub use log::{Batch, LogPoint};
 pub use map::{ClusterMap, GroupEntry, GroupId, Member, ServerState};
 pub use message::{Message, SyncReport};
 pub use recovery::RecoverySource;
-pub use replicator::Replicator;
+pub use replicator::{Replicator, decode_stored_map};
 pub use settings::*;
 pub use storage::{StorageReport, StorageReports, StoreCondition};

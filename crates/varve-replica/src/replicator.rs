@@ -55,8 +55,7 @@ impl Replicator {
         mut states: BTreeMap<u32, Bytes>,
         now: MonotonicTime,
     ) -> Result<Self, DecodeError> {
-        migration::convert_states(&mut states)?;
-        let map = decode_state(&states, StateKey::Map)?;
+        let map = decode_stored_map(&mut states)?;
         let map = map.unwrap_or_else(|| ClusterMap::create_initial(&config));
         let mut disk_states = BTreeMap::new();
         for (key, bytes) in &states {
@@ -615,6 +614,14 @@ impl Replicator {
         self.submit_request(decode_value(request).map_err(|error| error.to_string())?)?;
         Ok(encode_value(&self.get_status()))
     }
+}
+
+/// Converts `states`, as for [`Replicator::new`], to the current format, and returns their map.
+pub fn decode_stored_map(
+    states: &mut BTreeMap<u32, Bytes>,
+) -> Result<Option<ClusterMap>, DecodeError> {
+    migration::convert_states(states)?;
+    decode_state(states, StateKey::Map)
 }
 
 fn decode_state<T: DeserializeOwned>(

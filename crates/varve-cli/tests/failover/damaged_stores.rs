@@ -9,6 +9,7 @@ use varve_cluster::{ClusterSpecification, Redundancy};
 use varve_net::AdminRequest;
 use varve_proto::MetadataServerId;
 
+use crate::faulty_disk::{FaultyDisk, find_text};
 use crate::support::*;
 
 pub(crate) const FILE_COUNT: usize = 3000;
@@ -132,6 +133,127 @@ fn damaged_manifest_is_repaired() {
             flip_bit(&manifest, |_| 10);
         }
     });
+}
+
+#[test]
+fn truncated_manifest_is_repaired() {
+    check_repair(|table| {
+        for manifest in list_files(table.parent().unwrap(), "MANIFEST") {
+            File::create(manifest).unwrap();
+        }
+    });
+}
+
+/// Starts four servers with three replicas. The directory of server 0 is on `disk`.
+fn start_cluster_on_disk(disk: &FaultyDisk) -> TestCluster {
+    let specification =
+        ClusterSpecification { metadata_server_count: 4, replica_count: 3, ..Default::default() };
+    let cluster = TestCluster::create(PROGRAM, specification);
+    disk.move_directory(&cluster.get_server_directory(MetadataServerId(0)));
+    cluster.start_all().unwrap();
+    wait_for_redundancy(&cluster, "all copies exist", is_healthy);
+    cluster
+}
+
+#[test]
+fn unreadable_manifest_is_repaired() {
+    let Some(disk) = FaultyDisk::create_volume() else { return };
+    let (cluster, server) = (start_cluster_on_disk(&disk), MetadataServerId(0));
+    cluster.run_successfully(["touch", "/file"]);
+    cluster.kill_server(server).unwrap();
+    for manifest in list_files(&cluster.get_server_directory(server).join("store"), "MANIFEST") {
+        let file = File::options().write(true).open(manifest).unwrap();
+        file.write_all_at(b"unreadable-block", 0).unwrap();
+        file.sync_all().unwrap();
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+    disk.lock_faults().unreadable_text = Some(b"unreadable-block".into());
+    cluster.start_server(server).unwrap();
+    wait_until("the copy is replaced", || count_copies(&cluster, server) > 0);
+    cluster.run_successfully(["stat", "/file"]);
+}
+
+#[test]
+fn bit_that_the_disk_of_a_leader_flips_reaches_no_follower() {
+    let Some(disk) = FaultyDisk::create_volume() else { return };
+    let cluster = start_cluster_on_disk(&disk);
+    let [leader, followers @ ..] = get_first_targets(&cluster);
+    let get_name = |index| get_file_path(index)["/files/".len()..].into();
+    disk.lock_faults().damaged_texts = (0..FILE_COUNT).step_by(100).map(get_name).collect();
+    create_files(&cluster, &[leader]);
+    wait_until("the followers have the checkpoint", || {
+        followers.iter().all(|&server| find_table(&cluster, server).is_some())
+    });
+    wait_until("the disk has flipped a bit", || disk.lock_faults().damaged_texts.is_empty());
+    wait_for_redundancy(&cluster, "all copies are in sync", Redundancy::has_all_copies);
+    cluster.kill_server(leader).unwrap();
+    assert_files_exist(&cluster);
+    for server in followers {
+        assert_eq!(count_log_lines(&cluster, server, "is damaged:"), 0);
+    }
+}
+
+#[test]
+fn old_cluster_file_does_not_let_a_server_erase_the_log_of_the_only_copy() {
+    let Some(disk) = FaultyDisk::create_volume() else { return };
+    let (cluster, server) = (start_cluster_on_disk(&disk), MetadataServerId(0));
+    let old_config = fs::read(cluster.get_config_path()).unwrap();
+    cluster.run_successfully(["set-replicas", "1"]);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    cluster.run_successfully(["touch", "/directory/unreadable-record"]);
+    cluster.kill_server(server).unwrap();
+    fs::write(cluster.get_config_path(), old_config).unwrap();
+    disk.lock_faults().unreadable_text = Some(b"unreadable-record".into());
+    let result = cluster.start_server(server);
+    disk.lock_faults().unreadable_text = None;
+    assert!(result.is_err() && count_log_lines(&cluster, server, "has no replicas") > 0);
+    cluster.start_server(server).unwrap();
+    cluster.run_successfully(["stat", "/directory/unreadable-record"]);
+}
+
+#[test]
+fn session_that_was_unreadable_at_one_start_does_not_apply_its_request_again() {
+    let cluster = TestCluster::start(PROGRAM, 2, 0);
+    let [home, peer] = [0, 1].map(MetadataServerId);
+    let list_tables = || list_files(&cluster.get_server_directory(home).join("store"), ".sst");
+    let write_checkpoint = |name: &str| {
+        cluster.run_successfully(["touch", &format!("/source/{name}")]);
+        send_admin_request(&cluster, home, AdminRequest::WriteCheckpoint);
+    };
+    cluster.run_successfully(["mkdir", "--servers", "0", "/source"]);
+    cluster.run_successfully(["mkdir", "--servers", "1", "/archive"]);
+    write_checkpoint("result");
+    let request_path = cluster.get_scratch_path("request");
+    let run_move = |timeout| {
+        let options = ["--timeout", timeout, "--request-file", request_path.to_str().unwrap()];
+        cluster.run_command(
+            [&["mv"], &options[..], &["-T", "/source/result", "/archive/result"]].concat(),
+        )
+    };
+    cluster.kill_server(peer).unwrap();
+    wait_until("the request is saved", || {
+        run_move("1").exit_code == Some(75) && request_path.exists()
+    });
+    cluster.start_server(peer).unwrap();
+    write_checkpoint("session-is-in-this-table");
+    let session_tables = list_tables();
+    write_checkpoint("keys-of-the-rename-are-in-this-table");
+    run_move("100").expect_success();
+    let inode = cluster.run_successfully(["stat", "-c", "%i", "/archive/result"]);
+
+    cluster.kill_server(home).unwrap();
+    let is_session_table = |path: &PathBuf| {
+        fs::read(path).is_ok_and(|bytes| find_text(&bytes, b"session-is-in").is_some())
+    };
+    let tables = Vec::from_iter(session_tables.into_iter().filter(is_session_table));
+    tables.iter().for_each(|path| flip_bit(path, |_| 0));
+    cluster.start_server(home).unwrap();
+    tables.iter().for_each(|path| flip_bit(path, |_| 0));
+    write_checkpoint("result");
+    cluster.kill_server(home).unwrap();
+    cluster.start_server(home).unwrap();
+    run_move("100");
+    assert_eq!(cluster.run_successfully(["stat", "-c", "%i", "/archive/result"]), inode);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod damaged_stores;
 mod empty_disks;
 mod faults;
+mod faulty_disk;
 mod open_files;
 mod operations;
 mod placement;

@@ -17,6 +17,7 @@ use varve_host::{RetainedTable, StoreId};
 use varve_log::server_directory::sync_directory;
 use varve_proto::{MetadataServerId, ShardId, StoreGeneration};
 
+use super::manifest::verify_manifest;
 use super::recovery::{delete_retained_tables, restore_staged_tables};
 use super::{Store, convert_error, options, remove_file_if_present};
 
@@ -57,6 +58,8 @@ impl Database {
         cache_bytes: usize,
     ) -> Result<Arc<Self>> {
         let options = options::create_options(cache_bytes)?;
+        verify_manifest(directory)
+            .with_context(|| format!("cannot open the store {directory:?}"))?;
         let names = RocksDb::list_cf(&options, directory)
             .with_context(|| format!("cannot open the store {directory:?}"))?;
         remove_file_if_present(&directory.join(RESERVE_FILE_NAME))?;

@@ -157,9 +157,9 @@ impl Worker {
 
     pub(super) fn read_table(&self, copy: CopyId, table: RetainedTable) {
         let path = self.database.get_retained_path(table);
-        let result = std::fs::read(&path)
+        let result = (self.writer.read_table(table))
             .inspect_err(|error| tracing::warn!(%error, "cannot read {path:?}"));
-        self.report_result(JobResult::TableRead { copy, table: result.ok().map(Into::into) });
+        self.report_result(JobResult::TableRead { copy, table: result.ok() });
     }
 
     pub(super) fn write_copy(&self, store: StoreId, writes: &CopyWrites) {

@@ -6,47 +6,59 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rocksdb::{ErrorKind, Options};
+use rocksdb::ErrorKind;
 use varve_core::StoreReader;
 use varve_log::server_directory::sync_directory;
 use varve_proto::MetadataServerId;
 
 use super::Database;
-use super::database::{RETAINED_EXTENSION, RocksDb};
+use super::database::RETAINED_EXTENSION;
+use super::manifest::DamagedManifest;
 use super::snapshot::RawReader;
 use crate::system::read_clocks;
 
-/// If the manifest is damaged or missing, moves the database aside and creates one without stores.
-/// The update log keeps the server's votes, and the replicas that it names are then copied again.
-pub(crate) fn replace_unreadable_database(
+/// If the manifest is damaged or missing and the cluster `has_replicas`, moves the database aside
+/// and creates one without stores. The update log keeps the server's votes, and the replicas that it
+/// names are then copied again.
+pub(crate) fn open_or_replace_database(
     directory: &Path,
     server: MetadataServerId,
-) -> Result<()> {
-    let Err(error) = RocksDb::list_cf(&Options::default(), directory) else { return Ok(()) };
-    let paths = list_paths(directory).with_context(|| format!("cannot list {directory:?}"))?;
+    cache_bytes: usize,
+    has_replicas: impl FnOnce() -> Result<bool>,
+) -> Result<Arc<Database>> {
+    let error = match Database::open(directory, server, cache_bytes) {
+        Err(error) if is_damage(&error) => error,
+        result => return result,
+    };
+    let mut paths = list_paths(directory).with_context(|| format!("cannot list {directory:?}"))?;
     // An empty directory may be a volume that is not mounted.
-    if paths.is_empty() || (error.kind() != ErrorKind::Corruption && has_manifest(directory)?) {
-        return Ok(());
+    if paths.iter().all(|path| path.ends_with("lost+found")) || !has_replicas()? {
+        return Err(error);
     }
     let saved_directory = directory.join(format!("damaged-{}", read_clocks().wall.0));
     fs::create_dir(&saved_directory)?;
-    for path in paths.iter().filter(|path| path.is_file()) {
+    // After an interruption, the remaining files must not open, even if the error was transient.
+    paths.sort_by_key(|path| !path.ends_with("CURRENT"));
+    for path in paths.iter().filter(|path| !path.is_dir()) {
         fs::rename(path, saved_directory.join(path.strip_prefix(directory)?))?;
     }
     sync_directory(&saved_directory)?;
-    tracing::error!(%error, "the stores are unreadable; their files are now in {saved_directory:?}");
+    tracing::error!(
+        "the stores are unreadable; their files are now in {saved_directory:?}: {error:#}"
+    );
     let database = Database::create(directory, server)?;
     for store in database.list_stores() {
         database.delete_store(&database.get_store(store))?;
     }
-    Ok(())
+    drop(database);
+    Database::open(directory, server, cache_bytes)
 }
 
-fn has_manifest(directory: &Path) -> io::Result<bool> {
-    match fs::read(directory.join("CURRENT")) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        name => Ok(directory.join(String::from_utf8_lossy(&name?).trim_end()).is_file()),
-    }
+fn is_damage(error: &anyhow::Error) -> bool {
+    error.is::<DamagedManifest>()
+        || error
+            .downcast_ref::<rocksdb::Error>()
+            .is_some_and(|it| it.kind() == ErrorKind::Corruption)
 }
 
 fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {

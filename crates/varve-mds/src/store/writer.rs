@@ -1,5 +1,6 @@
 //! Writes checkpoints and copies to the stores, and tells a full disk from other failures.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -7,12 +8,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use varve_core::WriteBatch;
 use varve_host::{CheckpointSource, CopyWrites, JobResult, RetainedTable, StoreId, WriteFailure};
+use varve_log::compute_checksum;
+use varve_log::server_directory::count_free_bytes;
 
 use super::{Database, Store, remove_file_if_present};
 use crate::panics::contain_panic;
@@ -34,6 +38,7 @@ const PROBE_FILE_NAME: &str = "space-probe";
 pub(super) struct StoreWriter {
     database: Arc<Database>,
     uncompacted_stores: Mutex<FxHashSet<StoreId>>,
+    retained_checksums: Mutex<BTreeMap<RetainedTable, u64>>,
     failed_compaction_count: AtomicU64,
     is_stopping: AtomicBool,
 }
@@ -43,6 +48,7 @@ impl StoreWriter {
         Self {
             database,
             uncompacted_stores: Mutex::default(),
+            retained_checksums: Mutex::default(),
             failed_compaction_count: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
         }
@@ -83,38 +89,38 @@ impl StoreWriter {
             && !self.uncompacted_stores.lock().contains(&store.id)
             && self.wait_unless_stopping()
         {}
-        let retain_table = |()| {
-            let Some(path) = retained.map(|it| self.database.get_retained_path(it)) else {
-                return Ok(());
-            };
-            remove_file_if_present(&path)?;
-            fs::hard_link(store.get_staging_path(), path)
+        let stage_table = |table: &Bytes| {
+            store.stage_table(table)?;
+            retained.map_or(Ok(()), |retained| self.retain_table(store, retained, table))
+        };
+        // Returns the table if `is_exported`.
+        let stage_writes = |writes: &WriteBatch, is_exported: bool| {
+            if !is_exported && retained.is_none() {
+                return store.stage_writes(writes.iter()).map(|()| None);
+            }
+            let table = store.encode_table(writes.iter())?;
+            stage_table(&table).map(|()| is_exported.then_some(table))
         };
         let (mut result, mut table) = (None, None);
         let writes = match source {
             CheckpointSource::Leader { checkpoint, is_shipped } => {
                 let writes = checkpoint.encode_writes();
                 self.write_when_space_permits(store, || {
-                    store.stage_writes(writes.iter()).and_then(retain_table)?;
-                    if is_shipped {
-                        table = Some(fs::read(store.get_staging_path())?.into());
-                    }
+                    table = stage_writes(&writes, is_shipped)?;
                     Ok(())
                 })?;
                 result = Some(checkpoint.complete());
                 Some(writes)
             }
             CheckpointSource::Table(table) => {
-                self.write_unless_full(store, || store.stage_table(&table).and_then(retain_table))?;
+                self.write_unless_full(store, || stage_table(&table))?;
                 None
             }
             CheckpointSource::Replay(log) => {
                 let checkpoint = contain_panic(|| replay_log(&log, store)?.into_checkpoint(store))
                     .and_then(|result| result.map_err(|error| error.to_string()));
                 let writes = checkpoint.map_err(WriteFailure::Replay)?.encode_writes();
-                self.write_unless_full(store, || {
-                    store.stage_writes(writes.iter()).and_then(retain_table)
-                })?;
+                self.write_unless_full(store, || stage_writes(&writes, false).map(drop))?;
                 Some(writes)
             }
         };
@@ -139,7 +145,26 @@ impl StoreWriter {
         Ok(JobResult::Written { store: id, result: None, table: None })
     }
 
+    /// Keeps a link to the staging file, to which `contents` were written.
+    fn retain_table(&self, store: &Store, table: RetainedTable, contents: &[u8]) -> io::Result<()> {
+        let path = self.database.get_retained_path(table);
+        remove_file_if_present(&path)?;
+        self.retained_checksums.lock().insert(table, compute_checksum(contents));
+        fs::hard_link(store.get_staging_path(), path)
+    }
+
+    /// Fails unless the file has the contents that were written to it.
+    pub(super) fn read_table(&self, table: RetainedTable) -> io::Result<Bytes> {
+        let contents = fs::read(self.database.get_retained_path(table))?;
+        let checksum = compute_checksum(&contents);
+        if self.retained_checksums.lock().get(&table) != Some(&checksum) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "its checksum is wrong"));
+        }
+        Ok(contents.into())
+    }
+
     pub(super) fn delete_table(&self, table: RetainedTable) {
+        self.retained_checksums.lock().remove(&table);
         let path = self.database.get_retained_path(table);
         if let Err(error) = remove_file_if_present(&path) {
             tracing::error!(%error, "cannot delete {path:?}; the next start tries again");
@@ -206,7 +231,7 @@ impl StoreWriter {
             remove_file_if_present(&path)?;
             // Unlike an allocation, this takes no space from other writes, but it misses quotas.
             let volume = rustix::fs::fstatvfs(&file)?;
-            if volume.f_bavail * volume.f_frsize < PROBE_BYTES {
+            if count_free_bytes(&volume) < PROBE_BYTES {
                 return Err(Errno::NOSPC.into());
             }
             io::Result::Ok(fallocate(&file, FallocateFlags::empty(), 0, PROBE_BYTES)?)
@@ -220,5 +245,26 @@ impl StoreWriter {
     fn wait_unless_stopping(&self) -> bool {
         std::thread::sleep(RETRY_INTERVAL);
         !self.is_stopping.load(Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::tests::create_store;
+
+    #[test]
+    fn damaged_retained_table_is_not_sent() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = create_store(directory.path());
+        let writer = StoreWriter::new(store.database.clone());
+        let contents = store.encode_table([(&b"a"[..], Some(&b"1"[..]))].into_iter()).unwrap();
+        let table = RetainedTable { store: store.id, end: Default::default() };
+        let source = CheckpointSource::Table(contents.clone());
+        writer.write_checkpoint(&store, source, Some(table)).unwrap();
+        assert_eq!(writer.read_table(table).unwrap(), contents);
+        let damaged_contents = [&[contents[0] ^ 1], &contents[1..]].concat();
+        fs::write(store.database.get_retained_path(table), damaged_contents).unwrap();
+        assert_eq!(writer.read_table(table).unwrap_err().kind(), ErrorKind::InvalidData);
     }
 }

@@ -73,6 +73,12 @@ impl FileLockTable {
         self.files.get(&inode).into_iter().flat_map(|file| file.owners.keys().copied())
     }
 
+    pub(super) fn iterate_locks(&self) -> impl Iterator<Item = (InodeId, FileLock)> {
+        self.files.iter().flat_map(|(&inode, file)| {
+            file.owners.values().flat_map(|owner| &owner.locks).map(move |&lock| (inode, lock))
+        })
+    }
+
     pub(super) fn iterate_conflicts(
         &self,
         inode: InodeId,
