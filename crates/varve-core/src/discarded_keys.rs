@@ -20,6 +20,20 @@ pub struct DiscardedKeys {
     pub(crate) file_locks: Vec<(InodeId, FileLock)>,
 }
 
+impl DiscardedKeys {
+    pub(crate) fn is_valid(&self) -> bool {
+        let get_key = |(inode, lock): &(InodeId, FileLock)| (*inode, lock.get_owner());
+        !self.keys.is_empty()
+            && self.file_locks.iter().all(|it| {
+                it.1.start <= it.1.end
+                    && self.keys.contains(&StoreKey::FileLocks(get_key(it)).encode())
+            })
+            && self.file_locks.is_sorted_by(|left, right| {
+                (get_key(left), left.1.end) < (get_key(right), right.1.start)
+            })
+    }
+}
+
 /// Disjoint, and in order.
 #[derive(Default)]
 pub(crate) struct DiscardedRanges(Vec<Range<Vec<u8>>>);

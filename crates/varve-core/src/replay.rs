@@ -129,6 +129,10 @@ impl Replay {
                 }
                 (id, false)
             }
+            LogRecord::KeysDiscarded(ref record) if !record.is_valid() => {
+                let id = TransactionId { coordinator: self.context.id, sequence: 0 };
+                return Err(self.create_record_error(id, "discards keys with invalid file locks"));
+            }
             _ => return Ok(()),
         };
         if id.coordinator.to_index() >= MAX_SHARD_COUNT {
