@@ -24,7 +24,7 @@ pub(super) fn verify_manifest(directory: &Path) -> anyhow::Result<()> {
     let name = read_file(&directory.join("CURRENT"))?;
     let name = String::from_utf8_lossy(&name);
     let name = name.trim_end();
-    if !name.strip_prefix("MANIFEST-").is_some_and(|number| number.parse::<u64>().is_ok()) {
+    if name.strip_prefix("MANIFEST-").is_none_or(|number| number.parse::<u64>().is_err()) {
         return Err(DamagedManifest("CURRENT names no manifest".into()).into());
     }
     match find_hole(&read_file(&directory.join(name))?) {
