@@ -129,8 +129,10 @@ impl Model {
             Change::ChangeXattr { node, name, change } => {
                 self.plan_xattr(caller, node, name, change)
             }
-            // File contents are outside the model, so no result matches.
-            Change::Data { .. } => Err(ErrnoSet::default()),
+            // These are outside the model, so no result matches.
+            Change::Data { .. } | Change::RemoveEntry { .. } | Change::ReplaceWithLink { .. } => {
+                Err(ErrnoSet::default())
+            }
         }
     }
 

@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
@@ -10,8 +9,10 @@ use clap::builder::Resettable;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use varve_client::{Client, ClientOptions, Connector, MountConnector};
-use varve_cluster::{MountTableEntry, read_mount_table};
+use varve_cluster::{MountTableEntry, read_visible_mounts};
 use varve_net::{ClusterConfig, Role};
+
+use crate::default_cluster::{find_mounted_config, list_operand_mounts};
 
 const EXIT_FAILURE: u8 = 1;
 const EXIT_RETRYABLE: u8 = 75;
@@ -21,7 +22,8 @@ const EXIT_SIGNAL_BASE: u8 = 128;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection options")]
 pub(crate) struct ClientArgs {
-    /// The cluster file [default: that of the mount with the operands or the working directory]
+    /// The cluster file [default: that of the mounts with the operands or the working directory,
+    /// if they have one cluster]
     #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
     #[arg(default_value = find_mounted_config(), hide_default_value = true)]
     #[arg(required = find_mounted_config() == Resettable::Reset)]
@@ -38,24 +40,6 @@ pub(crate) fn parse_seconds(text: &str) -> Result<Duration, String> {
     let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     (duration.filter(|duration| !duration.is_zero()))
         .ok_or_else(|| "expected a positive number of seconds".into())
-}
-
-/// Returns the Varve mounts that contain an argument or the working directory, in that order.
-fn list_operand_mounts() -> &'static [MountTableEntry] {
-    static MOUNTS: LazyLock<Vec<MountTableEntry>> = LazyLock::new(|| {
-        let mut mounts = read_mount_table().unwrap_or_default();
-        mounts.retain(|mount| mount.config_path.is_some());
-        let find_mount =
-            |path: PathBuf| mounts.iter().rfind(|it| path.starts_with(&it.mount_point)).cloned();
-        let paths = std::env::args_os().skip(1).map(PathBuf::from).chain(std::env::current_dir());
-        paths.filter_map(find_mount).collect()
-    });
-    &MOUNTS
-}
-
-fn find_mounted_config() -> Resettable<clap::builder::OsStr> {
-    let config_path = list_operand_mounts().first().and_then(|mount| mount.config_path.as_ref());
-    config_path.map(|path| path.as_os_str().into()).into()
 }
 
 /// How a command reaches the cluster.
@@ -95,7 +79,7 @@ impl ClientArgs {
     fn find_mount(&self) -> Option<MountConnector> {
         // A container may have a mount without its cluster file.
         let config_path = self.config.canonicalize().unwrap_or_else(|_| self.config.clone());
-        let mut mounts = read_mount_table().ok()?;
+        let mut mounts = read_visible_mounts().ok()?;
         mounts.retain(|mount| mount.config_path.as_ref() == Some(&config_path));
         mounts.sort_by_cached_key(|mount| {
             let is_insufficient = |other: &MountTableEntry| {

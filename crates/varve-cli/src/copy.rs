@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, IntoRawFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -186,7 +186,7 @@ impl Stream {
                 }
             }
         };
-        ensure!(!target.is_same_file(client, source).await?, "source and target are the same file");
+        ensure!(!target.is_same_file(resolver, source)?, "source and target are the same file");
         match (&target, location) {
             (Self::Cluster(file), _) => file.truncate(0).await?,
             (Self::Local(file), Location::Local(_)) if file.metadata()?.is_file() => {
@@ -198,22 +198,18 @@ impl Stream {
         Ok(target)
     }
 
-    /// A local file is a file of the cluster if it is on a mount. It then has the same inode number
-    /// and change time; the number alone may also occur in another file system.
-    async fn is_same_file(&self, client: &Client, other: &Self) -> anyhow::Result<bool> {
+    /// A local file is a file of the cluster if it is on one of its mounts.
+    fn is_same_file(&self, resolver: &OperandResolver, other: &Self) -> anyhow::Result<bool> {
         match (self, other) {
             (Self::Cluster(file), Self::Cluster(other)) => {
                 Ok(file.get_handle() == other.get_handle())
             }
             (Self::Cluster(file), Self::Local(local))
             | (Self::Local(local), Self::Cluster(file)) => {
-                let (handle, metadata) = (file.get_handle(), local.metadata()?);
-                if metadata.ino() != handle.inode.0 {
-                    return Ok(false);
-                }
-                let time = client.get_attributes_of(Node::File(handle)).await?.change_time.0;
-                let time = (time.div_euclid(1_000_000_000), time.rem_euclid(1_000_000_000));
-                Ok(time == (metadata.ctime(), metadata.ctime_nsec()))
+                let metadata = local.metadata()?;
+                Ok(metadata.ino() == file.get_handle().inode.0
+                    && rustix::fs::fstatfs(local)?.f_type == libc::FUSE_SUPER_MAGIC
+                    && resolver.may_be_cluster_device(metadata.dev())?)
             }
             (Self::Local(_), Self::Local(_)) => Ok(false),
         }
@@ -243,11 +239,25 @@ impl Stream {
         }
     }
 
-    async fn close_stream(self) -> anyhow::Result<()> {
-        match self {
-            Self::Cluster(file) => Ok(file.close().await?),
-            Self::Local(_) => Ok(()),
-        }
+    /// A local regular file is made durable if `syncs_local_file`.
+    async fn close_stream(self, syncs_local_file: bool) -> anyhow::Result<()> {
+        let file = match self {
+            Self::Cluster(file) => return Ok(file.close().await?),
+            Self::Local(file) => Arc::into_inner(file).context("a write is still in progress")?,
+        };
+        let close_file = move || {
+            if syncs_local_file && file.metadata()?.is_file() {
+                match file.sync_all() {
+                    // The file system has no fsync.
+                    Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                    result => result?,
+                }
+            }
+            // SAFETY: `into_raw_fd` gives up the ownership of the descriptor.
+            let result = unsafe { libc::close(file.into_raw_fd()) };
+            if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+        };
+        Ok(spawn_blocking(close_file).await??)
     }
 }
 
@@ -280,7 +290,7 @@ async fn copy_file(
         written.with_context(name_target)?;
         (offset, chunk) = (next_offset, next_chunk.with_context(name_source)?);
     }
-    writer.close_stream().await.with_context(name_target)
+    writer.close_stream(matches!(target, Location::Local(_))).await.with_context(name_target)
 }
 
 fn copy_files(

@@ -5,6 +5,7 @@ mod cluster;
 mod copy;
 mod data_redundancy;
 mod data_replication;
+mod default_cluster;
 mod file;
 mod fsck;
 mod growth;
@@ -161,7 +162,9 @@ fn reorder_arguments(mut arguments: Vec<OsString>) -> Vec<OsString> {
 
 fn main() -> ExitCode {
     varve_mds::abort_on_uncontained_panic();
-    let command = Command::parse_from(reorder_arguments(std::env::args_os().collect()));
+    let arguments = reorder_arguments(std::env::args_os().collect());
+    default_cluster::record_operand_mounts(Command::command(), &arguments);
+    let command = Command::parse_from(arguments);
     let result = start_logging().and_then(|()| run_command(command));
     result.unwrap_or_else(|error| client::report_error(&error).into())
 }

@@ -12,11 +12,11 @@ use anyhow::{Context, bail, ensure};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::Serialize;
 use varve_client::{Client, Error, Symlinks};
-use varve_cluster::{MountTableEntry, read_mount_table};
-use varve_net::ClusterConfig;
+use varve_cluster::{MountTableEntry, read_mount_table, read_visible_mounts};
 use varve_proto::limits::MAX_SYMLINK_DEPTH;
 use varve_proto::{DirectoryHandle, Errno, FileKind, Name, Node};
 
+use crate::default_cluster::{find_containing_mount, is_same_cluster};
 use crate::text::VarvePath;
 
 pub(crate) const CLUSTER_PREFIX: &[u8] = b"varve:";
@@ -53,8 +53,8 @@ impl fmt::Display for Operand {
 pub(crate) fn apply_default_operand(operands: &mut Vec<Operand>) -> anyhow::Result<()> {
     if operands.is_empty() {
         let directory = std::env::current_dir().unwrap_or_default();
-        let mounts = varve_cluster::list_mounts()?;
-        let is_mounted = mounts.iter().any(|mount| directory.starts_with(&mount.mount_point));
+        let is_mounted = find_containing_mount(&read_visible_mounts()?, &directory)
+            .is_some_and(|mount| mount.config_path.is_some());
         operands.push(OsString::from(if is_mounted { "." } else { "/" }).into());
     }
     Ok(())
@@ -66,6 +66,7 @@ pub(crate) struct OutsideCluster(pub PathBuf);
 
 #[derive(Clone)]
 struct Mount {
+    id: u64,
     mount_point: PathBuf,
     /// Whether the file system is any Varve cluster.
     is_varve: bool,
@@ -83,9 +84,29 @@ pub(crate) enum Access {
 
 /// Resolves operands against the mounts of this machine. It sends the lookups below a mount point
 /// itself, so their errors and timeouts are those of the command.
+#[derive(Clone)]
 pub(crate) struct OperandResolver {
+    config_path: PathBuf,
     mounts: Vec<Mount>,
     access: Access,
+}
+
+pub(crate) struct ResolvedOperand {
+    pub path: VarvePath,
+    /// Without symbolic links. `None` unless the operand leads through a mount.
+    local_path: Option<PathBuf>,
+    is_mount_point: bool,
+}
+
+impl ResolvedOperand {
+    fn from_cluster_path(path: VarvePath) -> Self {
+        Self { path, local_path: None, is_mount_point: false }
+    }
+
+    /// A mount point names its mount's root, and not that directory's entry in the cluster.
+    pub(crate) fn get_entry_path(&self) -> VarvePath {
+        if self.is_mount_point { self.path.join_name(b".") } else { self.path.clone() }
+    }
 }
 
 /// One component of the local path that a walk has reached.
@@ -96,6 +117,8 @@ struct Level {
     /// `None` if it is not known to be a directory of the cluster.
     directory: Option<DirectoryHandle>,
     is_read_only: bool,
+    /// `None` outside the cluster.
+    mount_id: Option<u64>,
 }
 
 struct Walk<'a> {
@@ -111,27 +134,33 @@ struct Walk<'a> {
 
 impl OperandResolver {
     pub(crate) fn new(config_path: &Path, access: Access) -> anyhow::Result<Self> {
-        // A container may have a mount without its cluster file.
-        let read_cluster_id = |path: &Path| Some(ClusterConfig::load_file(path).ok()?.cluster_id);
-        let cluster_id = read_cluster_id(config_path);
         let convert_entry = |entry: MountTableEntry| {
             let is_varve = entry.config_path.is_some();
-            let is_same_cluster = entry.config_path.is_some_and(|path| {
-                path == config_path || cluster_id.is_some() && read_cluster_id(&path) == cluster_id
-            });
+            let is_own = entry
+                .config_path
+                .is_some_and(|path| is_same_cluster(config_path, &path) == Some(true));
             Mount {
+                id: entry.id,
                 mount_point: entry.mount_point,
                 is_varve,
-                cluster_root: is_same_cluster.then_some(entry.root),
+                cluster_root: is_own.then_some(entry.root),
                 is_read_only: entry.is_read_only,
             }
         };
-        Ok(Self { mounts: read_mount_table()?.into_iter().map(convert_entry).collect(), access })
+        let mounts = read_visible_mounts()?.into_iter().map(convert_entry).collect();
+        Ok(Self { config_path: config_path.into(), mounts, access })
+    }
+
+    /// Returns false only if the FUSE file system `device` is known not to be this cluster.
+    pub(crate) fn may_be_cluster_device(&self, device: u64) -> anyhow::Result<bool> {
+        let mount = read_mount_table()?.into_iter().find(|mount| mount.device == device);
+        let may_be_same = |path: PathBuf| is_same_cluster(&self.config_path, &path) != Some(false);
+        Ok(mount.is_none_or(|mount| mount.config_path.is_some_and(may_be_same)))
     }
 
     /// Returns a resolver for the paths that a changing command only inspects.
     pub(crate) fn with_read_access(&self) -> Self {
-        Self { mounts: self.mounts.clone(), access: Access::Read }
+        Self { access: Access::Read, ..self.clone() }
     }
 
     /// Returns the path of the inode that `operand` names. A trailing slash follows a link.
@@ -141,8 +170,18 @@ impl OperandResolver {
         operand: &Operand,
         symlinks: Symlinks,
     ) -> anyhow::Result<VarvePath> {
+        Ok(self.resolve_inode(client, operand, symlinks).await?.path)
+    }
+
+    /// Like [`Self::resolve_path`].
+    pub(crate) async fn resolve_inode(
+        &self,
+        client: &Client,
+        operand: &Operand,
+        symlinks: Symlinks,
+    ) -> anyhow::Result<ResolvedOperand> {
         let symlinks = if operand.0.0.ends_with(b"/") { Symlinks::Follow } else { symlinks };
-        Ok(self.resolve_operand(client, operand, symlinks).await?.0)
+        self.resolve_operand(client, operand, symlinks).await
     }
 
     /// Returns the path of the entry that `operand` names, which is to be made, moved or removed.
@@ -151,7 +190,7 @@ impl OperandResolver {
         client: &Client,
         operand: &Operand,
     ) -> anyhow::Result<VarvePath> {
-        Ok(self.resolve_operand(client, operand, Symlinks::NoFollow).await?.0)
+        Ok(self.resolve_operand(client, operand, Symlinks::NoFollow).await?.get_entry_path())
     }
 
     /// Returns the entries of `operand` and of each parent that it names, below any mount point.
@@ -160,51 +199,79 @@ impl OperandResolver {
         client: &Client,
         operand: &Operand,
     ) -> anyhow::Result<Vec<VarvePath>> {
-        let (path, is_mounted) = self.resolve_operand(client, operand, Symlinks::NoFollow).await?;
-        let mut paths = vec![path];
+        let entry = self.resolve_operand(client, operand, Symlinks::NoFollow).await?;
+        let mut paths = vec![entry.get_entry_path()];
         for parent in std::iter::successors(operand.0.split_last().0, |path| path.split_last().0) {
-            match self.resolve_operand(client, &Operand(parent), Symlinks::NoFollow).await? {
-                (path, is_parent_mounted) if is_parent_mounted == is_mounted && path.0 != b"/" => {
-                    paths.push(path);
-                }
-                _ => break,
+            let parent = self.resolve_operand(client, &Operand(parent), Symlinks::NoFollow).await?;
+            if parent.is_mount_point
+                || parent.local_path.is_some() != entry.local_path.is_some()
+                || parent.path.0 == b"/"
+            {
+                break;
             }
+            paths.push(parent.path);
         }
         Ok(paths)
     }
 
-    /// Returns the path in the cluster of `local_path`, if that is in one of its mounts.
-    pub(crate) async fn find_mounted_path(
+    /// Returns the paths in the cluster of the mount points below `operand`, unless their mounts
+    /// show the same directory and permit the access.
+    pub(crate) fn list_inner_mount_points(&self, operand: &ResolvedOperand) -> Vec<VarvePath> {
+        let convert_mount = |mount: &Mount| {
+            let suffix = mount.mount_point.strip_prefix(operand.local_path.as_ref()?).ok()?;
+            let path = operand.path.join_name(suffix.as_os_str().as_bytes());
+            let is_equivalent = mount.cluster_root.as_deref()
+                == Some(Path::new(OsStr::from_bytes(&path.0)))
+                && (!mount.is_read_only || self.access == Access::Read);
+            (!is_equivalent && !suffix.as_os_str().is_empty()).then_some(path)
+        };
+        self.mounts.iter().filter_map(convert_mount).collect()
+    }
+
+    /// Returns the paths in the cluster of `local_path`, if that is in one of its mounts, and of the
+    /// mounts below it.
+    pub(crate) async fn list_mounted_paths(
         &self,
         client: &Client,
         local_path: &Path,
-    ) -> anyhow::Result<Option<VarvePath>> {
-        let Ok(real_path) = local_path.canonicalize() else { return Ok(None) };
-        match self
-            .with_read_access()
-            .resolve_operand(client, &real_path.into_os_string().into(), Symlinks::NoFollow)
-            .await
-        {
-            Err(error) if error.is::<OutsideCluster>() => Ok(None),
-            result => result.map(|(path, is_mounted)| is_mounted.then_some(path)),
+    ) -> anyhow::Result<Vec<VarvePath>> {
+        let Ok(real_path) = local_path.canonicalize() else { return Ok(Vec::new()) };
+        // A link is copied, and not followed.
+        let has_subtree = !local_path.is_symlink();
+        let inner_mounts = self
+            .mounts
+            .iter()
+            .filter(|mount| has_subtree && mount.mount_point.starts_with(&real_path));
+        let roots = inner_mounts.filter_map(|mount| mount.cluster_root.as_ref());
+        let mut paths: Vec<_> =
+            roots.map(|root| VarvePath(root.as_os_str().as_bytes().into())).collect();
+        let operand = real_path.into_os_string().into();
+        match self.with_read_access().resolve_operand(client, &operand, Symlinks::NoFollow).await {
+            Err(error) if error.is::<OutsideCluster>() => {}
+            result => paths.extend(result.map(|it| it.local_path.and(Some(it.path)))?),
         }
+        Ok(paths)
     }
 
-    /// Also returns whether `operand` leads through a mount.
-    async fn resolve_operand(
+    pub(crate) async fn resolve_operand(
         &self,
         client: &Client,
         operand: &Operand,
         symlinks: Symlinks,
-    ) -> anyhow::Result<(VarvePath, bool)> {
+    ) -> anyhow::Result<ResolvedOperand> {
         let text = match operand.0.0.strip_prefix(CLUSTER_PREFIX) {
-            Some([]) => return Ok((VarvePath(b"/".into()), false)),
-            Some(text @ [b'/', ..]) => return Ok((VarvePath(text.into()), false)),
+            Some([]) => return Ok(ResolvedOperand::from_cluster_path(VarvePath(b"/".into()))),
+            Some(text @ [b'/', ..]) => {
+                return Ok(ResolvedOperand::from_cluster_path(VarvePath(text.into())));
+            }
             text => text.unwrap_or(&operand.0.0),
         };
         let is_absolute = text.starts_with(b"/");
         if text.is_empty() || is_absolute && !self.mounts.iter().any(|mount| mount.is_varve) {
-            return Ok((self.accept_bare_path(client, text).await?, false));
+            return self
+                .accept_bare_path(client, text)
+                .await
+                .map(ResolvedOperand::from_cluster_path);
         }
         let mut walk = Walk {
             mounts: &self.mounts,
@@ -222,7 +289,10 @@ impl OperandResolver {
         walk.follow_path(text, symlinks).await?;
         let Some(Level { cluster_path: Some(path), is_read_only, .. }) = walk.levels.pop() else {
             ensure!(is_absolute && !walk.has_entered_varve, OutsideCluster(walk.local_path));
-            return Ok((self.accept_bare_path(client, text).await?, false));
+            return self
+                .accept_bare_path(client, text)
+                .await
+                .map(ResolvedOperand::from_cluster_path);
         };
         ensure!(!is_read_only || self.access == Access::Read, Error::from(Errno::EROFS));
         // These endings require a directory, and `.` and `..` name no entry.
@@ -231,7 +301,8 @@ impl OperandResolver {
             _ if text.ends_with(b"/") => path.join_name(b""),
             _ => path,
         };
-        Ok((path, true))
+        let is_mount_point = self.mounts.iter().any(|mount| mount.mount_point == walk.local_path);
+        Ok(ResolvedOperand { path, local_path: Some(walk.local_path), is_mount_point })
     }
 
     /// Takes an absolute path outside the mounts for one in the cluster, unless the user may mean
@@ -343,6 +414,7 @@ impl Walk<'_> {
             cluster_path: Some(path),
             directory,
             is_read_only: mount.is_read_only,
+            mount_id: Some(mount.id),
         });
         self.check_same_directory(&mount.mount_point)
     }
@@ -356,15 +428,18 @@ impl Walk<'_> {
     }
 
     /// The kernel keeps the old path of a working directory or a bind mount that another node has
-    /// moved, and that path may now name another directory.
+    /// moved or a mount has covered, and that path may now name another directory.
     fn check_same_directory(&self, local_path: &Path) -> anyhow::Result<()> {
-        let Level { cluster_path, directory, .. } = self.get_level();
-        if cluster_path.is_none() || *directory == Some(self.client.get_root()) {
+        let Level { directory, mount_id: Some(mount_id), .. } = *self.get_level() else {
             return Ok(());
-        }
-        let inode = statx(CWD, local_path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?.stx_ino;
+        };
+        let status =
+            statx(CWD, local_path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::MNT_ID)?;
+        let is_same = |directory: DirectoryHandle| {
+            directory == self.client.get_root() || directory.inode.0 == status.stx_ino
+        };
         ensure!(
-            directory.is_some_and(|directory| directory.inode.0 == inode),
+            status.stx_mnt_id == mount_id && directory.is_some_and(is_same),
             "the directory {:?} has been moved, or cannot be reached by that path",
             self.local_path
         );

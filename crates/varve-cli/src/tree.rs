@@ -1,12 +1,14 @@
 //! Parallel traversal of directory trees, and the commands that are built on it.
 //!
 //! Each directory is listed at one instant, but the tree as a whole is not. An entry that
-//! disappears during the walk is skipped. Other refusals are reported and the walk continues; a
-//! retryable error ends it.
+//! disappears during the walk is skipped, as is a moved one if the command changes entries. Other
+//! refusals are reported and the walk continues; a retryable error ends it.
 
+mod directory;
 pub(crate) mod du;
 pub(crate) mod find;
 mod output;
+mod spool;
 mod visitor;
 
 use std::io::IsTerminal;
@@ -15,24 +17,26 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
-use varve_client::{Client, DirectoryReader, Error, Symlinks};
-use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Node};
+use varve_client::{Client, Error, Symlinks};
+use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Name, Node};
 
-use self::visitor::{Directory, Location, Origin};
+pub(crate) use self::directory::Directory;
+use self::spool::ListingSpool;
+use self::visitor::Origin;
 pub(crate) use self::visitor::{Entry, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
 use crate::operand::{Access, Operand, OperandResolver};
+use crate::text::VarvePath;
 
 const MAX_WORKER_COUNT: usize = 8;
 /// Directories that are read at the same time.
 const MAX_OPEN_DIRECTORY_COUNT: usize = 4096;
-/// Those of them that have several batches. Each holds up to two pages per stripe.
+/// Those of them that have several batches. Each has a [`ListingSpool`].
 const MAX_LARGE_DIRECTORY_COUNT: usize = 64;
 /// Entries that one task visits together.
 const BATCH_ENTRY_COUNT: usize = 512;
@@ -44,7 +48,7 @@ const TASKS_PER_ADDED_WORKER: usize = 32;
 enum Listing<'a> {
     /// At most one batch.
     Small(Vec<DirectoryEntry>),
-    Large(Box<DirectoryReader>, SemaphorePermit<'a>),
+    Large(Box<ListingSpool>, SemaphorePermit<'a>),
 }
 
 pub(crate) struct TreeWalker<V> {
@@ -77,6 +81,21 @@ pub(crate) fn walk_paths<V: Visitor>(
         }
         Ok(walker.failures.get_exit_code())
     })
+}
+
+/// Returns what `path` leads to, and its entry if the last component names it directly.
+async fn resolve_with_entry(
+    client: &Client,
+    path: &VarvePath,
+    symlinks: Symlinks,
+) -> Result<(Node, Option<(DirectoryHandle, Name)>), Error> {
+    if !matches!(path.split_last().1, b"" | b"." | b"..") {
+        let (parent, name) = client.resolve_parent(path).await?;
+        if let node @ Node::Directory(_) = client.lookup_at(parent, name.clone()).await? {
+            return Ok((node, Some((parent, name))));
+        }
+    }
+    Ok((client.resolve_path(path, symlinks).await?, None))
 }
 
 /// Shows the count of entries and their rate on stderr, if that is a terminal.
@@ -131,40 +150,57 @@ impl<V: Visitor> TreeWalker<V> {
     ) -> anyhow::Result<bool> {
         let client = &self.workers[0].client;
         let resolve_node = async {
-            let path = resolver.resolve_path(client, operand, symlinks).await?;
-            anyhow::Ok((client.resolve_path(&path, symlinks).await?, path))
+            let resolved = resolver.resolve_inode(client, operand, symlinks).await?;
+            let (node, entry) = resolve_with_entry(client, &resolved.path, symlinks).await?;
+            let mut directory = None;
+            if let (Node::Directory(handle), 1..) = (node, self.visitor.get_max_depth()) {
+                let mount_paths = resolver.list_inner_mount_points(&resolved);
+                directory = Some(
+                    Directory::from_operand(client, operand, handle, entry, &mount_paths).await?,
+                );
+            }
+            anyhow::Ok((node, resolved.path, directory))
         };
         let result = resolve_node.await.with_context(|| format!("cannot access '{operand}'"));
-        let Some((node, path)) = self.check_result(result) else {
+        let Some((node, path, directory)) = self.check_result(result) else {
             return Ok(false);
         };
         self.visit_batch(client, vec![Entry { node, origin: Origin::Operand(operand, &path) }])
             .await?;
-        if let (Node::Directory(handle), 1..) = (node, self.visitor.get_max_depth()) {
-            self.walk_directory(operand, handle).await?;
+        if let Some(directory) = directory {
+            self.walk_directory(directory).await?;
         }
         Ok(true)
     }
 
-    /// Visits everything below the directory `handle`.
+    /// Visits everything below `top`. After an error, the changes in progress still finish.
     pub(crate) async fn walk_directory(
         self: &Arc<Self>,
-        operand: &Operand,
-        handle: DirectoryHandle,
+        top: Arc<Directory>,
     ) -> anyhow::Result<()> {
         // A stack, so that the count of waiting directories grows with depth rather than size.
-        let mut stack = vec![Directory::new(handle, Location::Operand(operand.clone()))];
-        let mut tasks = JoinSet::new();
+        let mut stack = vec![top.clone()];
+        let (mut tasks, mut outcome) = (JoinSet::new(), Ok(()));
         loop {
             while tasks.len() < MAX_OPEN_DIRECTORY_COUNT
+                && outcome.is_ok()
                 && let Some(directory) = stack.pop()
             {
                 let index = self.select_worker();
-                let task = self.clone().process_directory(index, directory);
+                let task = self.clone().process_directory(index, directory, top.depth);
                 tasks.spawn_on(task, &self.workers[index].runtime);
             }
-            let Some(result) = tasks.join_next().await else { return Ok(()) };
-            stack.append(&mut result??);
+            let Some(result) = tasks.join_next().await else { return outcome };
+            match result? {
+                Ok(mut subdirectories) => stack.append(&mut subdirectories),
+                Err(error) => {
+                    top.tree.is_stopped.store(true, Ordering::Relaxed);
+                    outcome = outcome.and(Err(error));
+                    if !self.visitor.is_changing() {
+                        return outcome;
+                    }
+                }
+            }
         }
     }
 
@@ -178,104 +214,107 @@ impl<V: Visitor> TreeWalker<V> {
         self: Arc<Self>,
         worker_index: usize,
         directory: Arc<Directory>,
+        top_depth: usize,
     ) -> anyhow::Result<Vec<Arc<Directory>>> {
         let client = &self.workers[worker_index].client;
         let mut subdirectories = Vec::new();
-        let result = match self.open_directory(client, directory.handle).await {
+        match self.open_directory(client, directory.handle).await? {
             Ok(Listing::Small(entries)) => {
-                self.add_subdirectories(&directory, &entries, &mut subdirectories);
                 let _permit = self.entry_permits.acquire_many(entries.len() as u32).await?;
-                self.visit_entries(client, &directory, &entries).await?;
-                Ok(())
+                subdirectories = self.visit_entries(client, &directory, entries).await?;
             }
-            Ok(Listing::Large(reader, _permit)) => {
-                Box::pin(self.distribute_entries(&directory, *reader, &mut subdirectories)).await?
+            Ok(Listing::Large(spool, _permit)) => {
+                subdirectories = Box::pin(self.distribute_entries(&directory, *spool)).await?;
             }
-            Err(error) => Err(error),
-        };
-        if !self
-            .check_call(result, || format!("cannot read directory '{}'", directory.create_path()))?
-        {
-            directory.has_failure.store(true, Ordering::Relaxed);
+            Err(error) => {
+                let describe_call =
+                    || format!("cannot read directory '{}'", directory.create_path());
+                let is_skipped = self.check_call(Err(error), describe_call)?;
+                directory.has_failure.fetch_or(!is_skipped, Ordering::Relaxed);
+            }
         }
         directory.pending_count.fetch_add(subdirectories.len(), Ordering::Relaxed);
-        self.leave_finished_directories(client, directory).await?;
+        self.leave_finished_directories(client, directory, top_depth).await?;
         Ok(subdirectories)
     }
 
+    /// The inner error is the listing's.
     async fn open_directory(
         &self,
         client: &Client,
         handle: DirectoryHandle,
-    ) -> Result<Listing<'_>, Error> {
-        let reader = client.read_directory_of(handle).await?.into_resumable();
+    ) -> anyhow::Result<Result<Listing<'_>, Error>> {
+        let reader = match client.read_directory_of(handle).await {
+            Ok(reader) => reader,
+            Err(error) => return Ok(Err(error)),
+        };
         if reader.get_attributes().size <= BATCH_ENTRY_COUNT as u64 {
-            return Ok(Listing::Small(reader.collect_entries().await?));
+            return Ok(reader.collect_entries().await.map(Listing::Small));
         }
-        if let Ok(permit) = self.large_directory_permits.try_acquire() {
-            return Ok(Listing::Large(reader.into(), permit));
-        }
-        // The servers would drop a snapshot that waits for long.
-        drop(reader);
-        let permit = self.large_directory_permits.acquire().await.expect("it is never closed");
-        Ok(Listing::Large(client.read_directory_of(handle).await?.into_resumable().into(), permit))
-    }
-
-    fn add_subdirectories(
-        &self,
-        directory: &Arc<Directory>,
-        entries: &[DirectoryEntry],
-        subdirectories: &mut Vec<Arc<Directory>>,
-    ) {
-        let is_descending = directory.depth + 1 < self.visitor.get_max_depth();
-        for DirectoryEntry { name, node } in entries {
-            if let (&Node::Directory(handle), true) = (node, is_descending) {
-                let location = Location::Child(directory.clone(), name.clone());
-                subdirectories.push(Directory::new(handle, location));
+        let (reader, permit) = match self.large_directory_permits.try_acquire() {
+            Ok(permit) => (Ok(reader), permit),
+            Err(_) => {
+                // The servers would drop a snapshot that waits for long.
+                drop(reader);
+                let permit = self.large_directory_permits.acquire().await?;
+                (client.read_directory_of(handle).await, permit)
             }
-        }
+        };
+        let result = Box::pin(ListingSpool::read_directory(client, handle, reader)).await?;
+        Ok(result.map(|spool| Listing::Large(spool.into(), permit)))
     }
 
-    /// Spreads a large directory's batches over the workers. The inner error is the listing's.
+    /// Spreads a large directory's batches over the workers, and returns its subdirectories.
     async fn distribute_entries(
         self: &Arc<Self>,
         directory: &Arc<Directory>,
-        reader: DirectoryReader,
-        subdirectories: &mut Vec<Arc<Directory>>,
-    ) -> anyhow::Result<Result<(), Error>> {
-        let (mut chunks, mut batches) = (reader.try_chunks(BATCH_ENTRY_COUNT), JoinSet::new());
-        let listing_result = loop {
-            let entries = match chunks.next().await {
-                Some(Ok(entries)) => entries,
-                Some(Err(error)) => break Err(error.1),
-                None => break Ok(()),
-            };
-            self.add_subdirectories(directory, &entries, subdirectories);
+        mut spool: ListingSpool,
+    ) -> anyhow::Result<Vec<Arc<Directory>>> {
+        let (mut batches, mut results) = (JoinSet::new(), Vec::new());
+        while !directory.tree.is_stopped.load(Ordering::Relaxed)
+            && let Some(entries) = spool.read_batch()?
+        {
             let permit =
                 self.entry_permits.clone().acquire_many_owned(entries.len() as u32).await?;
             let (walker, directory, index) =
                 (self.clone(), directory.clone(), self.select_worker());
             let task = async move {
                 let _permit = permit;
-                walker.visit_entries(&walker.workers[index].client, &directory, &entries).await
+                let result =
+                    walker.visit_entries(&walker.workers[index].client, &directory, entries).await;
+                directory.tree.is_stopped.fetch_or(result.is_err(), Ordering::Relaxed);
+                result
             };
             batches.spawn_on(task, &self.workers[index].runtime);
             while let Some(result) = batches.try_join_next() {
-                result??;
+                results.push(result?);
             }
-        };
-        while let Some(result) = batches.join_next().await {
-            result??;
         }
-        Ok(listing_result)
+        results.extend(batches.join_all().await);
+        Ok(results.into_iter().collect::<anyhow::Result<Vec<_>>>()?.concat())
     }
 
+    /// Returns the subdirectories among `entries` that are to be walked.
     async fn visit_entries(
         &self,
         client: &Client,
-        directory: &Directory,
-        entries: &[DirectoryEntry],
-    ) -> anyhow::Result<()> {
+        directory: &Arc<Directory>,
+        mut entries: Vec<DirectoryEntry>,
+    ) -> anyhow::Result<Vec<Arc<Directory>>> {
+        self.visitor.wait_for_capacity().await;
+        if entries.is_empty() || !self.is_still_walked(client, directory).await? {
+            return Ok(Vec::new());
+        }
+        for (_, name) in directory.tree.mount_points.iter().filter(|it| it.0 == directory.handle) {
+            if entries.extract_if(.., |entry| entry.name == *name).next().is_some() {
+                let path = directory.create_path().join_name(name.as_bytes());
+                self.check_result::<()>(Err(anyhow!(
+                    "cannot {} '{path}': it is a mount point",
+                    V::VERB
+                )));
+                directory.has_failure.store(true, Ordering::Relaxed);
+            }
+        }
         let batch: Vec<_> = (entries.iter())
             .map(|entry| Entry {
                 node: entry.node,
@@ -285,7 +324,44 @@ impl<V: Visitor> TreeWalker<V> {
         if !self.visit_batch(client, batch).await? {
             directory.has_failure.store(true, Ordering::Relaxed);
         }
-        Ok(())
+        let is_descending = directory.depth + 1 < self.visitor.get_max_depth();
+        let create_child = |entry: DirectoryEntry| match entry.node {
+            Node::Directory(handle) if is_descending => {
+                Some(directory.create_child(entry.name, handle))
+            }
+            _ => None,
+        };
+        Ok(entries.into_iter().filter_map(create_child).collect())
+    }
+
+    /// Returns false if the walk has ended, or would change a `directory` that has left the tree.
+    async fn is_still_walked(
+        &self,
+        client: &Client,
+        directory: &Directory,
+    ) -> anyhow::Result<bool> {
+        if directory.tree.is_stopped.load(Ordering::Relaxed) {
+            return Ok(false);
+        } else if !self.visitor.is_changing() {
+            return Ok(true);
+        }
+        let Err(error) = directory.check_location(client).await else { return Ok(true) };
+        let error = Self::classify_error(client, Node::Directory(directory.handle), error).await;
+        let describe_call = || format!("cannot {} '{}'", V::VERB, directory.create_path());
+        let is_skipped = self.check_call(Err(error), describe_call)?;
+        directory.has_failure.fetch_or(!is_skipped, Ordering::Relaxed);
+        Ok(false)
+    }
+
+    /// Turns `ENOENT` into `ESTALE` if `node` still exists elsewhere, and the visitor reports that.
+    async fn classify_error(client: &Client, node: Node, error: Error) -> Error {
+        if !V::REPORTS_MOVES || error != Errno::ENOENT {
+            return error;
+        }
+        match client.get_attributes_of(node).await {
+            Ok(attributes) if attributes.link_count == 0 => error,
+            result => result.err().unwrap_or(Errno::ESTALE.into()),
+        }
     }
 
     /// Returns whether no visit failed.
@@ -303,32 +379,41 @@ impl<V: Visitor> TreeWalker<V> {
         self.progress.inc(entries.len() as u64);
         let (mut outputs, mut is_complete) = (Vec::with_capacity(entries.len()), true);
         for (entry, result) in entries.into_iter().zip(results) {
-            let result = result.map(|output| outputs.push((entry, output)));
-            is_complete &= self
-                .check_call(result, || format!("cannot {} '{}'", V::VERB, entry.create_path()))?;
+            match result {
+                Ok(output) => outputs.push((entry, output)),
+                Err(error) => {
+                    let error = Box::pin(Self::classify_error(client, entry.node, error)).await;
+                    let describe_call = || format!("cannot {} '{}'", V::VERB, entry.create_path());
+                    is_complete &= self.check_call(Err(error), describe_call)?;
+                }
+            }
         }
         self.visitor.finish_batch(outputs)?;
         Ok(is_complete)
     }
 
-    /// Leaves `directory` if nothing in it is pending, and then likewise its ancestors.
+    /// Leaves `directory` if nothing in it is pending, and likewise its ancestors below `top_depth`.
     async fn leave_finished_directories(
         &self,
         client: &Client,
         mut directory: Arc<Directory>,
+        top_depth: usize,
     ) -> anyhow::Result<()> {
-        while directory.pending_count.fetch_sub(1, Ordering::AcqRel) == 1
-            && let Location::Child(parent, name) = directory.location.clone()
+        while V::REMOVES_DIRECTORIES
+            && directory.pending_count.fetch_sub(1, Ordering::AcqRel) == 1
+            && directory.depth > top_depth
+            && let Some((parent, name)) = directory.parent.clone()
         {
-            let node = Node::Directory(directory.handle);
-            let entry = Entry { node, origin: Origin::Listing(&parent, &name) };
-            let is_complete = !directory.has_failure.load(Ordering::Relaxed) && {
-                let result = self.visitor.leave_directory(client, entry).await;
-                self.check_call(result, || {
-                    format!("cannot {} '{}'", V::VERB, directory.create_path())
-                })?
-            };
-            parent.has_failure.fetch_or(!is_complete, Ordering::Relaxed);
+            if directory.has_failure.load(Ordering::Relaxed) {
+                parent.has_failure.store(true, Ordering::Relaxed);
+            } else if self.is_still_walked(client, &parent).await? {
+                let removal = parent.create_removal(name, Some(Node::Directory(directory.handle)));
+                let is_complete = self
+                    .check_call(client.change(removal).await.map(drop), || {
+                        format!("cannot {} '{}'", V::VERB, directory.create_path())
+                    })?;
+                parent.has_failure.fetch_or(!is_complete, Ordering::Relaxed);
+            }
             directory = parent;
         }
         Ok(())

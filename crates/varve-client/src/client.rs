@@ -212,7 +212,12 @@ impl Client {
 
     /// Applies `change` at most once, retrying under one request ID until the timeout.
     pub async fn change(&self, change: Change) -> Result<Changed, Error> {
-        self.change_until(change, self.compute_deadline()).await
+        match change {
+            Change::SetAttributes { node, changes } => {
+                Box::pin(self.set_attributes_of(node, changes)).await
+            }
+            change => self.change_until(change, self.compute_deadline()).await,
+        }
     }
 
     /// Performs the linearizable read `query`: from the cache, or else retrying until the timeout.
@@ -223,8 +228,8 @@ impl Client {
     /// Returns the result of `query` if valid leases determine it. It never sends the query.
     #[inline]
     pub fn query_cache(&self, query: &Query) -> Option<Result<QueryOutput, Errno>> {
-        let caller = self.get_effective_credentials();
-        self.get_engine().read_cache(|cache| cache.answer_query(&caller, query))
+        self.get_engine()
+            .read_cache(|cache| cache.answer_query(&self.get_effective_credentials(), query))
     }
 
     /// Sets the function that is called when a server revokes a cached entry or stripe.

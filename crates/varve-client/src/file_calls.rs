@@ -9,6 +9,7 @@ use varve_proto::{
 
 use crate::data_engine::DataEngine;
 use crate::file::{self, DataService};
+use crate::path_change::Resolver;
 use crate::{Client, Error, File, OpenOptions, Symlinks};
 
 /// Sums over the data servers that are connected.
@@ -41,7 +42,7 @@ impl Client {
 
     /// Creates the regular file at `path`, exclusively, and opens it for reading and writing.
     pub async fn create_and_open(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<File, Error> {
-        let (parent, name) = self.resolve_parent(path).await?;
+        let (parent, name) = Resolver::new(self).resolve_new_file(path.as_ref(), true).await?;
         Ok(self.create_open_file(parent, name, mode, OpenOptions::READ_WRITE).await?.0)
     }
 

@@ -220,11 +220,17 @@ impl Client {
         }
     }
 
+    /// Returns whether root squash is known to apply to this client.
+    #[inline]
+    pub fn has_root_squash(&self) -> bool {
+        self.get_engine().has_root_squash()
+    }
+
     /// Returns the identity that servers check permissions against.
     #[inline]
     pub fn get_effective_credentials(&self) -> Cow<'_, Credentials> {
-        let root_squash = self.get_engine().get_config().root_squash;
-        let squashed_credentials = root_squash.then(|| self.credentials.squash_root()).flatten();
+        let squashed_credentials =
+            self.has_root_squash().then(|| self.credentials.squash_root()).flatten();
         squashed_credentials.map_or(Cow::Borrowed(&self.credentials), Cow::Owned)
     }
 

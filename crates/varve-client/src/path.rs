@@ -104,10 +104,7 @@ impl Client {
             Err(Error::Errno(Errno::ENOENT)) => {}
             result => return result,
         }
-        let last_index = path.iter().rposition(|&byte| byte != b'/').unwrap_or(0);
-        for end in (1..last_index).filter(|&end| path[end] == b'/' && path[end - 1] != b'/') {
-            self.ensure_directory(&path[..end], mode | 0o300, LayoutRequest::Default).await?;
-        }
+        Walk::new(self, path, None)?.create_ancestors(mode | 0o300).await?;
         self.ensure_directory(path, mode, layout).await
     }
 

@@ -201,7 +201,7 @@ impl<'a> Resolver<'a> {
     }
 
     #[inline]
-    async fn resolve_new_file(
+    pub(crate) async fn resolve_new_file(
         &mut self,
         path: &[u8],
         is_open_call: bool,

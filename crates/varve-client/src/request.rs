@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use varve_proto::{Change, Credentials, RequestId};
 
 use crate::engine::{CallRequest, CallResponse};
+use crate::file::finish_attribute_change;
 use crate::{Changed, Client, Error};
 
 /// A change with its request ID. Any process can submit it any number of times: it is applied at
@@ -47,9 +48,25 @@ impl Client {
     /// shard had applied no submission when it refused this one.
     pub async fn submit_request(&self, request: &Request) -> Result<Changed, Error> {
         self.check_cluster(request)?;
+        if let Change::SetAttributes { node, .. } = request.change
+            && let Ok(service) = self.get_data_service()
+        {
+            // A later commit of this client's writes would overwrite the time or the mode.
+            Box::pin(service.sync_file(self, node.get_inode()))
+                .await
+                .map_err(Error::into_not_applied)?;
+        }
         let call = CallRequest::Submit { change: request.change.clone(), id: request.id };
         let client = self.with_credentials(request.credentials.clone());
-        client.run_change_call(call, self.compute_deadline(), CallResponse::into_changed).await
+        let changed = client
+            .run_change_call(call, self.compute_deadline(), CallResponse::into_changed)
+            .await?;
+        match request.change {
+            Change::SetAttributes { node, .. } => {
+                finish_attribute_change(self, node, changed).await
+            }
+            _ => Ok(changed),
+        }
     }
 
     /// Lets the shard discard the stored result. Later submissions give [`Error::Expired`].

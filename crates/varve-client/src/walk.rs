@@ -6,8 +6,8 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use varve_proto::limits::{MAX_PATH_BYTES, MAX_SYMLINK_DEPTH};
 use varve_proto::{
-    Attributes, CapabilitySet, DirectoryHandle, Errno, FileHandle, FileKind, MonotonicTime, Name,
-    Node, Query,
+    Attributes, CapabilitySet, DirectoryHandle, Errno, FileHandle, FileKind, LayoutRequest,
+    MonotonicTime, Name, Node, Query,
 };
 
 use crate::handle::{extract_attributes, extract_bytes, extract_permissions};
@@ -41,6 +41,8 @@ pub(crate) struct Walk<'a> {
     /// The directories that led to `directory`, without the root, for `..`.
     ancestors: SmallVec<[DirectoryHandle; 4]>,
     symlink_count: usize,
+    /// How many bytes at the end of `path` are the caller's, and not those of a link.
+    caller_byte_count: usize,
     /// Shared by all calls of the operation. The first cache read sets it if it is unset.
     deadline: Option<MonotonicTime>,
 }
@@ -67,6 +69,7 @@ impl<'a> Walk<'a> {
                 directory: client.get_root(),
                 ancestors: SmallVec::new(),
                 symlink_count: 0,
+                caller_byte_count: path.len(),
                 deadline,
             }),
             _ => Err(Errno::ENAMETOOLONG),
@@ -96,6 +99,31 @@ impl<'a> Walk<'a> {
             Box::pin(self.check_search_permission()).await?;
         }
         Ok(last)
+    }
+
+    /// Creates the missing directories before the last component, in one pass over the path.
+    pub(crate) async fn create_ancestors(&mut self, mode: u16) -> Result<(), Error> {
+        let mut last_remaining_bytes = None;
+        loop {
+            match self.resolve_parent().await {
+                Err(Error::Errno(Errno::ENOENT)) => {}
+                result => return result.map(drop),
+            }
+            let remaining_bytes = self.path.len() - self.component.start;
+            if remaining_bytes > self.caller_byte_count {
+                // The caller's component is a dangling symbolic link.
+                return Err(Errno::EEXIST.into());
+            }
+            let is_repeated =
+                last_remaining_bytes.replace(remaining_bytes) == Some(remaining_bytes);
+            let (LastComponent::Name(name), false) = (self.parse_component()?, is_repeated) else {
+                return Err(Errno::ENOENT.into());
+            };
+            match self.client.mkdir_at(self.directory, name, mode, LayoutRequest::Default).await {
+                Ok(_) | Err(Error::Errno(Errno::EEXIST)) => self.deadline = None,
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// Resolves the whole path.
@@ -295,6 +323,7 @@ impl<'a> Walk<'a> {
             }
             Some(_) => {}
         }
+        self.caller_byte_count = self.caller_byte_count.min(self.path.len() - self.component.end);
         path.extend_from_slice(&self.path[self.component.end..]);
         self.component = find_component(&path, 0);
         self.path = path.into();

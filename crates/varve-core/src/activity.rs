@@ -115,6 +115,8 @@ fn get_change_directory(change: &Change) -> Option<InodeId> {
         | Change::Link { parent, .. }
         | Change::LinkEntry { target_parent: parent, .. }
         | Change::Unlink { parent, .. }
+        | Change::RemoveEntry { parent, .. }
+        | Change::ReplaceWithLink { parent, .. }
         | Change::Rmdir { parent, .. }
         | Change::Rename { source_parent: parent, .. }
         | Change::Exchange { source_parent: parent, .. } => Some(parent.inode),

@@ -25,6 +25,11 @@ impl CallerPolicy {
         self.administrators.remove(&connection);
     }
 
+    #[inline]
+    pub(crate) fn is_squashing_root(&self, connection: ConnectionId) -> bool {
+        self.root_squash && !self.administrators.contains(&connection)
+    }
+
     /// Checks the credentials that a client asserts, and applies root squash to them. Transaction
     /// records carry the result, so all participants check the same identity.
     #[inline]
@@ -45,9 +50,8 @@ impl CallerPolicy {
             let name = "the count of a user namespace's ID ranges";
             return Err(ProtocolError::LimitExceeded { name, value, limit: MAX_ID_RANGE_COUNT });
         }
-        if self.root_squash
+        if self.is_squashing_root(connection)
             && let Some(squashed_caller) = caller.squash_root()
-            && !self.administrators.contains(&connection)
         {
             *caller = squashed_caller;
         }

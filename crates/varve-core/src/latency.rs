@@ -53,9 +53,14 @@ impl RequestTimer {
         let operation = match change {
             Change::Create { .. } => Operation::Create,
             Change::Mkdir { .. } => Operation::Mkdir,
-            Change::Link { .. } | Change::LinkEntry { .. } => Operation::Link,
-            Change::Unlink { .. } => Operation::Unlink,
-            Change::Rmdir { .. } => Operation::Rmdir,
+            Change::Link { .. } | Change::LinkEntry { .. } | Change::ReplaceWithLink { .. } => {
+                Operation::Link
+            }
+            Change::Rmdir { .. }
+            | Change::RemoveEntry {
+                expected_node: Some(varve_proto::Node::Directory(_)), ..
+            } => Operation::Rmdir,
+            Change::Unlink { .. } | Change::RemoveEntry { .. } => Operation::Unlink,
             Change::Rename { .. } | Change::Exchange { .. } => Operation::Rename,
             Change::SetAttributes { .. }
             | Change::Data { change: DataChange::SetAttributes { .. }, .. } => {

@@ -75,6 +75,8 @@ pub(crate) async fn list_xattrs(
         let client = client.with_credentials(caller.read_primary_credentials()?);
         names = client.list_xattrs_of(node).await?;
     }
+    // A client of the library may have stored it, but `get_xattr` never returns it.
+    names.retain(|name| name != CAPABILITY_NAME);
     Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
 }
 

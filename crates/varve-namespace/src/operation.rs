@@ -36,6 +36,12 @@ impl<'a> Planner<'a> {
             }
             Change::Unlink { parent, name } => self.plan_remove(parent, name, false),
             Change::Rmdir { parent, name } => self.plan_remove(parent, name, true),
+            Change::RemoveEntry { parent, name, expected_node, expected_grandparent } => {
+                self.plan_conditional_remove(parent, name, *expected_node, *expected_grandparent)
+            }
+            Change::ReplaceWithLink { parent, name, link } => {
+                self.plan_replacing_link(parent, name, link)
+            }
             Change::Rename {
                 source_parent,
                 source_name,

@@ -39,6 +39,8 @@ impl PrefetchKeys {
             | Change::Mkdir { parent, name, .. }
             | Change::Link { parent, name, .. }
             | Change::Unlink { parent, name }
+            | Change::RemoveEntry { parent, name, .. }
+            | Change::ReplaceWithLink { parent, name, .. }
             | Change::Rmdir { parent, name } => self.add_entry(parent, name),
             Change::Rename { source_parent, source_name, target_parent, target_name, .. }
             | Change::Exchange { source_parent, source_name, target_parent, target_name }

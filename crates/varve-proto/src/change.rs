@@ -162,6 +162,30 @@ pub enum Change {
         target_parent: DirectoryHandle,
         target_name: Name,
     },
+    /// An `Unlink` or `Rmdir` that gives `ENOENT` unless its conditions hold.
+    RemoveEntry {
+        parent: DirectoryHandle,
+        name: Name,
+        /// What the entry must name. `None` accepts any file, as `Unlink` does.
+        expected_node: Option<Node>,
+        /// The directory that must hold `parent`. Only the home of `parent` knows that, so its
+        /// other stripes do not check it.
+        expected_grandparent: Option<InodeId>,
+    },
+    /// Makes a link, and replaces a file that has its name.
+    ReplaceWithLink {
+        parent: DirectoryHandle,
+        name: Name,
+        link: NewLink,
+    },
+}
+
+/// What [`Change::ReplaceWithLink`] makes.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NewLink {
+    Hard(FileHandle),
+    /// With the link's contents.
+    Symbolic(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 impl Change {
@@ -173,6 +197,8 @@ impl Change {
             | Self::Link { parent, name, .. }
             | Self::Unlink { parent, name }
             | Self::Rmdir { parent, name }
+            | Self::RemoveEntry { parent, name, .. }
+            | Self::ReplaceWithLink { parent, name, .. }
             | Self::Rename { source_parent: parent, source_name: name, .. }
             | Self::Exchange { source_parent: parent, source_name: name, .. }
             | Self::LinkEntry { source_parent: parent, source_name: name, .. } => {

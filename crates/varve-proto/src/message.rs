@@ -135,4 +135,7 @@ pub enum ShardMessage {
         update: LeaseUpdate,
     },
     Notice(Notice),
+    /// Precedes `Attached` if root squash applies to the connection, so that the client's cache
+    /// applies it too.
+    RootSquashed,
 }

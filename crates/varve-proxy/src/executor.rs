@@ -6,9 +6,10 @@ use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 use varve_client::proxy::{ProxyCall, ProxyOutput, ProxyReply};
-use varve_client::{Client, Error};
+use varve_client::{Client, Error, OpenOptions};
 use varve_proto::{
-    Change, DirectoryHandle, Errno, ListingId, Name, Node, Query, QueryOutput, ShardSet,
+    ACCESS_EXECUTE, Change, DataState, DirectoryHandle, Errno, ListingId, Name, Node, Query,
+    QueryOutput, ShardSet,
 };
 
 use crate::ProxyServer;
@@ -105,6 +106,14 @@ impl<'a> Executor<'a> {
                     QueryOutput::Attributes(attributes) => {
                         *attributes = client.complete_attributes(*attributes).await?;
                     }
+                    // The rest of the data state includes the contents of an inline file.
+                    QueryOutput::FileState(state) => {
+                        let keep_layout = |data: DataState| DataState {
+                            layout: data.layout,
+                            ..Default::default()
+                        };
+                        state.data = state.data.take().map(keep_layout);
+                    }
                     QueryOutput::Listing(listing) => self.register_snapshots(&listing.listings),
                     _ => {}
                 }
@@ -116,7 +125,12 @@ impl<'a> Executor<'a> {
             ProxyCall::Walk { directory, names } => {
                 ProxyOutput::Directories(walk_directories(client, directory, names).await?)
             }
-            ProxyCall::Open { number, file, options } => {
+            ProxyCall::Open { number, file, mut options } => {
+                if options.execute {
+                    // Only the kernel may read a file for a user who can only execute it.
+                    client.get_file_state(file.inode, ACCESS_EXECUTE).await?;
+                    options = OpenOptions { read: true, execute: false, ..options };
+                }
                 let _write_guard = options.truncate.then(|| self.files.begin_write(file.inode));
                 let open = async { Ok((client.open_file(file, options).await?, None)) };
                 Box::pin(self.files.insert_file(number, open)).await?
@@ -129,6 +143,10 @@ impl<'a> Executor<'a> {
             ProxyCall::File { number, call } => Box::pin(self.files.run_call(number, call)).await?,
             ProxyCall::GetDataServerStatuses => {
                 ProxyOutput::DataServerStatuses(Box::pin(client.get_data_server_statuses()).await)
+            }
+            ProxyCall::SyncWrittenFiles => {
+                Box::pin(self.files.sync_written_files(client)).await?;
+                ProxyOutput::Synced
             }
             ProxyCall::Prepare(change) => {
                 let request =

@@ -1,16 +1,19 @@
 //! The files that the mount has open for one connection.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use varve_client::proxy::{FileCall, ProxyOutput};
-use varve_client::{Error, File};
+use varve_client::{Client, Error, File};
 use varve_proto::{Attributes, Errno, InodeId};
 
 use crate::WriteListener;
+
+const MAX_WRITTEN_INODE_COUNT: usize = 4096;
 
 pub(crate) struct FileTable<'a> {
     /// The user's share of open files.
@@ -18,6 +21,8 @@ pub(crate) struct FileTable<'a> {
     write_listener: &'a WriteListener,
     /// The peer chooses the keys, so the hasher must resist collisions.
     files: Mutex<HashMap<u64, (Arc<File>, SemaphorePermit<'a>)>>,
+    /// Once it is full, any file may have been written.
+    written_inodes: Mutex<HashSet<InodeId>>,
 }
 
 /// Reports a write when it ends, also by an error or a cancellation, which may follow its effect.
@@ -34,11 +39,27 @@ impl Drop for WriteGuard<'_> {
 
 impl<'a> FileTable<'a> {
     pub(crate) fn new(permits: &'a Semaphore, write_listener: &'a WriteListener) -> Self {
-        Self { permits, write_listener, files: Mutex::default() }
+        Self { permits, write_listener, files: Mutex::default(), written_inodes: Mutex::default() }
+    }
+
+    /// Also covers the files that the connection has dropped.
+    pub(crate) async fn sync_written_files(&self, client: &Client) -> Result<(), Error> {
+        let inodes = self.written_inodes.lock().clone();
+        if inodes.len() == MAX_WRITTEN_INODE_COUNT {
+            return client.sync_all_files().await;
+        }
+        join_all(inodes.into_iter().map(|inode| client.sync_file(inode)))
+            .await
+            .into_iter()
+            .collect()
     }
 
     pub(crate) fn begin_write(&self, inode: InodeId) -> WriteGuard<'a> {
         (self.write_listener)(inode);
+        let mut written_inodes = self.written_inodes.lock();
+        if written_inodes.len() < MAX_WRITTEN_INODE_COUNT {
+            written_inodes.insert(inode);
+        }
         WriteGuard { listener: self.write_listener, inode }
     }
 

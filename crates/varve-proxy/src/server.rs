@@ -1,5 +1,6 @@
 //! The mount's end of the socket.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +26,7 @@ use crate::executor::Executor;
 use crate::scope::Scope;
 use crate::user_limits::UserLimits;
 
-/// With this much unsent, a connection's requests are not read and its results stay uncollected.
+/// With this much unsent, a connection's requests are not read and its replies wait.
 const MAX_OUTPUT_BYTES: usize = 64 << 10;
 const USER_CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -117,7 +118,7 @@ impl ProxyServer {
             cluster_id: config.cluster_id,
             initial_server_count: config.initial_server_count,
             shard_count: self.client.get_shard_count(),
-            root_squash: config.root_squash,
+            root_squash: self.client.has_root_squash(),
             credentials,
             token,
         }
@@ -148,6 +149,8 @@ async fn serve_calls(
     let (mut reader, mut writer) = stream.split();
     let mut output = Vec::new();
     let mut calls = FuturesUnordered::new();
+    // Each keeps the permit of its call, which bounds their memory.
+    let mut waiting_replies = VecDeque::new();
     // The peer chooses the tags, so the hasher must resist collisions.
     let mut abort_handles = std::collections::HashMap::<u64, futures::future::AbortHandle>::new();
     loop {
@@ -169,7 +172,7 @@ async fn serve_calls(
                     };
                     let (reply, abort_handle) = abortable(executor.answer_call(tag, call, timeout));
                     abort_handles.insert(tag, abort_handle);
-                    calls.push(reply.inspect(move |_| drop(permit)));
+                    calls.push(reply.map(move |result| (result, permit)));
                 }
                 ProxyRequest::Cancel { tag } => {
                     abort_handles.remove(&tag).inspect(|handle| handle.abort());
@@ -178,14 +181,20 @@ async fn serve_calls(
                 ProxyRequest::DropFile { number } => executor.files.remove_file(number),
             }
         }
+        while output.len() < MAX_OUTPUT_BYTES
+            && let Some((reply, _permit)) = waiting_replies.pop_front()
+        {
+            append_message(&reply, &mut output);
+        }
         let has_space = output.len() < MAX_OUTPUT_BYTES;
-        // Results come first, so that one write carries all that are ready.
+        // Results come first, so that one write carries all that are ready. Calls run even while the
+        // peer does not read, because they hold locks that other users need.
         tokio::select! {
             biased;
-            Some(result) = calls.next(), if has_space => {
+            Some((result, permit)) = calls.next() => {
                 if let Ok(reply) = result {
                     abort_handles.remove(&reply.tag);
-                    append_message(&reply, &mut output);
+                    waiting_replies.push_back((reply, permit));
                 }
             }
             byte_count = writer.write(&output), if !output.is_empty() => {

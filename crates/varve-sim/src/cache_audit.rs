@@ -38,6 +38,8 @@ fn list_entries(change: &Change) -> Vec<Entry> {
         | Change::Mkdir { parent, name, .. }
         | Change::Link { parent, name, .. }
         | Change::Unlink { parent, name }
+        | Change::RemoveEntry { parent, name, .. }
+        | Change::ReplaceWithLink { parent, name, .. }
         | Change::Rmdir { parent, name } => vec![(parent, name)],
         Change::Rename { source_parent, source_name, target_parent, target_name, .. }
         | Change::Exchange { source_parent, source_name, target_parent, target_name }

@@ -29,6 +29,8 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                 Change::Create { parent, name, .. }
                 | Change::Mkdir { parent, name, .. }
                 | Change::Unlink { parent, name }
+                | Change::RemoveEntry { parent, name, .. }
+                | Change::ReplaceWithLink { parent, name, .. }
                 | Change::Rmdir { parent, name } => objects.push(get_entry_object(parent, name)),
                 Change::Link { file, parent, name } => {
                     objects.push(get_entry_object(parent, name));

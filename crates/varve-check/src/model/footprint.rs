@@ -78,7 +78,10 @@ impl Model {
                 footprint.add_entry(self, source_parent, source_name, access);
                 footprint.add_entry(self, target_parent, target_name, access);
             }
-            Change::Unlink { parent, name } | Change::Rmdir { parent, name } => {
+            Change::Unlink { parent, name }
+            | Change::RemoveEntry { parent, name, .. }
+            | Change::ReplaceWithLink { parent, name, .. }
+            | Change::Rmdir { parent, name } => {
                 footprint.add_entry(self, parent, name, access);
             }
             Change::Rename { source_parent, source_name, target_parent, target_name, .. }

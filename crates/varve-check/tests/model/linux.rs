@@ -211,7 +211,9 @@ impl LinuxDirectory {
         let to_mode = |mode: &u16| Mode::from_raw_mode(u32::from(*mode));
         let get_parent = |parent: &DirectoryHandle| self.get_descriptor(parent.inode);
         match change {
-            Change::Data { .. } => unreachable!("the generator makes no data change"),
+            Change::Data { .. } | Change::RemoveEntry { .. } | Change::ReplaceWithLink { .. } => {
+                unreachable!("the generator makes no such change")
+            }
             Change::Create { parent, name, file, mode } => {
                 let (parent, name) = (get_parent(parent)?, name.as_bytes());
                 let (file_type, device) = match *file {

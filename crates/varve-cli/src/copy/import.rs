@@ -5,18 +5,21 @@
 mod acl;
 mod contents;
 mod importer;
+mod marker;
 mod source;
 mod target;
 
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use varve_client::{Client, Error, Symlinks};
-use varve_proto::{Errno, Node, XattrChange};
+use varve_proto::{Errno, Node};
 
 use self::importer::Importer;
 use self::source::Source;
@@ -25,11 +28,11 @@ use crate::client::ClientArgs;
 use crate::file::find_node;
 use crate::operand::{Access, Operand, OperandResolver};
 use crate::text::{VarvePath, print_diagnostic};
-use crate::tree::get_worker_count;
+use crate::tree::{Directory, get_worker_count};
 
-/// Names the source of a target that an unfinished command has made. Without it, the repeated
-/// command would find a directory there, and copy into it.
-const SOURCE_XATTR: &[u8] = b"user.varve.import_source";
+/// A client has a connection to each server. They must fit into the part of the open-file limit
+/// that the sources leave.
+const DESCRIPTORS_PER_CLIENT: usize = 1024;
 
 #[derive(clap::Args, Clone, Copy)]
 pub(super) struct ImportOptions {
@@ -51,29 +54,40 @@ pub(super) fn import_trees(
     options: ImportOptions,
 ) -> anyhow::Result<ExitCode> {
     let resolver = OperandResolver::new(&args.config, Access::Change)?;
-    args.run_with_clients(get_worker_count(), async |clients| {
+    let descriptor_limit = raise_descriptor_limit();
+    let client_count = (descriptor_limit / DESCRIPTORS_PER_CLIENT).clamp(1, get_worker_count());
+    args.run_with_clients(client_count, async |clients| {
         let client = &clients[0];
-        let target_path = resolver.resolve_path(client, target, Symlinks::Follow).await;
-        let target_path = target_path.with_context(|| target.to_string())?;
+        let resolved = resolver.resolve_inode(client, target, Symlinks::Follow).await;
+        let resolved = resolved.with_context(|| target.to_string())?;
+        let (mount_paths, target_path) =
+            (resolver.list_inner_mount_points(&resolved), resolved.path);
         let target_node = find_node(client, &target_path, Symlinks::Follow).await;
-        let is_directory = target_node
-            .with_context(|| target.to_string())?
-            .is_some_and(|node| node.is_directory());
-        let is_parent = is_directory && !options.no_target_directory;
-        ensure!(is_parent || sources.len() == 1, "{target}: {}", Errno::ENOTDIR);
+        let target_directory = match target_node.with_context(|| target.to_string())? {
+            Some(Node::Directory(directory)) => Some(directory),
+            _ => None,
+        };
+        let parent = target_directory.filter(|_| !options.no_target_directory);
+        ensure!(parent.is_some() || sources.len() == 1, "{target}: {}", Errno::ENOTDIR);
         let mut paths = Vec::new();
         for &source in sources {
-            let source_text = std::path::absolute(source)?.into_os_string();
-            let is_resumed = is_directory
-                && match client.get_xattr(&target_path, SOURCE_XATTR).await {
-                    Err(Error::Errno(_)) => false,
-                    value => value? == source_text.as_bytes(),
-                };
-            let path = match VarvePath(source.as_os_str().as_bytes().into()).split_last().1 {
-                b"" | b"." | b".." => target_path.clone(),
-                name if is_parent && !is_resumed => target_path.join_name(name),
+            let path = match (get_source_name(source), parent) {
+                (Some(name), Some(parent))
+                    if sources.len() > 1
+                        || !marker::is_unfinished_copy(client, parent, source, options.delete)
+                            .await? =>
+                {
+                    target_path.join_name(&name)
+                }
                 _ => target_path.clone(),
             };
+            let copy_path = Path::new(OsStr::from_bytes(&path.0));
+            if let Some(mount_path) = mount_paths
+                .iter()
+                .find(|it| Path::new(OsStr::from_bytes(&it.0)).starts_with(copy_path))
+            {
+                bail!("{source:?}: another mount covers '{mount_path}' in its copy");
+            }
             ensure!(!paths.contains(&path), "{source:?}: an earlier source has the same target");
             ensure!(
                 !options.delete || sources.len() == 1 || path != target_path,
@@ -82,23 +96,23 @@ pub(super) fn import_trees(
             paths.push(path);
         }
         for (&source, own_path) in sources.iter().zip(&paths) {
-            let Some(source_path) = resolver.find_mounted_path(client, source).await? else {
-                continue;
-            };
-            ensure!(
-                !is_within(client, own_path, &source_path).await?,
-                "cannot copy {source:?} into itself"
-            );
-            for path in &paths {
+            for source_path in resolver.list_mounted_paths(client, source).await? {
                 ensure!(
-                    !is_within(client, &source_path, path).await?,
-                    "{source:?} is inside the target '{path}'"
+                    !is_within(client, own_path, &source_path).await?,
+                    "cannot copy {source:?} into itself"
                 );
+                for path in &paths {
+                    ensure!(
+                        !is_within(client, &source_path, path).await?,
+                        "{source:?} is inside the target '{path}'"
+                    );
+                }
             }
         }
-        let importer = Importer::new(clients, options);
+        let importer = Importer::new(clients, options, descriptor_limit);
         for (&source, path) in sources.iter().zip(paths) {
-            let result = copy_operand(&importer, client, source, &path, path == target_path).await;
+            let result =
+                copy_operand(&importer, client, source, &path, path == target_path, options).await;
             importer.check_result(source, result)?;
         }
         if let count @ 1.. = importer.changed_ownership_count.load(Ordering::Relaxed) {
@@ -108,6 +122,20 @@ pub(super) fn import_trees(
         }
         Ok(importer.failures.get_exit_code())
     })
+}
+
+/// Raises the soft open-file limit as far as permitted, and returns it.
+fn raise_descriptor_limit() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // After a refusal, the import adapts to the old limit.
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Returns the name that the copy of `source` has in a target directory, if any.
+fn get_source_name(source: &Path) -> Option<Vec<u8>> {
+    let name = VarvePath(source.as_os_str().as_bytes().into()).split_last().1.to_vec();
+    (!matches!(&name[..], b"" | b"." | b"..")).then_some(name)
 }
 
 /// Returns whether `path` is `ancestor` or below it, whatever symbolic links either leads through.
@@ -137,35 +165,51 @@ async fn copy_operand(
     source_path: &Path,
     path: &VarvePath,
     is_target_operand: bool,
+    options: ImportOptions,
 ) -> anyhow::Result<()> {
-    let source = Source::read_attributes(source_path).await?;
+    let source = Source::read_attributes(source_path, None).await?;
     let (is_directory, root) = (source.metadata.is_dir(), client.get_root());
+    ensure!(is_directory || !path.0.ends_with(b"/"), Errno::ENOTDIR);
+    let create_top = async |path, handle| {
+        Directory::from_operand(client, &Operand(path), handle, None, &[]).await
+    };
     if is_directory && is_target_operand && client.resolve_directory(path).await == Ok(root) {
-        importer.copy_entries(source_path, root, true).await?;
+        importer.copy_entries(&source, create_top(path.clone(), root).await?, true).await?;
         return importer.finish_directory(&source, root, true).await;
     }
     let path = VarvePath(path.0.strip_suffix(b"/.").unwrap_or(&path.0).into());
     let (parent, name) = client.resolve_parent(&path).await?;
-    let old_node = match client.lookup_at(parent, name.clone()).await {
-        Err(Error::Errno(Errno::ENOENT)) => None,
-        result => Some(result?),
-    };
+    let parent_path = path.split_last().0.unwrap_or(VarvePath(b"/".into()));
+    let mut target =
+        Target { parent: create_top(parent_path, parent).await?, name, old_node: None };
+    target.refresh_old_node(client).await?;
     // A mistyped operand must not replace a directory with a file, or the reverse.
     ensure!(
-        old_node.is_none_or(|node| node.is_directory() == is_directory),
+        target.old_node.is_none_or(|node| node.is_directory() == is_directory),
         if is_directory { Errno::ENOTDIR } else { Errno::EISDIR }
     );
-    let target = Target { parent, name, old_node };
     if !(is_directory && is_target_operand) {
         return importer.copy_entry(&source, target).await;
     }
-    let directory = target.ensure_directory(client, source.permissions).await?;
-    let node = Node::Directory(directory);
-    let source_text = std::path::absolute(source_path)?.as_os_str().as_bytes().into();
-    client.change_xattr_of(node, SOURCE_XATTR, XattrChange::Set(source_text)).await?;
-    importer.copy_entries(source_path, directory, old_node.is_some()).await?;
+    let has_existed = target.old_node.is_some();
+    let directory =
+        if has_existed || options.no_target_directory || get_source_name(source_path).is_none() {
+            target.ensure_directory(client, source.permissions).await?
+        } else {
+            marker::create_marked_directory(
+                client,
+                (parent, target.name.clone()),
+                source_path,
+                options.delete,
+            )
+            .await?
+        };
+    importer
+        .copy_entries(&source, target.parent.create_child(target.name, directory), has_existed)
+        .await?;
+    importer.finish_directory(&source, directory, has_existed).await?;
     if importer.failures.get_exit_code() == ExitCode::SUCCESS {
-        client.change_xattr_of(node, SOURCE_XATTR, XattrChange::Remove).await?;
+        marker::remove_marker(client, directory).await?;
     }
-    importer.finish_directory(&source, directory, old_node.is_some()).await
+    Ok(())
 }

@@ -84,13 +84,10 @@ fn run_update(
 ) -> anyhow::Result<ExitCode> {
     if targets.recursive {
         let client_args = &targets.change.client;
-        return walk_paths(
-            client_args,
-            &targets.paths,
-            Symlinks::Follow,
-            Access::Change,
-            Arc::new(update),
-        );
+        // As with the namesakes, only chmod follows an operand that is a symbolic link.
+        let symlinks =
+            if matches!(update, Update::Owner(_)) { Symlinks::NoFollow } else { Symlinks::Follow };
+        return walk_paths(client_args, &targets.paths, symlinks, Access::Change, Arc::new(update));
     }
     targets.change.run_operands(name, arguments, &targets.paths, async |step, path| {
         let StepRunner { client, resolver, .. } = *step;
@@ -124,10 +121,16 @@ impl Update {
 
 impl Visitor for Update {
     const VERB: &str = "change";
+    const REPORTS_MOVES: bool = true;
     type Output = ();
+
+    fn is_changing(&self) -> bool {
+        true
+    }
 
     async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
         if let Some(change) = self.plan_change(client, entry.node).await? {
+            entry.check_name(client).await?;
             client.change(change).await?;
         }
         Ok(())

@@ -154,8 +154,7 @@ async fn list_path(
     };
     let Some(directory) = directory else { return Ok((vec![(operand.0.0.clone(), node)], false)) };
 
-    let entries =
-        client.read_directory_of(directory).await?.into_resumable().collect_entries().await?;
+    let entries = client.read_directory_of(directory).await?.collect_entries().await?;
     let mut entries: Vec<_> = (entries.into_iter())
         .filter(|entry| args.all || args.almost_all || !entry.name.as_bytes().starts_with(b"."))
         .map(|entry| (entry.name.as_bytes().to_vec(), entry.node))

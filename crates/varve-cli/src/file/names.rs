@@ -5,11 +5,11 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use varve_client::{Client, Error, PathChange, Symlinks};
-use varve_proto::{Change, Errno, FileKind, NewFile, Node, check_symlink_target};
+use varve_proto::{Change, Errno, FileKind, NewFile, NewLink, Node};
 
 use super::change_runner::{ChangeArgs, StepRunner};
 use super::{find_node, follow_operand, ignore_errno, ignore_unresolvable};
-use crate::operand::{Operand, OperandResolver, OutsideCluster};
+use crate::operand::{CLUSTER_PREFIX, Operand, OperandResolver, OutsideCluster};
 use crate::text::VarvePath;
 
 #[derive(clap::Args, Serialize)]
@@ -43,7 +43,7 @@ pub(crate) struct LnArgs {
     /// Make symbolic links whose contents are SOURCE
     #[arg(short, long)]
     symbolic: bool,
-    /// Remove an existing destination first
+    /// Replace an existing destination, atomically
     #[arg(short, long)]
     force: bool,
     /// Treat a DESTINATION that is a symbolic link to a directory as the new name
@@ -97,9 +97,9 @@ impl Operands {
     }
 }
 
-/// Returns whether `source` is a symbolic link that leads to the file at `target`. The rename would
-/// replace that file with a link to itself.
-async fn is_symlink_to(
+/// Returns whether `source` is the file at `target`, which a rename would leave under both names, or
+/// a symbolic link to it, with which a rename would replace that file.
+async fn is_same_file(
     client: &Client,
     resolver: &OperandResolver,
     source: &Operand,
@@ -113,11 +113,11 @@ async fn is_symlink_to(
             Err(error) => Err(error),
         };
     let source_file = find_file(&resolver.resolve_entry(client, source).await?).await?;
-    if source_file.is_none_or(|file| file.kind != FileKind::Symlink) {
-        return Ok(false);
-    }
-    let target_node = find_file(target).await?.map(Node::File);
-    Ok(target_node.is_some() && target_node == follow_operand(client, resolver, source).await?)
+    let Some(source_file) = source_file else { return Ok(false) };
+    let Some(target_file) = find_file(target).await? else { return Ok(false) };
+    Ok(source_file == target_file
+        || source_file.kind == FileKind::Symlink
+            && follow_operand(client, resolver, source).await? == Some(Node::File(target_file)))
 }
 
 pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {
@@ -128,8 +128,8 @@ pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {
             let target =
                 operands.resolve_target(client, resolver, source, Symlinks::Follow).await?;
             if !no_replace {
-                let is_link = is_symlink_to(client, resolver, source, &target).await?;
-                ensure!(!is_link, "they are the same file");
+                let is_same = is_same_file(client, resolver, source, &target).await?;
+                ensure!(!is_same, "they are the same file");
             }
             let source = resolver.resolve_entry(client, source).await?;
             let rename = PathChange::Rename { source: &source.0, target: &target.0, no_replace };
@@ -159,8 +159,10 @@ async fn plan_link(
     let target = args.operands.resolve_target(client, resolver, source, symlinks).await?;
     let (change, source) = if args.symbolic {
         let Operand(source) = source;
-        // Before `--force` removes the destination.
-        check_symlink_target(&source.0).map_err(Error::from)?;
+        ensure!(
+            !source.0.starts_with(CLUSTER_PREFIX),
+            "with -s, SOURCE is the link's contents, in which 'varve:' has no meaning"
+        );
         let file = NewFile::Symlink { target: source.0.clone() };
         let create = PathChange::Create { path: &target.0, file, mode: 0o777 };
         let mut linked_path = target.resolve_link_target(&source.0);
@@ -175,15 +177,32 @@ async fn plan_link(
         let link = PathChange::Link { source: &source.0, target: &target.0 };
         (client.resolve_change(link).await?, source)
     };
-    if args.force {
-        let target_entry = client.resolve_parent(&target).await?;
-        match client.resolve_parent(&source).await {
-            Ok(source_entry) => ensure!(source_entry != target_entry, "they are the same file"),
-            Err(Error::Errno(_)) => {}
-            Err(error) => return Err(error.into()),
+    let (parent, name, link) = match change {
+        Change::Link { file, parent, name } if args.force => (parent, name, NewLink::Hard(file)),
+        Change::Create { parent, name, file: NewFile::Symlink { target }, .. } if args.force => {
+            (parent, name, NewLink::Symbolic(target))
         }
-        let result = client.unlink_at(target_entry.0, target_entry.1).await;
-        ignore_errno(result.map(drop).map_err(Into::into), Errno::ENOENT, true)?;
-    }
-    Ok(Some(change))
+        change => return Ok(Some(change)),
+    };
+    let source_entry =
+        ignore_unresolvable(client.resolve_parent(&source).await.map_err(Into::into))?;
+    let is_same = source_entry == Some((parent, name.clone()))
+        || args.symbolic && is_last_name(client, &target, &source).await?;
+    ensure!(!is_same, "they are the same file");
+    Ok(Some(Change::ReplaceWithLink { parent, name, link }))
+}
+
+/// Returns whether `entry_path` is the only name of the file that `path` leads to.
+async fn is_last_name(
+    client: &Client,
+    entry_path: &VarvePath,
+    path: &VarvePath,
+) -> anyhow::Result<bool> {
+    let compare_paths = async {
+        let node = client.resolve_path(entry_path, Symlinks::NoFollow).await?;
+        Ok(!node.is_directory()
+            && node == client.resolve_path(path, Symlinks::Follow).await?
+            && client.get_attributes_of(node).await?.link_count == 1)
+    };
+    Ok(ignore_unresolvable(compare_paths.await)? == Some(true))
 }

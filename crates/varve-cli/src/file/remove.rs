@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
+use tokio::sync::OnceCell;
 use varve_client::{Client, Error, PathChange, Symlinks};
 use varve_proto::{Change, Errno, Node};
 
-use super::change_runner::ChangeArgs;
-use super::{find_node, ignore_errno};
-use crate::operand::Operand;
-use crate::text::VarvePath;
-use crate::tree::{Entry, TreeWalker, Visitor, get_worker_count};
+use super::change_runner::{ChangeArgs, StepRunner};
+use super::ignore_errno;
+use crate::operand::{Operand, OperandResolver};
+use crate::tree::{Directory, Entry, TreeWalker, Visitor, get_worker_count};
 
 #[derive(clap::Args, Serialize)]
 pub(crate) struct RmArgs {
@@ -53,10 +53,7 @@ pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
         for (index, operand) in args.paths.iter().enumerate() {
             let mut step = runner.start_operand(client, index);
             let resolver = step.resolver;
-            let plan = async || {
-                let path = resolver.resolve_entry(client, operand).await?;
-                plan_removal(client, &walker, &args, operand, &path).await
-            };
+            let plan = async || plan_removal(client, resolver, &walker, &args, operand).await;
             let result = ignore_errno(step.apply_change(plan).await, Errno::ENOENT, args.force);
             walker.check_result(result.with_context(|| format!("cannot remove '{operand}'")));
         }
@@ -64,29 +61,35 @@ pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// Removes the contents of a tree, and returns the change that removes `path` itself.
+/// Removes the contents of a tree, and returns the change that removes `operand` itself.
 async fn plan_removal(
     client: &Client,
+    resolver: &OperandResolver,
     walker: &Arc<TreeWalker<Remover>>,
     args: &RmArgs,
     operand: &Operand,
-    path: &VarvePath,
 ) -> anyhow::Result<Option<Change>> {
+    let resolved = resolver.resolve_operand(client, operand, Symlinks::NoFollow).await?;
+    let path = resolved.get_entry_path();
     if args.recursive || args.removes_directories {
-        // Without trailing slashes, so that a link to a directory is never followed.
-        let (parent, name) = path.split_last();
-        let is_named = path.0.is_empty() || !matches!(name, b"" | b"." | b"..");
-        ensure!(is_named, "the root, '.' and '..' are never removed");
-        let entry_path = parent.map_or(VarvePath(name.into()), |parent| parent.join_name(name));
-        if let Some(Node::Directory(directory)) =
-            find_node(client, &entry_path, Symlinks::NoFollow).await?
-        {
-            // Resolved first: the path may lead through entries that the walk removes.
-            let rmdir = client.resolve_change(PathChange::Rmdir { path: &path.0 }).await?;
+        let is_named = path.0.is_empty() || !matches!(path.split_last().1, b"" | b"." | b"..");
+        ensure!(is_named, "the root, a mount point, '.' and '..' are never removed");
+        // This ignores trailing slashes, so a link to a directory is never followed.
+        let (parent, name) = client.resolve_parent(&path).await?;
+        if let node @ Node::Directory(handle) = client.lookup_at(parent, name.clone()).await? {
             if args.recursive {
-                walker.walk_directory(operand, directory).await?;
+                let (entry, mount_paths) =
+                    (Some((parent, name.clone())), resolver.list_inner_mount_points(&resolved));
+                let top =
+                    Directory::from_operand(client, operand, handle, entry, &mount_paths).await?;
+                walker.walk_directory(top).await?;
             }
-            return Ok(Some(rmdir));
+            return Ok(Some(Change::RemoveEntry {
+                parent,
+                name,
+                expected_node: Some(node),
+                expected_grandparent: None,
+            }));
         }
     }
     Ok(Some(client.resolve_change(PathChange::Unlink { path: &path.0 }).await?))
@@ -96,36 +99,39 @@ pub(crate) struct Remover;
 
 impl Visitor for Remover {
     const VERB: &str = "remove";
+    const REMOVES_DIRECTORIES: bool = true;
     type Output = ();
 
-    async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
-        if !entry.node.is_directory() {
-            let (parent, name) = entry.resolve_location(client).await?;
-            client.unlink_at(parent, name).await?;
-        }
-        Ok(())
+    fn is_changing(&self) -> bool {
+        true
     }
 
-    async fn leave_directory(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
-        let (parent, name) = entry.resolve_location(client).await?;
-        client.rmdir_at(parent, name).await.map(drop)
+    async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
+        if entry.node.is_directory() { Ok(()) } else { entry.remove_name(client, None).await }
     }
 }
 
 pub(super) fn run_rmdir(args: RmdirArgs) -> anyhow::Result<ExitCode> {
     args.change.run_operands("rmdir", &args, &args.paths, async |step, operand| {
-        let client = step.client;
-        let paths = if args.parents {
-            step.resolver.resolve_entry_and_parents(client, operand).await
-        } else {
-            step.resolver.resolve_entry(client, operand).await.map(|path| vec![path])
+        let StepRunner { client, resolver, .. } = *step;
+        // Resolved within a step, so that a saved result does not depend on the current tree.
+        let paths = OnceCell::new();
+        let resolve_paths = async || match args.parents {
+            true => resolver.resolve_entry_and_parents(client, operand).await,
+            false => Ok(vec![resolver.resolve_entry(client, operand).await?]),
         };
-        for path in paths.with_context(|| format!("cannot remove directory '{operand}'"))? {
+        let prefixes = std::iter::successors(Some(operand.0.clone()), |path| {
+            path.split_last().0.filter(|_| args.parents)
+        });
+        for (index, prefix) in prefixes.enumerate() {
             let plan = async || {
+                let Some(path) = paths.get_or_try_init(resolve_paths).await?.get(index) else {
+                    return Ok(None);
+                };
                 Ok(Some(client.resolve_change(PathChange::Rmdir { path: &path.0 }).await?))
             };
             let result = step.apply_change(plan).await;
-            result.with_context(|| format!("cannot remove directory '{path}'"))?;
+            result.with_context(|| format!("cannot remove directory '{prefix}'"))?;
         }
         Ok(())
     })

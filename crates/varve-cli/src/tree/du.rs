@@ -74,6 +74,10 @@ impl Visitor for UsageCounter {
     /// `None` for a directory.
     type Output = Option<FileUsage>;
 
+    fn is_changing(&self) -> bool {
+        false
+    }
+
     async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<Self::Output, Error> {
         if entry.node.is_directory() {
             return Ok(None);

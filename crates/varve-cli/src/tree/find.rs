@@ -129,6 +129,26 @@ struct Finder {
 }
 
 impl Finder {
+    fn print_matches(&self, outputs: Vec<(Entry<'_>, Option<Match>)>) -> anyhow::Result<()> {
+        let mut lines = Vec::new();
+        let mut parent_path = None;
+        for (entry, output) in outputs {
+            let Some(Match { link_count }) = output else { continue };
+            let path = entry.create_batch_path(&mut parent_path);
+            if !self.options.tsv {
+                append_record(&path.0, self.options.print0, &mut lines);
+                continue;
+            }
+            append_escaped(&path.0, &mut lines);
+            let (type_letter, _) = describe_type(entry.node);
+            match link_count {
+                Some(link_count) => writeln!(lines, "\t{type_letter}\t{link_count}")?,
+                None => writeln!(lines, "\t{type_letter}\t-")?,
+            }
+        }
+        Ok(self.output.push_lines(lines)?)
+    }
+
     async fn is_on_server(&self, client: &Client, node: Node, server: u8) -> Result<bool, Error> {
         let shards = match node {
             Node::Directory(directory) => directory.shards,
@@ -152,6 +172,14 @@ impl Visitor for Finder {
     const IS_PRINTING: bool = true;
     type Output = Option<Match>;
 
+    fn is_changing(&self) -> bool {
+        self.options.delete
+    }
+
+    async fn wait_for_capacity(&self) {
+        self.output.wait_for_capacity().await;
+    }
+
     async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<Option<Match>, Error> {
         let FindOptions { tsv, delete, ref filters, .. } = self.options;
         let is_left_out = tsv && entry.get_depth() == 0 || delete && entry.node.is_directory();
@@ -172,30 +200,18 @@ impl Visitor for Finder {
             }
             link_count = shows_link_count.then_some(attributes.link_count);
         }
-        if delete && !Box::pin(delete_entry(client, entry)).await? {
+        if delete {
+            Box::pin(entry.remove_name(client, Some(entry.node))).await?;
+            // At once, because an error or a signal may end the batch. `finish_batch` reports a
+            // closed stdout.
+            _ = self.print_matches(vec![(entry, Some(Match { link_count }))]);
             return Ok(None);
         }
         Ok(Some(Match { link_count }))
     }
 
     fn finish_batch(&self, outputs: Vec<(Entry<'_>, Option<Match>)>) -> anyhow::Result<()> {
-        let mut lines = Vec::new();
-        let mut parent_path = None;
-        for (entry, output) in outputs {
-            let Some(Match { link_count }) = output else { continue };
-            let path = entry.create_batch_path(&mut parent_path);
-            if !self.options.tsv {
-                append_record(&path.0, self.options.print0, &mut lines);
-                continue;
-            }
-            append_escaped(&path.0, &mut lines);
-            let (type_letter, _) = describe_type(entry.node);
-            match link_count {
-                Some(link_count) => writeln!(lines, "\t{type_letter}\t{link_count}")?,
-                None => writeln!(lines, "\t{type_letter}\t-")?,
-            }
-        }
-        if lines.is_empty() { Ok(()) } else { Ok(self.output.push_lines(lines)?) }
+        self.print_matches(outputs)
     }
 
     fn is_sending_requests(&self) -> bool {
@@ -205,17 +221,6 @@ impl Visitor for Finder {
     fn get_max_depth(&self) -> usize {
         self.options.max_depth.unwrap_or(usize::MAX)
     }
-}
-
-/// Returns false if the name has been given to another file since the listing's instant, which
-/// in a large directory can be minutes ago.
-async fn delete_entry(client: &Client, entry: Entry<'_>) -> Result<bool, Error> {
-    let (parent, name) = entry.resolve_location(client).await?;
-    let is_unchanged = client.lookup_at(parent, name.clone()).await? == entry.node;
-    if is_unchanged {
-        client.unlink_at(parent, name).await?;
-    }
-    Ok(is_unchanged)
 }
 
 pub(crate) fn run_find(args: FindArgs) -> anyhow::Result<ExitCode> {

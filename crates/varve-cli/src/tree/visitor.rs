@@ -1,11 +1,9 @@
 //! The interface between the tree walker and the commands.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-
 use varve_client::{Client, Error};
-use varve_proto::{DirectoryHandle, Name, Node};
+use varve_proto::{Change, Errno, Name, Node};
 
+use super::directory::Directory;
 use crate::operand::Operand;
 use crate::text::VarvePath;
 
@@ -53,15 +51,32 @@ impl Entry<'_> {
         }
     }
 
-    /// Returns the parent and the name.
-    pub(crate) async fn resolve_location(
+    /// Removes the entry if it names `expected_node`, or with `None` any file. Otherwise gives `ENOENT`.
+    pub(crate) async fn remove_name(
         &self,
         client: &Client,
-    ) -> Result<(DirectoryHandle, Name), Error> {
+        expected_node: Option<Node>,
+    ) -> Result<(), Error> {
+        let change = match self.origin {
+            Origin::Operand(_, path) => {
+                // Boxed to keep the common future small.
+                let (parent, name) = Box::pin(client.resolve_parent(path)).await?;
+                Change::RemoveEntry { parent, name, expected_node, expected_grandparent: None }
+            }
+            Origin::Listing(parent, name) => parent.create_removal(name.clone(), expected_node),
+        };
+        client.change(change).await.map(drop)
+    }
+
+    /// Gives `ENOENT` unless the name still leads to `node`. A listing can be minutes old.
+    pub(crate) async fn check_name(&self, client: &Client) -> Result<(), Error> {
         match self.origin {
-            // Boxed to keep the common future small.
-            Origin::Operand(_, path) => Box::pin(client.resolve_parent(path)).await,
-            Origin::Listing(parent, name) => Ok((parent.handle, name.clone())),
+            Origin::Listing(parent, name)
+                if client.lookup_at(parent.handle, name.clone()).await? != self.node =>
+            {
+                Err(Errno::ENOENT.into())
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -72,7 +87,21 @@ pub(crate) trait Visitor: Send + Sync + 'static {
     const VERB: &str;
     /// Whether the visitor writes to stdout during the walk.
     const IS_PRINTING: bool = false;
+    /// Whether it is a failure that an entry is moved before its visit.
+    const REPORTS_MOVES: bool = false;
+    /// Whether each directory below the operand is removed after its subtree, unless that had a
+    /// failure.
+    const REMOVES_DIRECTORIES: bool = false;
     type Output: Send;
+
+    /// Returns whether visits change entries. Then each batch first checks that its directory is
+    /// still in the tree.
+    fn is_changing(&self) -> bool;
+
+    /// Called before each batch.
+    fn wait_for_capacity(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 
     /// Called for each entry; for a directory, before it is listed.
     fn visit_entry(
@@ -86,15 +115,6 @@ pub(crate) trait Visitor: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Called for each directory below the operand after its subtree, unless that had a failure.
-    fn leave_directory(
-        &self,
-        _client: &Client,
-        _entry: Entry<'_>,
-    ) -> impl Future<Output = Result<(), Error>> + Send {
-        async { Ok(()) }
-    }
-
     /// Returns whether visits wait for servers. If not, they need not run concurrently.
     fn is_sending_requests(&self) -> bool {
         true
@@ -103,75 +123,5 @@ pub(crate) trait Visitor: Send + Sync + 'static {
     /// Returns the greatest depth to visit.
     fn get_max_depth(&self) -> usize {
         usize::MAX
-    }
-}
-
-#[derive(Clone)]
-pub(super) enum Location {
-    Operand(Operand),
-    Child(Arc<Directory>, Name),
-}
-
-/// A directory that the walk has reached.
-pub(super) struct Directory {
-    pub handle: DirectoryHandle,
-    pub depth: usize,
-    pub location: Location,
-    /// Unfinished subdirectories, plus one until this directory's own entries are visited.
-    pub pending_count: AtomicUsize,
-    pub has_failure: AtomicBool,
-}
-
-impl Directory {
-    pub(super) fn new(handle: DirectoryHandle, location: Location) -> Arc<Self> {
-        let depth = match &location {
-            Location::Operand(_) => 0,
-            Location::Child(parent, _) => parent.depth + 1,
-        };
-        let pending_count = AtomicUsize::new(1);
-        Arc::new(Self {
-            handle,
-            depth,
-            location,
-            pending_count,
-            has_failure: AtomicBool::new(false),
-        })
-    }
-
-    /// Paths are not stored, because their total size is quadratic in the depth.
-    pub(super) fn create_path(&self) -> VarvePath {
-        let mut names = Vec::with_capacity(self.depth);
-        let mut directory = self;
-        loop {
-            match &directory.location {
-                Location::Child(parent, name) => {
-                    names.push(name.as_bytes());
-                    directory = parent;
-                }
-                Location::Operand(operand) if names.is_empty() => return operand.0.clone(),
-                Location::Operand(operand) => {
-                    names.reverse();
-                    return operand.0.join_name(&names.join(&b'/'));
-                }
-            }
-        }
-    }
-
-    fn take_parent(&mut self) -> Option<Arc<Self>> {
-        let empty_location = Location::Operand(Operand(VarvePath(Vec::new())));
-        match std::mem::replace(&mut self.location, empty_location) {
-            Location::Child(parent, _) => Some(parent),
-            Location::Operand(_) => None,
-        }
-    }
-}
-
-impl Drop for Directory {
-    /// Frees ancestors in a loop. Recursion would overflow the stack in a deep tree.
-    fn drop(&mut self) {
-        let mut parent = self.take_parent();
-        while let Some(mut directory) = parent.and_then(Arc::into_inner) {
-            parent = directory.take_parent();
-        }
     }
 }

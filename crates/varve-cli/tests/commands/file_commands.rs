@@ -49,6 +49,11 @@ touch b/kept
 ln -sf  b/kept
 ln -s kept b/to-kept
 mv b/to-kept b/kept
+ln b/kept b/alias
+mv b/kept b/alias
+ln -f b/kept b/alias
+ln -sf kept b/alias
+ln -sfT kept c/d
 ln -s kept b/replacement
 mv b/replacement b/to-kept
 stat -c %n:%a:%A:%h a/f a/private a/shared b/second

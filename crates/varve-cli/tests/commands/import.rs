@@ -25,7 +25,7 @@ find . -printf '%p %y %m %U %G %T@ %l\\n' ! -type d -printf '%p %n %s\\n' | sort
 find . -type f -exec cksum {} + | sort | cat -v
 find . -print0 | sort -z | xargs -0 getfattr -hd | cat -v";
 
-fn run_script(directory: &Path, script: &str) -> String {
+pub(crate) fn run_script(directory: &Path, script: &str) -> String {
     let mut command = Command::new("sh");
     CommandOutput::capture(command.args(["-ec", script]).current_dir(directory)).expect_success()
 }

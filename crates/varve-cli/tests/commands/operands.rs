@@ -12,7 +12,7 @@ use crate::support::{PROGRAM, run_line, run_lines, sort_lines};
 const OUTSIDE_MESSAGE: &str = "is not in a mount of this cluster";
 
 /// Returns a mounted cluster with `/output/keep` and `/project/output/result`.
-fn start_mounted_cluster() -> Option<(TestCluster, PathBuf)> {
+pub(crate) fn start_mounted_cluster() -> Option<(TestCluster, PathBuf)> {
     require_fuse().then(|| {
         let cluster = TestCluster::start(PROGRAM, 2, 1);
         let mount = cluster.get_scratch_path("mount");
@@ -30,7 +30,7 @@ fn run_in_directory(cluster: &TestCluster, directory: &Path, line: &str) -> Comm
 }
 
 #[track_caller]
-fn assert_tree(cluster: &TestCluster, expected_paths: &str) {
+pub(crate) fn assert_tree(cluster: &TestCluster, expected_paths: &str) {
     assert_eq!(sort_lines(&run_line(cluster, "find /").expect_success()).join(" "), expected_paths);
 }
 

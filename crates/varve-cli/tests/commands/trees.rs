@@ -10,7 +10,7 @@ use varve_proto::{AttributeChanges, Credentials, LayoutRequest, TimeChange, Time
 
 use crate::support::{PROGRAM, block_on, run_line, run_lines, sort_lines};
 
-fn run_with_client<T>(cluster: &TestCluster, work: impl AsyncFnOnce(&Client) -> T) -> T {
+pub(crate) fn run_with_client<T>(cluster: &TestCluster, work: impl AsyncFnOnce(&Client) -> T) -> T {
     block_on(async {
         let client = Client::from_cluster_file(cluster.get_config_path()).unwrap();
         let result = work(&client).await;

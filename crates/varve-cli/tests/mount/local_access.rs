@@ -20,7 +20,7 @@ pub(crate) fn start_accessible_mounts() -> Option<MountedCluster> {
     Some(mounts)
 }
 
-fn run_with_client(mount_point: &Path, test: impl AsyncFnOnce(Client)) {
+pub(crate) fn run_with_client(mount_point: &Path, test: impl AsyncFnOnce(Client)) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async { test(Client::from_mount(mount_point).unwrap()).await });
 }

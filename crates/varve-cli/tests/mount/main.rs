@@ -23,5 +23,6 @@ mod real_clients;
 mod replaced_names;
 mod request_order;
 mod resized_reads;
+mod socket_calls;
 mod waiting;
 mod watches;

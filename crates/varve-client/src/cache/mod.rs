@@ -75,6 +75,8 @@ fn list_written_entries(change: &Change) -> impl Iterator<Item = (&DirectoryHand
         | Change::Link { parent, name, .. }
         | Change::LinkEntry { target_parent: parent, target_name: name, .. }
         | Change::Unlink { parent, name }
+        | Change::RemoveEntry { parent, name, .. }
+        | Change::ReplaceWithLink { parent, name, .. }
         | Change::Rmdir { parent, name } => [Some((parent, name)), None],
         Change::Rename { source_parent, source_name, target_parent, target_name, .. }
         | Change::Exchange { source_parent, source_name, target_parent, target_name } => {
@@ -372,6 +374,8 @@ impl Cache {
             | Change::Rename { target_parent: parent, target_name: name, .. }
             | Change::Exchange { target_parent: parent, target_name: name, .. }
             | Change::Unlink { parent, name }
+            | Change::RemoveEntry { parent, name, .. }
+            | Change::ReplaceWithLink { parent, name, .. }
             | Change::Rmdir { parent, name } => self.guess_node(parent, name),
             Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => Some(*node),
             Change::Data { inode, .. } => {

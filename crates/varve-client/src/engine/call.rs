@@ -13,8 +13,8 @@ use std::time::Duration;
 use slab::Slab;
 use varve_proto::limits::{MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_XATTR_VALUE_BYTES};
 use varve_proto::{
-    Change, ChangeReply, Credentials, Errno, GrantId, MonotonicTime, NewFile, Query, QueryOutput,
-    RequestId, ShardId, ShardSet, XattrChange,
+    Change, ChangeReply, Credentials, Errno, GrantId, MonotonicTime, NewFile, NewLink, Query,
+    QueryOutput, RequestId, ShardId, ShardSet, XattrChange,
 };
 
 use super::driver::Driver;
@@ -118,7 +118,8 @@ impl CallRequest {
             |bytes: &[u8], limit, errno| if bytes.len() <= limit { Ok(()) } else { Err(errno) };
         match self {
             Self::Change { change, .. } | Self::Submit { change, .. } => match change {
-                Change::Create { file: NewFile::Symlink { target }, .. } => {
+                Change::Create { file: NewFile::Symlink { target }, .. }
+                | Change::ReplaceWithLink { link: NewLink::Symbolic(target), .. } => {
                     check_size(target, MAX_PATH_BYTES, Errno::ENAMETOOLONG)
                 }
                 Change::ChangeXattr { name, change, .. } => {

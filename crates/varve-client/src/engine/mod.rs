@@ -33,7 +33,7 @@ mod session;
 mod watchdog;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -166,6 +166,8 @@ pub struct Engine {
     root: DirectoryHandle,
     clock: Box<dyn Clock>,
     shard_count: AtomicUsize,
+    /// A copy of the dispatcher's field.
+    root_squash: AtomicBool,
     dispatcher: Mutex<Dispatcher>,
 }
 
@@ -176,6 +178,7 @@ impl Engine {
             root,
             clock: Box::new(clock),
             shard_count: config.shard_count.into(),
+            root_squash: config.root_squash.into(),
             dispatcher: Mutex::new(Dispatcher::new(&config, &root)),
             config,
         })
@@ -230,7 +233,17 @@ impl Engine {
         connection: ConnectionId,
         frame: &[u8],
     ) -> Result<(), ProtocolError> {
-        self.update_state(|state| receive::handle_frame(state, connection, frame, self.get_time()))
+        self.update_state(|state| {
+            let result = receive::handle_frame(state, connection, frame, self.get_time());
+            self.root_squash.store(state.root_squash, Ordering::Relaxed);
+            result
+        })
+    }
+
+    /// Returns whether the cluster file, or a shard that has granted leases, states root squash.
+    #[inline]
+    pub(crate) fn has_root_squash(&self) -> bool {
+        self.root_squash.load(Ordering::Relaxed)
     }
 
     /// Appends one frame's payload to `output`, or returns false if there is nothing to send. Its

@@ -154,6 +154,7 @@ impl Receiver<'_> {
                 link.request_output(|| now, &mut self.dispatcher.router);
             }
             ShardMessage::LeasesReleased => self.dispatcher.close_channel(shard, "closed", now),
+            ShardMessage::RootSquashed => self.dispatcher.root_squash = true,
             ShardMessage::Attached(attachment) => {
                 self.get_link().set_attachment(attachment);
                 self.dispatcher.cache.attach_shard(shard, attachment);

@@ -126,12 +126,24 @@ pub(crate) async fn change_attributes(
         // A later commit could clear the new bits.
         Box::pin(file.wait_for_flush(client)).await.map_err(Error::into_not_applied)?;
     }
-    let mut changed = match file.filter(|_| changes.modify_time.is_some()) {
+    let changed = match file.filter(|_| changes.modify_time.is_some()) {
         Some(file) => Box::pin(file.replace_modify_time(client, node, changes, deadline)).await?,
         None => client.change_until(Change::SetAttributes { node, changes }, deadline).await?,
     };
-    if changed.output == ChangeOutput::BarrierRaised {
-        Box::pin(complete_barrier(FileHome::new(client, inode)?)).await?;
+    finish_attribute_change(client, node, changed).await
+}
+
+/// Completes the barrier that a change of the attributes of `node` has raised, if any. A client
+/// without a data engine leaves that to the file's next user.
+pub(crate) async fn finish_attribute_change(
+    client: &Client,
+    node: Node,
+    mut changed: Changed,
+) -> Result<Changed, Error> {
+    if changed.output == ChangeOutput::BarrierRaised
+        && let Ok(home) = FileHome::new(client, node.get_inode())
+    {
+        Box::pin(complete_barrier(home)).await?;
         changed.output = ChangeOutput::Done;
     }
     Ok(changed)

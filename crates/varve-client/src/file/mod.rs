@@ -45,7 +45,8 @@ use varve_proto::{
 };
 
 pub(crate) use self::attributes::{
-    change_attributes, fetch_uncommitted_writes, overlay_own_writes, try_complete_attributes,
+    change_attributes, fetch_uncommitted_writes, finish_attribute_change, overlay_own_writes,
+    try_complete_attributes,
 };
 pub use self::copy_check::{CopyChecker, CopyReport};
 pub(crate) use self::lock::FileLocks;

@@ -140,7 +140,9 @@ impl Backend for Proxied {
         }
     }
 
-    async fn close(&self, _: &Client) {
+    async fn close(&self, client: &Client) {
+        // As with credentials, only a file's own calls report a failed write.
+        _ = self.0.run_call(&self.0.create_own_client(client), ProxyCall::SyncWrittenFiles).await;
         self.0.close_connection();
     }
 }

@@ -121,6 +121,11 @@ impl ProxyConnection {
         self.output_signal.notify_one();
     }
 
+    /// Returns a handle like `client` that has the connection's identity.
+    pub(super) fn create_own_client(&self, client: &Client) -> Client {
+        client.with_credentials(self.credentials.clone())
+    }
+
     pub(super) fn close_listing(&self, listing: ListingId) {
         self.send_request(&ProxyRequest::CloseListing(listing));
     }

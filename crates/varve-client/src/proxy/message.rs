@@ -8,8 +8,9 @@ use smallvec::{SmallVec, smallvec};
 use varve_net::append_frame_with;
 use varve_proto::codec::append_encoded;
 use varve_proto::{
-    Attributes, Change, ChangeOutput, Credentials, DataServerStatus, DirectoryHandle, FileHandle,
-    ListingId, Name, NewFile, Node, Query, QueryOutput, ShardId,
+    Attributes, Change, ChangeOutput, Credentials, DataChange, DataServerStatus, DirectoryHandle,
+    FileHandle, FileKind, InodeId, ListingId, Name, NewFile, NewLink, Node, Query, QueryOutput,
+    ShardId,
 };
 
 use crate::{Changed, Error, OpenOptions, Request};
@@ -134,6 +135,8 @@ pub enum ProxyCall {
         call: FileCall,
     },
     GetDataServerStatuses,
+    /// Commits the buffered writes to the files that this connection has written.
+    SyncWrittenFiles,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -180,6 +183,7 @@ pub enum ProxyOutput {
         data: Bytes,
     },
     DataServerStatuses(Vec<Result<DataServerStatus, Error>>),
+    Synced,
 }
 
 impl From<Changed> for ProxyOutput {
@@ -222,7 +226,7 @@ impl ProxyCall {
             Self::Probe(shard) => *shard,
             Self::Open { file, .. } => file.inode.get_home(),
             Self::Create { parent, name, .. } => parent.get_entry_shard(name),
-            Self::File { .. } | Self::GetDataServerStatuses => ShardId(0),
+            Self::File { .. } | Self::GetDataServerStatuses | Self::SyncWrittenFiles => ShardId(0),
             Self::Walk { directory, names } => {
                 names.first().map(|name| directory.get_entry_shard(name)).unwrap_or_default()
             }
@@ -243,7 +247,7 @@ impl ProxyCall {
             Self::File { call, .. } => {
                 (call.get_byte_count() <= MAX_DATA_BYTES).then(NodeList::new)
             }
-            Self::GetDataServerStatuses => Some(NodeList::new()),
+            Self::GetDataServerStatuses | Self::SyncWrittenFiles => Some(NodeList::new()),
             // A saved request's signature covers its handles.
             Self::Probe(_) | Self::Submit(_) | Self::Acknowledge(_) => Some(NodeList::new()),
         }
@@ -259,18 +263,30 @@ fn list_change_nodes(change: &Change) -> Option<NodeList> {
         }
         | Change::Mkdir { parent, .. }
         | Change::Unlink { parent, .. }
+        | Change::RemoveEntry { parent, .. }
+        | Change::ReplaceWithLink { parent, link: NewLink::Symbolic(_), .. }
         | Change::Rmdir { parent, .. } => {
             smallvec![Node::Directory(parent)]
         }
-        Change::Link { file, parent, .. } => smallvec![Node::File(file), Node::Directory(parent)],
+        Change::Link { file, parent, .. }
+        | Change::ReplaceWithLink { parent, link: NewLink::Hard(file), .. } => {
+            smallvec![Node::File(file), Node::Directory(parent)]
+        }
         Change::Rename { source_parent, target_parent, .. }
         | Change::Exchange { source_parent, target_parent, .. }
         | Change::LinkEntry { source_parent, target_parent, .. } => {
             smallvec![Node::Directory(source_parent), Node::Directory(target_parent)]
         }
         Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => smallvec![node],
+        Change::Data { inode, change: DataChange::SetCopyCount { is_default: false, .. } } => {
+            smallvec![create_regular_node(inode)]
+        }
         _ => return None,
     })
+}
+
+fn create_regular_node(inode: InodeId) -> Node {
+    Node::File(FileHandle { inode, kind: FileKind::Regular })
 }
 
 fn list_query_nodes(query: &Query) -> Option<NodeList> {
@@ -281,6 +297,8 @@ fn list_query_nodes(query: &Query) -> Option<NodeList> {
         | Query::GetXattr { node, .. }
         | Query::ListXattrs { node } => node,
         Query::ReadLink { file } => Node::File(file),
+        // The mount leaves only the layout in the data state.
+        Query::GetFileState { inode, .. } => create_regular_node(inode),
         Query::OpenListing { directory } => Node::Directory(directory),
         Query::ReadListing { listing, .. } if listing.directory.shards.contains(listing.shard) => {
             Node::Directory(listing.directory)

@@ -120,6 +120,10 @@ impl ClientInput {
                 if let Some(previous) = previous {
                     context.leases.release_attachment(previous, &mut context.tasks.woken);
                 }
+                if self.callers.is_squashing_root(connection) {
+                    let message = ShardMessage::RootSquashed;
+                    context.outbox.send_to_client(connection, &message, SendPolicy::Immediate);
+                }
                 context.leases.attach_client(connection, client, generation, &mut context.outbox)?
             }
             ClientMessage::RestoreLeases { targets } => {

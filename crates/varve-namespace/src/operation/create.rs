@@ -19,6 +19,17 @@ impl Planner<'_> {
         mode: u16,
     ) -> PlanResult {
         let parent_permissions = self.require_absent(parent, name)?;
+        self.add_create_steps(parent, name, (EntryState::default(), parent_permissions), file, mode)
+    }
+
+    pub(super) fn add_create_steps(
+        &mut self,
+        parent: &DirectoryHandle,
+        name: &Name,
+        (old_entry, parent_permissions): (EntryState, Permissions),
+        file: &NewFile,
+        mode: u16,
+    ) -> PlanResult {
         let caller = self.context.validation.caller;
         let mut permissions = self.get_new_permissions(&parent_permissions, mode & MODE_MASK);
         if mode & MODE_GROUP_EXECUTE != 0 && !caller.may_set_setgid(&permissions) {
@@ -66,7 +77,7 @@ impl Planner<'_> {
         let inode =
             Inode { kind, permissions, link_count: 1, size, times: Times::new(time), extension };
         let reason = inode.get_queue_reason();
-        self.set_entry(parent, name, EntryState::default(), Some(node))?;
+        self.set_entry(parent, name, old_entry, Some(node))?;
         self.add_step(shard.into(), Action::PutInode { id, inode, is_new: true })?;
         if reason.is_some() {
             self.add_step(id.get_home().into(), Action::SetQueueEntry { id, reason })?;

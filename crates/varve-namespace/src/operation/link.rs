@@ -1,8 +1,9 @@
 //! link.
 
-use varve_proto::{ChangeOutput, DirectoryHandle, Errno, FileHandle, Name, Node};
+use varve_proto::{ChangeOutput, DirectoryHandle, Errno, FileHandle, Name, NewFile, NewLink, Node};
 
 use super::PlanResult;
+use super::remove::check_type;
 use crate::Action;
 use crate::planner::{EntryState, Planner};
 
@@ -14,7 +15,32 @@ impl<'a> Planner<'a> {
         name: &Name,
     ) -> PlanResult {
         self.require_absent(parent, name)?;
-        self.add_link_steps(file, parent, name)
+        self.add_link_steps(file, parent, name, EntryState::default())
+    }
+
+    pub(super) fn plan_replacing_link(
+        &mut self,
+        parent: &DirectoryHandle,
+        name: &Name,
+        link: &NewLink,
+    ) -> PlanResult {
+        let old_state @ (entry, _) = self.read_entry(parent, name)?;
+        let output = match *link {
+            NewLink::Hard(file) if entry.node == Some(Node::File(file)) => {
+                self.set_entry(parent, name, entry, entry.node)?;
+                return Ok(ChangeOutput::Done);
+            }
+            NewLink::Hard(file) => self.add_link_steps(file, parent, name, entry)?,
+            NewLink::Symbolic(ref target) => {
+                let file = NewFile::Symlink { target: target.clone() };
+                self.add_create_steps(parent, name, old_state, &file, 0o777)?
+            }
+        };
+        if let Some(replaced) = entry.node {
+            check_type(&replaced, false)?;
+            self.release_node(replaced)?;
+        }
+        Ok(output)
     }
 
     /// The participants are those of `plan_link`: the file's home and the target entry's shards.
@@ -35,7 +61,7 @@ impl<'a> Planner<'a> {
         // A step, because a restarted shard locks only the keys that the record names.
         let source_check = Action::create_entry_check(*source_parent, source_name, Some(node));
         self.add_step(shard.into(), source_check)?;
-        self.add_link_steps(file, target_parent, target_name)
+        self.add_link_steps(file, target_parent, target_name, EntryState::default())
     }
 
     fn add_link_steps(
@@ -43,8 +69,9 @@ impl<'a> Planner<'a> {
         file: FileHandle,
         parent: &DirectoryHandle,
         name: &Name,
+        old_entry: EntryState,
     ) -> PlanResult {
-        self.set_entry(parent, name, EntryState::default(), Some(Node::File(file)))?;
+        self.set_entry(parent, name, old_entry, Some(Node::File(file)))?;
         self.add_step(file.inode.get_home().into(), Action::AddLink { file })?;
         Ok(ChangeOutput::Done)
     }

@@ -1,6 +1,6 @@
 //! Creates and compares the copy of anything but a directory, without its attributes.
 
-use std::os::unix::fs::MetadataExt;
+use std::sync::OnceLock;
 
 use anyhow::ensure;
 use tokio::task::spawn_blocking;
@@ -9,8 +9,8 @@ use varve_proto::{
     Attributes, DirectoryHandle, FileHandle, FileKind, Name, NewFile, Node, STRIPE_UNIT_BYTES,
 };
 
-use super::source::Source;
-use crate::copy::local_file::{Chunk, ChunkReader, read_special_file};
+use super::source::{Source, get_version};
+use crate::copy::local_file::{Chunk, ChunkReader};
 
 /// The chunks of a regular file, in order.
 struct Chunks {
@@ -19,8 +19,9 @@ struct Chunks {
 
 impl Chunks {
     async fn open(source: &Source) -> anyhow::Result<Self> {
-        let (path, size) = (source.path.clone(), source.metadata.len());
-        let read_chunk = move || ChunkReader::open(&path, size)?.read_chunk();
+        let (path, identity, size) =
+            (source.path.clone(), source.get_identity(), source.metadata.len());
+        let read_chunk = move || ChunkReader::open(&path, identity, size)?.read_chunk();
         Ok(Self { next_chunk: spawn_blocking(read_chunk).await?? })
     }
 
@@ -34,20 +35,22 @@ impl Chunks {
     }
 }
 
-/// Creates a file that only its owner may access.
+/// Creates a file that only its owner may access, and sets `created_file` as soon as it exists.
 pub(super) async fn create_copy(
     client: &Client,
     source: &Source,
     parent: DirectoryHandle,
     name: Name,
+    created_file: &OnceLock<FileHandle>,
 ) -> anyhow::Result<FileHandle> {
-    if !source.metadata.is_file() {
-        let special_file = read_special_file(&source.path, &source.metadata)?;
+    if let Some(special_file) = source.special_file.clone() {
         let mode = if source.metadata.is_symlink() { 0o777 } else { 0o600 };
-        return Ok(client.create_at(parent, name, special_file, mode).await?.handle);
+        let handle = client.create_at(parent, name, special_file, mode).await?.handle;
+        return Ok(*created_file.get_or_init(|| handle));
     }
     let mut chunks = Chunks::open(source).await?;
     let (file, _) = client.create_open_file(parent, name, 0o600, OpenOptions::WRITE).await?;
+    let handle = *created_file.get_or_init(|| file.get_handle());
     let mut written_size = 0;
     while let Some((offset, bytes)) = chunks.read_next().await? {
         file.write_at(offset, &bytes).await?;
@@ -56,7 +59,6 @@ pub(super) async fn create_copy(
     if written_size < source.metadata.len() {
         file.truncate(source.metadata.len()).await?;
     }
-    let handle = file.get_handle();
     file.close().await?;
     Ok(handle)
 }
@@ -65,14 +67,16 @@ pub(super) async fn create_copy(
 pub(super) async fn check_unchanged(source: &Source) -> anyhow::Result<()> {
     let path = source.path.clone();
     let metadata = spawn_blocking(|| std::fs::symlink_metadata(path)).await??;
-    let [old_version, new_version] =
-        [&source.metadata, &metadata].map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
-    ensure!(old_version == new_version, "the source changed while it was read");
+    ensure!(
+        get_version(&source.metadata) == get_version(&metadata),
+        "the source changed while it was read"
+    );
     Ok(())
 }
 
 /// Returns whether the inode with `attributes` has the type and the contents of `source`. With
-/// `is_quick`, a regular file's size and modification time stand for its contents.
+/// `is_quick`, a regular file's size and modification time stand for its contents, unless the
+/// source has changed since the copy did.
 pub(super) async fn is_equal_copy(
     client: &Client,
     source: &Source,
@@ -80,8 +84,7 @@ pub(super) async fn is_equal_copy(
     is_quick: bool,
 ) -> anyhow::Result<bool> {
     let Node::File(handle) = attributes.node else { return Ok(false) };
-    if !source.metadata.is_file() {
-        let special_file = read_special_file(&source.path, &source.metadata)?;
+    if let Some(special_file) = source.special_file.clone() {
         return Ok(special_file.get_kind() == handle.kind
             && match special_file {
                 NewFile::Symlink { target } => client.readlink_of(handle).await? == target,
@@ -91,10 +94,13 @@ pub(super) async fn is_equal_copy(
                 _ => true,
             });
     }
-    if handle.kind != FileKind::Regular || attributes.size != source.metadata.len() {
+    if handle.kind != FileKind::Regular
+        || attributes.size != source.metadata.len()
+        || is_quick && attributes.modify_time != source.get_modify_time()
+    {
         return Ok(false);
-    } else if is_quick {
-        return Ok(attributes.modify_time == source.get_modify_time());
+    } else if is_quick && attributes.change_time > source.get_change_time() {
+        return Ok(true);
     }
     let compare_file = async {
         let file = client.open_file(handle, OpenOptions::READ).await?;

@@ -1,40 +1,38 @@
 //! Walks a local tree and its copy together.
 
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::future::BoxFuture;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use varve_client::{Client, Error};
-use varve_proto::{Attributes, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node};
+use varve_proto::{Attributes, Change, DirectoryHandle, Errno, FileHandle, InodeId, NewLink, Node};
 
 use super::ImportOptions;
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
-use super::source::Source;
+use super::source::{InodeVersion, Source, get_version};
 use super::target::{TEMPORARY_PREFIX, Target};
 use crate::client::{Failures, Worker, find_client_error};
+use crate::copy::local_file::InodeIdentity;
 use crate::file::remove::Remover;
-use crate::operand::Operand;
-use crate::text::VarvePath;
-use crate::tree::{TreeWalker, create_progress_bar};
+use crate::tree::{Directory, TreeWalker, create_progress_bar};
 
-/// Files in progress. Each holds a descriptor, and the usual limit is 1,024.
+/// Files in progress. Each holds up to two descriptors, as does a directory.
 const MAX_FILE_COUNT: usize = 768;
 /// Directories that are copied concurrently. The parent of a further one waits for it.
 const MAX_DIRECTORY_TASK_COUNT: usize = 512;
 
-/// A device and an inode number.
-type LocalInode = (u64, u64);
+/// The copy that the names of a file share.
+type LinkedCopy = (InodeVersion, Arc<OnceCell<FileHandle>>);
 
 pub(super) struct Importer {
     clients: Vec<Client>,
@@ -42,7 +40,7 @@ pub(super) struct Importer {
     task_count: AtomicUsize,
     file_permits: Arc<Semaphore>,
     directory_permits: Arc<Semaphore>,
-    linked_files: Mutex<FxHashMap<LocalInode, Arc<OnceCell<FileHandle>>>>,
+    linked_files: Mutex<FxHashMap<InodeIdentity, LinkedCopy>>,
     /// Old copies with several names that belong to a source. No second source may keep them.
     claimed_inodes: Mutex<FxHashSet<InodeId>>,
     remover: Arc<TreeWalker<Remover>>,
@@ -52,7 +50,11 @@ pub(super) struct Importer {
 }
 
 impl Importer {
-    pub(super) fn new(clients: &[Client], options: ImportOptions) -> Arc<Self> {
+    pub(super) fn new(
+        clients: &[Client],
+        options: ImportOptions,
+        descriptor_limit: usize,
+    ) -> Arc<Self> {
         let (failures, progress) = (Arc::<Failures>::default(), create_progress_bar(false));
         let create_worker =
             |client: &Client| Worker { client: client.clone(), runtime: Handle::current() };
@@ -61,8 +63,10 @@ impl Importer {
             clients: clients.into(),
             options,
             task_count: AtomicUsize::new(0),
-            file_permits: Arc::new(Semaphore::new(MAX_FILE_COUNT)),
-            directory_permits: Arc::new(Semaphore::new(MAX_DIRECTORY_TASK_COUNT)),
+            file_permits: Arc::new(Semaphore::new((descriptor_limit / 8).clamp(1, MAX_FILE_COUNT))),
+            directory_permits: Arc::new(Semaphore::new(
+                (descriptor_limit / 16).min(MAX_DIRECTORY_TASK_COUNT),
+            )),
             linked_files: Mutex::default(),
             claimed_inodes: Mutex::default(),
             changed_ownership_count: AtomicUsize::new(0),
@@ -100,27 +104,29 @@ impl Importer {
 
     pub(super) async fn copy_entry(
         self: &Arc<Self>,
-        source: &Source,
+        source: &Arc<Source>,
         mut target: Target,
     ) -> anyhow::Result<()> {
         let client = self.select_client();
+        if target.old_node.is_some() {
+            target.refresh_old_node(client).await?;
+        }
         let has_old_directory = target.old_node.is_some_and(|node| node.is_directory());
         if source.metadata.is_dir() {
             let directory = target.ensure_directory(client, source.permissions).await?;
-            self.copy_entries(&source.path, directory, has_old_directory).await?;
+            self.copy_entries(
+                source,
+                target.parent.create_child(target.name, directory),
+                has_old_directory,
+            )
+            .await?;
             return self.finish_directory(source, directory, has_old_directory).await;
         }
         if has_old_directory {
             self.remove_entry(&target).await?;
             target.old_node = None;
         }
-        let first_copy = match source.metadata.nlink() {
-            1 => Arc::default(),
-            _ => {
-                let inode = (source.metadata.dev(), source.metadata.ino());
-                self.linked_files.lock().entry(inode).or_default().clone()
-            }
-        };
+        let (first_copy, is_version_new) = self.select_shared_copy(source);
         // Set for the first of a file's names, which alone copies the inode.
         let mut kept_attributes = None;
         let ensure_contents = async {
@@ -133,11 +139,31 @@ impl Importer {
             self.copy_attributes(client, source, Node::File(file), old_attributes).await?;
             check_unchanged(source).await?;
         } else if target.old_node != Some(Node::File(file)) {
-            let link_file =
-                |name| async move { Ok(client.link_at(file, target.parent, name).await?) };
-            target.replace_file(client, link_file).await?;
+            let (parent, name) = (target.parent.handle, target.name);
+            let change = match target.old_node {
+                Some(_) => Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file) },
+                None => Change::Link { file, parent, name },
+            };
+            client.change(change).await?;
         }
+        ensure!(!is_version_new, "the source changed after another of its names was copied");
         Ok(())
+    }
+
+    /// Returns the copy that all names of `source` share, and whether it replaces that of an earlier
+    /// version.
+    fn select_shared_copy(&self, source: &Source) -> (Arc<OnceCell<FileHandle>>, bool) {
+        if source.metadata.nlink() == 1 {
+            return Default::default();
+        }
+        let (mut linked_files, version) = (self.linked_files.lock(), get_version(&source.metadata));
+        let copy =
+            linked_files.entry(source.get_identity()).or_insert_with(|| (version, Arc::default()));
+        let is_version_new = copy.0 != version;
+        if is_version_new {
+            *copy = (version, Arc::default());
+        }
+        (copy.1.clone(), is_version_new)
     }
 
     pub(super) async fn finish_directory(
@@ -178,60 +204,65 @@ impl Importer {
         {
             return Ok((file, Some(attributes)));
         }
-        let create_file = |name| create_copy(client, source, target.parent, name);
-        Ok((target.replace_file(client, create_file).await?, None))
+        let created_file = &OnceLock::new();
+        let create_file =
+            |name| create_copy(client, source, target.parent.handle, name, created_file);
+        Ok((target.replace_file(client, created_file, create_file).await?, None))
     }
 
     /// Removes a directory's contents only with `--delete`.
     async fn remove_entry(&self, target: &Target) -> anyhow::Result<()> {
-        let (client, name) = (self.select_client(), target.name.clone());
-        let Some(Node::Directory(directory)) = target.old_node else {
-            return Ok(client.unlink_at(target.parent, name).await.map(drop)?);
-        };
-        if self.options.delete {
-            let operand = Operand(VarvePath(name.as_bytes().into()));
-            self.remover.walk_directory(&operand, directory).await?;
+        let client = self.select_client();
+        check_location(client, &target.parent).await?;
+        if let (Some(Node::Directory(directory)), true) = (target.old_node, self.options.delete) {
+            self.remover
+                .walk_directory(target.parent.create_child(target.name.clone(), directory))
+                .await?;
         }
-        match client.rmdir_at(target.parent, name).await {
+        match target.remove_old_node(client).await {
             Err(Error::Errno(Errno::ENOTEMPTY)) if !self.options.delete => {
                 bail!("the target is a directory with entries, which only --delete removes")
             }
-            result => Ok(result.map(drop)?),
+            result => Ok(result?),
         }
     }
 
     pub(super) fn copy_entries(
         self: &Arc<Self>,
-        path: &Path,
-        parent: DirectoryHandle,
+        source: &Arc<Source>,
+        parent: Arc<Directory>,
         has_existed: bool,
     ) -> BoxFuture<'static, anyhow::Result<()>> {
-        let (importer, path) = (self.clone(), path.to_owned());
+        let (importer, source) = (self.clone(), source.clone());
         Box::pin(async move {
-            let entries = list_source(path.clone()).await?;
+            let (client, entries) = (importer.select_client(), source.list_entries().await?);
             let mut old_nodes = FxHashMap::default();
             if has_existed {
-                let reader = importer.select_client().read_directory_of(parent).await?;
-                let old_entries = reader.into_resumable().collect_entries().await?;
+                check_location(client, &parent).await?;
+                let reader = client.read_directory_of(parent.handle).await?;
+                let old_entries = reader.collect_entries().await?;
                 old_nodes.extend(old_entries.into_iter().map(|entry| (entry.name, entry.node)));
             }
             let mut tasks = JoinSet::new();
             for (name, is_directory) in entries {
-                let target = Target { parent, old_node: old_nodes.remove(&name), name };
-                importer.start_task(&mut tasks, &path, target, Task::Copy { is_directory }).await?;
+                let target =
+                    Target { parent: parent.clone(), old_node: old_nodes.remove(&name), name };
+                importer
+                    .start_task(&mut tasks, &source, target, Task::Copy { is_directory })
+                    .await?;
             }
             for (name, node) in old_nodes {
                 let is_temporary = !node.is_directory()
                     && name.as_bytes().starts_with(TEMPORARY_PREFIX.as_bytes());
                 if importer.options.delete || is_temporary {
-                    let target = Target { parent, name, old_node: Some(node) };
-                    importer.start_task(&mut tasks, &path, target, Task::Remove).await?;
+                    let target = Target { parent: parent.clone(), name, old_node: Some(node) };
+                    importer.start_task(&mut tasks, &source, target, Task::Remove).await?;
                 }
             }
             while let Some(result) = tasks.join_next().await {
                 result??;
             }
-            Ok(())
+            check_location(client, &parent).await
         })
     }
 
@@ -239,7 +270,7 @@ impl Importer {
     async fn start_task(
         self: &Arc<Self>,
         tasks: &mut JoinSet<anyhow::Result<()>>,
-        source_directory: &Path,
+        source_directory: &Arc<Source>,
         target: Target,
         task: Task,
     ) -> anyhow::Result<()> {
@@ -251,13 +282,19 @@ impl Importer {
             _ => Some(self.file_permits.clone().acquire_owned().await?),
         };
         let (importer, has_permit) = (self.clone(), permit.is_some());
-        let path = source_directory.join(std::ffi::OsStr::from_bytes(target.name.as_bytes()));
+        let source_directory = source_directory.clone();
+        let path = source_directory.path.join(std::ffi::OsStr::from_bytes(target.name.as_bytes()));
         let future = async move {
             let _permit = permit;
             let run_task = async {
                 match task {
                     Task::Copy { .. } => {
-                        importer.copy_entry(&Source::read_attributes(&path).await?, target).await
+                        importer
+                            .copy_entry(
+                                &Source::read_attributes(&path, Some(source_directory)).await?,
+                                target,
+                            )
+                            .await
                     }
                     Task::Remove => {
                         importer.remove_entry(&target).await.context("cannot remove its old copy")
@@ -284,11 +321,9 @@ enum Task {
     Remove,
 }
 
-/// Returns each name in `path`, and whether it is a directory.
-async fn list_source(path: PathBuf) -> anyhow::Result<Vec<(Name, bool)>> {
-    let describe_entry = |entry: fs::DirEntry| {
-        Ok((Name::new(entry.file_name().as_bytes())?, entry.file_type()?.is_dir()))
-    };
-    spawn_blocking(move || fs::read_dir(path)?.map(|entry| describe_entry(entry?)).collect())
-        .await?
+async fn check_location(client: &Client, directory: &Directory) -> anyhow::Result<()> {
+    match directory.check_location(client).await {
+        Err(Error::Errno(Errno::ENOENT)) => bail!("the target has been moved or removed"),
+        result => Ok(result?),
+    }
 }

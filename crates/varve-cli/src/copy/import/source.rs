@@ -1,28 +1,42 @@
 //! The attributes of one local inode, and their transfer to its copy.
 
 use std::fs::{self, Metadata};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::ensure;
 use tokio::task::spawn_blocking;
 use varve_client::{Client, Error};
 use varve_proto::{
-    AttributeChanges, Attributes, Errno, MODE_MASK, MODE_SETGID, MODE_SETUID, Node, Permissions,
-    TimeChange, Timestamp, XattrChange,
+    AttributeChanges, Attributes, Errno, MODE_MASK, MODE_SETGID, MODE_SETUID, Name, NewFile, Node,
+    Permissions, TimeChange, Timestamp, XattrChange,
 };
 
 use super::acl;
-use crate::copy::local_file::{Xattrs, is_placement_xattr, read_xattrs};
+use crate::copy::local_file::{
+    InodeIdentity, Xattrs, get_descriptor_path, is_placement_xattr, open_entry, open_known_path,
+    read_special_file, read_xattrs,
+};
 
 pub(super) struct Source {
     pub path: PathBuf,
     pub metadata: Metadata,
     /// The mode is restricted as the access control lists require.
     pub permissions: Permissions,
+    /// `None` for a regular file or a directory.
+    pub special_file: Option<NewFile>,
     xattrs: Xattrs,
     /// Describes what no copy can have.
     omissions: Vec<String>,
+}
+
+/// An inode, its size and its change time.
+pub(super) type InodeVersion = (InodeIdentity, u64, i64, i64);
+
+pub(super) fn get_version(metadata: &Metadata) -> InodeVersion {
+    (metadata.into(), metadata.len(), metadata.ctime(), metadata.ctime_nsec())
 }
 
 /// Returns the nearest timestamp, and whether it is exact.
@@ -33,12 +47,21 @@ fn convert_time(seconds: i64, nanoseconds: i64) -> (Timestamp, bool) {
 }
 
 impl Source {
-    pub(super) async fn read_attributes(path: &Path) -> anyhow::Result<Self> {
+    /// `parent` is `None` for an operand.
+    pub(super) async fn read_attributes(
+        path: &Path,
+        parent: Option<Arc<Self>>,
+    ) -> anyhow::Result<Arc<Self>> {
         let path = path.to_owned();
         let read_source = move || {
-            let (metadata, (xattrs, omissions)) =
-                (fs::symlink_metadata(&path)?, read_xattrs(&path)?);
-            Ok(Self::new(path, metadata, xattrs, omissions))
+            let parent =
+                parent.as_ref().map(|parent| (parent.path.as_path(), parent.get_identity()));
+            let file = open_entry(&path, parent)?;
+            let (metadata, (xattrs, omissions)) = (file.metadata()?, read_xattrs(&file)?);
+            let is_special = !metadata.is_file() && !metadata.is_dir();
+            let special_file =
+                is_special.then(|| read_special_file(&file, &metadata)).transpose()?;
+            Ok(Arc::new(Self::new(path, metadata, special_file, xattrs, omissions)))
         };
         spawn_blocking(read_source).await?
     }
@@ -46,6 +69,7 @@ impl Source {
     fn new(
         path: PathBuf,
         metadata: Metadata,
+        special_file: Option<NewFile>,
         mut xattrs: Xattrs,
         mut omissions: Vec<String>,
     ) -> Self {
@@ -60,7 +84,30 @@ impl Source {
             omissions.push("the modification time, which is outside the years 1678 to 2261".into());
         }
         let permissions = Permissions { mode, uid: metadata.uid(), gid: metadata.gid() };
-        Self { path, metadata, permissions, xattrs, omissions }
+        Self { path, metadata, permissions, special_file, xattrs, omissions }
+    }
+
+    pub(super) fn get_identity(&self) -> InodeIdentity {
+        (&self.metadata).into()
+    }
+
+    /// Returns each name in this directory, and whether it is a directory.
+    pub(super) async fn list_entries(&self) -> anyhow::Result<Vec<(Name, bool)>> {
+        let (path, identity) = (self.path.clone(), self.get_identity());
+        let describe_entry = |entry: fs::DirEntry| {
+            Ok((Name::new(entry.file_name().as_bytes())?, entry.file_type()?.is_dir()))
+        };
+        let list_entries = move || {
+            let directory = open_known_path(&path, identity)?;
+            fs::read_dir(get_descriptor_path(&directory))?
+                .map(|entry| describe_entry(entry?))
+                .collect()
+        };
+        spawn_blocking(list_entries).await?
+    }
+
+    pub(super) fn get_change_time(&self) -> Timestamp {
+        convert_time(self.metadata.ctime(), self.metadata.ctime_nsec()).0
     }
 
     pub(super) fn get_modify_time(&self) -> Timestamp {

@@ -1,24 +1,51 @@
 //! One name in the cluster that is to become a copy.
 
+use std::sync::{Arc, OnceLock};
+
 use anyhow::Context;
 use varve_client::{Client, Error};
 use varve_proto::{
-    AttributeChanges, Attributes, DirectoryHandle, Errno, LayoutRequest, Name, Node, Permissions,
+    AttributeChanges, Attributes, DirectoryHandle, Errno, FileHandle, LayoutRequest, Name, Node,
+    Permissions,
 };
 
 use crate::client::find_client_error;
+use crate::tree::Directory;
 
 /// Starts the name of a file that is being written, and will then replace an outdated copy.
 pub(super) const TEMPORARY_PREFIX: &str = ".varve-import-";
 
 pub(super) struct Target {
-    pub parent: DirectoryHandle,
+    pub parent: Arc<Directory>,
     pub name: Name,
     /// What the name leads to, if it exists.
     pub old_node: Option<Node>,
 }
 
+/// Is the same in each run, so that a run replaces what an interrupted one has left. It depends on
+/// `parent`, so that it differs from such names in a source.
+pub(super) fn create_temporary_name(parent: DirectoryHandle, name: &Name) -> Result<Name, Errno> {
+    Name::new(format!("{TEMPORARY_PREFIX}{:016x}", name.get_hash() ^ parent.inode.0).as_bytes())
+}
+
 impl Target {
+    /// Looks the name up again, because a listing can be hours old.
+    pub(super) async fn refresh_old_node(&mut self, client: &Client) -> Result<(), Error> {
+        self.old_node = match client.lookup_at(self.parent.handle, self.name.clone()).await {
+            Err(Error::Errno(Errno::ENOENT)) => None,
+            result => Some(result?),
+        };
+        Ok(())
+    }
+
+    /// Leaves the name alone if it has been given to another inode.
+    pub(super) async fn remove_old_node(&self, client: &Client) -> Result<(), Error> {
+        match self.old_node {
+            Some(node) => self.remove_name(client, &self.name, Some(node)).await,
+            None => Ok(()),
+        }
+    }
+
     pub(super) async fn read_old_attributes(
         &self,
         client: &Client,
@@ -37,12 +64,10 @@ impl Target {
         permissions: Permissions,
     ) -> Result<DirectoryHandle, Error> {
         let Some(node @ Node::Directory(directory)) = self.old_node else {
-            if self.old_node.is_some() {
-                client.unlink_at(self.parent, self.name.clone()).await?;
-            }
+            self.remove_old_node(client).await?;
             let name = self.name.clone();
             return Ok(client
-                .mkdir_at(self.parent, name, 0o700, LayoutRequest::Default)
+                .mkdir_at(self.parent.handle, name, 0o700, LayoutRequest::Default)
                 .await?
                 .handle);
         };
@@ -57,36 +82,45 @@ impl Target {
     }
 
     /// Gives the name to the file that `create_file` makes in the parent, under the name that it
-    /// is passed. An old file stays until then, and a failure leaves no partial file.
-    pub(super) async fn replace_file<T, F: Future<Output = anyhow::Result<T>>>(
+    /// is passed, and records in `created_file`. An old file stays until then, and a failure leaves
+    /// no partial file.
+    pub(super) async fn replace_file<F: Future<Output = anyhow::Result<FileHandle>>>(
         &self,
         client: &Client,
+        created_file: &OnceLock<FileHandle>,
         create_file: impl FnOnce(Name) -> F,
-    ) -> anyhow::Result<T> {
-        let mut name = self.name.clone();
+    ) -> anyhow::Result<FileHandle> {
+        let (parent, mut name) = (self.parent.handle, self.name.clone());
         if self.old_node.is_some() {
-            name = Name::new(format!("{TEMPORARY_PREFIX}{:016x}", name.get_hash()).as_bytes())?;
-            self.remove_file(client, &name).await?;
+            name = create_temporary_name(parent, &name)?;
+            self.remove_name(client, &name, None).await?;
         }
-        let result = create_file(name.clone()).await;
-        match result.as_ref().map_err(find_client_error) {
-            Ok(_) if self.old_node.is_some() => {
+        let create_and_rename = async {
+            let file = create_file(name.clone()).await?;
+            if self.old_node.is_some() {
                 client
-                    .rename_at((self.parent, name), (self.parent, self.name.clone()), false)
+                    .rename_at((parent, name.clone()), (parent, self.name.clone()), false)
                     .await?;
             }
-            // After `EEXIST`, the file is another process's.
-            Ok(_) | Err(Some(Error::Errno(Errno::EEXIST | Errno::EACCES))) => {}
-            Err(Some(error)) if error.is_retryable() => {}
-            Err(_) => {
-                self.remove_file(client, &name).await.context("cannot remove a partial copy")?
-            }
+            anyhow::Ok(file)
+        };
+        let result = create_and_rename.await;
+        if let (Err(error), Some(&file)) = (&result, created_file.get())
+            && !find_client_error(error).is_some_and(Error::is_retryable)
+        {
+            let removal = self.remove_name(client, &name, Some(Node::File(file)));
+            removal.await.context("cannot remove a partial copy")?;
         }
         result
     }
 
-    async fn remove_file(&self, client: &Client, name: &Name) -> Result<(), Error> {
-        match client.unlink_at(self.parent, name.clone()).await {
+    async fn remove_name(
+        &self,
+        client: &Client,
+        name: &Name,
+        expected_node: Option<Node>,
+    ) -> Result<(), Error> {
+        match client.change(self.parent.create_removal(name.clone(), expected_node)).await {
             Err(Error::Errno(Errno::ENOENT)) => Ok(()),
             result => result.map(drop),
         }

@@ -1,0 +1,67 @@
+//! The default of `--config`: the cluster that the operands are mounted from.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use clap::builder::{OsStr, Resettable};
+use varve_cluster::{MountTableEntry, read_visible_mounts};
+use varve_net::ClusterConfig;
+
+static OPERAND_MOUNTS: OnceLock<Vec<MountTableEntry>> = OnceLock::new();
+
+/// Finds the mounts of the operands among `arguments`. Commands that are built later have the default.
+pub(crate) fn record_operand_mounts(command: clap::Command, arguments: &[OsString]) {
+    let mounts = read_visible_mounts().unwrap_or_default();
+    if mounts.iter().all(|mount| mount.config_path.is_none()) {
+        return;
+    }
+    let find_mount =
+        |path: &Path| find_containing_mount(&mounts, path).filter(|it| it.config_path.is_some());
+    let operands = list_operands(command, arguments);
+    let mut found_mounts: Vec<_> = operands.iter().filter_map(|path| find_mount(path)).collect();
+    if operands.is_empty() || found_mounts.len() < operands.len() {
+        found_mounts.extend(std::env::current_dir().ok().and_then(|path| find_mount(&path)));
+    }
+    OPERAND_MOUNTS.get_or_init(|| found_mounts.into_iter().cloned().collect());
+}
+
+pub(crate) fn find_containing_mount<'a>(
+    mounts: &'a [MountTableEntry],
+    path: &Path,
+) -> Option<&'a MountTableEntry> {
+    let containing_mounts = mounts.iter().filter(|mount| path.starts_with(&mount.mount_point));
+    containing_mounts.max_by_key(|mount| mount.mount_point.as_os_str().len())
+}
+
+/// Returns the positional arguments that are paths.
+fn list_operands(command: clap::Command, arguments: &[OsString]) -> Vec<PathBuf> {
+    let matches = command.ignore_errors(true).try_get_matches_from(arguments).unwrap_or_default();
+    let Some((_, matches)) = matches.subcommand() else { return Vec::new() };
+    // The sources of `ln -s` are the contents of the links.
+    let is_symbolic = matches!(matches.try_get_one("symbolic"), Ok(Some(&true)));
+    let ids = ["path", "paths", "sources", "target", "destination"].into_iter();
+    let ids = ids.filter(|&id| id != "sources" || !is_symbolic);
+    ids.filter_map(|id| matches.try_get_raw(id).ok()?).flatten().map(PathBuf::from).collect()
+}
+
+/// Returns the Varve mounts that contain an operand, and then that of the working directory unless
+/// every operand has one.
+pub(crate) fn list_operand_mounts() -> &'static [MountTableEntry] {
+    OPERAND_MOUNTS.get().map_or(&[], Vec::as_slice)
+}
+
+/// Has no value if the mounts belong to several clusters.
+pub(crate) fn find_mounted_config() -> Resettable<OsStr> {
+    let mut paths = list_operand_mounts().iter().filter_map(|mount| mount.config_path.as_deref());
+    let first_path = paths.next();
+    let path =
+        first_path.filter(|first| paths.all(|path| is_same_cluster(first, path) == Some(true)));
+    path.map(|path| path.as_os_str().into()).into()
+}
+
+/// Returns `None` if a cluster file is needed but unreadable, as it may be in a container.
+pub(crate) fn is_same_cluster(config_path: &Path, other_path: &Path) -> Option<bool> {
+    let read_cluster_id = |path: &Path| Some(ClusterConfig::load_file(path).ok()?.cluster_id);
+    Some(config_path == other_path || read_cluster_id(config_path)? == read_cluster_id(other_path)?)
+}

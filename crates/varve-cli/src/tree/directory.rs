@@ -1,0 +1,140 @@
+//! A directory that a walk has reached, and the check that it is still where it was found.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use futures::future::try_join_all;
+use varve_client::{Client, Error};
+use varve_proto::{Change, DirectoryHandle, Errno, Name, Node};
+
+use crate::operand::Operand;
+use crate::text::VarvePath;
+
+/// A check covers this many levels from the top of the tree, and as many up from the directory.
+/// Checking all would take time that is quadratic in the depth.
+const CHECKED_LEVEL_COUNT: usize = 16;
+
+type EntryKey = (DirectoryHandle, Name);
+
+/// What the directories below one operand share.
+pub(super) struct Tree {
+    operand: Operand,
+    /// `None` if the operand names no entry, as `.` does.
+    entry: Option<EntryKey>,
+    /// Entries that another mount covers.
+    pub mount_points: Vec<EntryKey>,
+    /// Set by an error that ends the walk.
+    pub is_stopped: AtomicBool,
+}
+
+pub(crate) struct Directory {
+    pub handle: DirectoryHandle,
+    pub(super) depth: usize,
+    /// With the name there. `None` for the operand.
+    pub(super) parent: Option<(Arc<Self>, Name)>,
+    /// The deepest ancestor within the top `CHECKED_LEVEL_COUNT` levels, if this is below them.
+    top_ancestor: Option<Arc<Self>>,
+    pub(super) tree: Arc<Tree>,
+    /// Unfinished subdirectories, plus one until this directory's own entries are visited.
+    pub(super) pending_count: AtomicUsize,
+    pub(super) has_failure: AtomicBool,
+}
+
+impl Directory {
+    /// `entry` names `handle`, and `mount_paths` are the mount points below it.
+    pub(crate) async fn from_operand(
+        client: &Client,
+        operand: &Operand,
+        handle: DirectoryHandle,
+        entry: Option<EntryKey>,
+        mount_paths: &[VarvePath],
+    ) -> Result<Arc<Self>, Error> {
+        let mut mount_points = Vec::new();
+        for path in mount_paths {
+            match client.resolve_parent(path).await {
+                // The walk cannot reach it either.
+                Err(Error::Errno(_)) => {}
+                result => mount_points.push(result?),
+            }
+        }
+        let tree = Tree { operand: operand.clone(), entry, mount_points, is_stopped: false.into() };
+        Ok(Arc::new(Self::new(handle, tree.into())))
+    }
+
+    fn new(handle: DirectoryHandle, tree: Arc<Tree>) -> Self {
+        let (pending_count, has_failure) = (AtomicUsize::new(1), AtomicBool::new(false));
+        Self {
+            handle,
+            depth: 0,
+            parent: None,
+            top_ancestor: None,
+            tree,
+            pending_count,
+            has_failure,
+        }
+    }
+
+    pub(crate) fn create_child(self: &Arc<Self>, name: Name, handle: DirectoryHandle) -> Arc<Self> {
+        let mut child = Self::new(handle, self.tree.clone());
+        child.depth = self.depth + 1;
+        child.parent = Some((self.clone(), name));
+        if child.depth >= CHECKED_LEVEL_COUNT {
+            child.top_ancestor = Some(self.top_ancestor.as_ref().unwrap_or(self).clone());
+        }
+        Arc::new(child)
+    }
+
+    fn get_entry(&self) -> Option<(DirectoryHandle, &Name)> {
+        match &self.parent {
+            Some((parent, name)) => Some((parent.handle, name)),
+            None => self.tree.entry.as_ref().map(|(parent, name)| (*parent, name)),
+        }
+    }
+
+    /// Starts with this directory.
+    fn iterate_ancestors(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |directory| Some(&*directory.parent.as_ref()?.0))
+    }
+
+    /// Gives `ENOENT` if this directory or an ancestor has lost the name by which it was found.
+    pub(crate) async fn check_location(&self, client: &Client) -> Result<(), Error> {
+        let lower_levels = self.iterate_ancestors().take(CHECKED_LEVEL_COUNT);
+        let top_levels = self.top_ancestor.iter().flat_map(|top| top.iterate_ancestors());
+        let mut checks = Vec::new();
+        for directory in lower_levels.chain(top_levels) {
+            checks.push(directory.check_entry(client));
+        }
+        try_join_all(checks).await.map(drop)
+    }
+
+    async fn check_entry(&self, client: &Client) -> Result<(), Error> {
+        let Some((parent, name)) = self.get_entry() else { return Ok(()) };
+        let node = client.lookup_at(parent, name.clone()).await?;
+        if node == Node::Directory(self.handle) { Ok(()) } else { Err(Errno::ENOENT.into()) }
+    }
+
+    /// Returns a removal of `name` that does nothing once this directory has another parent.
+    pub(crate) fn create_removal(&self, name: Name, expected_node: Option<Node>) -> Change {
+        let expected_grandparent = self.get_entry().map(|(parent, _)| parent.inode);
+        Change::RemoveEntry { parent: self.handle, name, expected_node, expected_grandparent }
+    }
+
+    /// Paths are not stored, because their total size is quadratic in the depth.
+    pub(super) fn create_path(&self) -> VarvePath {
+        let entries = self.iterate_ancestors().filter_map(|directory| directory.parent.as_ref());
+        let mut names: Vec<_> = entries.map(|(_, name)| name.as_bytes()).collect();
+        names.reverse();
+        let Operand(path) = &self.tree.operand;
+        if names.is_empty() { path.clone() } else { path.join_name(&names.join(&b'/')) }
+    }
+}
+
+impl Drop for Directory {
+    /// Frees ancestors in a loop. Recursion would overflow the stack in a deep tree.
+    fn drop(&mut self) {
+        let mut parent = self.parent.take();
+        while let Some(mut directory) = parent.and_then(|(parent, _)| Arc::into_inner(parent)) {
+            parent = directory.parent.take();
+        }
+    }
+}

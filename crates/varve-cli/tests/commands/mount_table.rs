@@ -1,0 +1,86 @@
+//! Which cluster and which directory an operand means, among several mounts.
+
+use std::path::Path;
+use std::process::Command;
+
+use varve_cluster::testing::{CommandOutput, TestCluster, require_root};
+
+use crate::operands::{assert_tree, start_mounted_cluster};
+use crate::support::PROGRAM;
+
+const INITIAL_TREE: &str = "/ /output /output/keep /project /project/output /project/output/result";
+
+/// Runs `script` in `directory`, in a mount namespace of its own. `$0` is the program.
+fn run_in_namespace(cluster: &TestCluster, directory: &Path, script: &str) -> CommandOutput {
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-ec", script, PROGRAM]).current_dir(directory);
+    CommandOutput::capture(command.env("VARVE_CONFIG", cluster.get_config_path()))
+}
+
+#[test]
+fn only_operands_and_the_working_directory_select_the_cluster() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    let (other_cluster, other_mount) = start_mounted_cluster().unwrap();
+    let run_command = |line: &str| {
+        let (mut command, line) =
+            (Command::new(PROGRAM), line.replace('~', other_mount.to_str().unwrap()));
+        CommandOutput::capture(
+            command.args(line.split(' ')).env_remove("VARVE_CONFIG").current_dir(&mount),
+        )
+    };
+    run_command("rm -r varve:/project --request-file ~/request").expect_success();
+    run_command("ln -s ~/output varve:/link").expect_success();
+    run_command("rm ~/request").expect_success();
+    run_command("chmod 700 ~/output").expect_success();
+    run_command("rm -r varve:/output ~/absent").expect_failure(2, &["--config"]);
+    assert_tree(&cluster, "/ /link /output /output/keep");
+    assert_tree(&other_cluster, INITIAL_TREE);
+}
+
+#[test]
+fn covered_mounts_and_directories_are_not_used() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    for (script, expected_message) in [
+        (
+            "mkdir -p a/b; mount --bind mount a/b; mount -t tmpfs none a; mkdir -p a/b/output; cd a/b",
+            "not in a mount",
+        ),
+        ("mkdir -p c/output; cd c; mount --bind ../mount \"$PWD\"", "cannot be reached"),
+    ] {
+        run_in_namespace(&cluster, mount.parent().unwrap(), &format!("{script}; $0 rm -r output"))
+            .expect_failure(1, &[expected_message]);
+    }
+    assert_tree(&cluster, INITIAL_TREE);
+}
+
+#[test]
+fn tree_commands_stop_at_mount_points() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    for options in ["--bind -o ro project/output", "-t tmpfs none"] {
+        for line in [
+            "rm -r project",
+            "find project --delete",
+            "chmod -R 700 project",
+            "cp -aT --delete output varve:project",
+        ] {
+            run_in_namespace(
+                &cluster,
+                &mount,
+                &format!("mount {options} project/output; $0 {line}"),
+            )
+            .expect_failure(1, &["project/output", "mount"]);
+            assert_tree(&cluster, INITIAL_TREE);
+        }
+    }
+}
+
+#[test]
+fn root_of_a_bind_mount_is_neither_moved_nor_removed() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    let script = "mkdir bind mount/bound; mount --bind mount/bound bind; mkdir bind/empty
+        $0 rmdir -p bind/empty; $0 rm -r bind || $0 rmdir bind || $0 mv bind mount/moved || ls mount";
+    assert_eq!(
+        run_in_namespace(&cluster, mount.parent().unwrap(), script).stdout,
+        "bound\noutput\nproject\n"
+    );
+}

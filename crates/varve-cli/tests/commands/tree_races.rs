@@ -1,0 +1,164 @@
+//! Tree commands while jobs rename entries, servers fail and the reader of stdout pauses.
+
+use std::io::{BufRead, BufReader};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use rustix::process::Signal;
+use varve_cluster::testing::{TestCluster, wait_until};
+use varve_proto::{Change, Errno, LayoutRequest, MetadataServerId, Name, Node};
+
+use crate::support::{BackgroundCommand, PROGRAM, run_line, run_lines, sort_lines};
+use crate::trees::run_with_client;
+
+/// Holds `/remote/file` and nothing else. While it is stopped, a batch with a link to that file waits.
+const REMOTE_SERVER: MetadataServerId = MetadataServerId(2);
+
+fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::start(PROGRAM, 3, 0);
+    run_lines(&cluster, &["mkdir --servers 2 /remote", "touch /remote/file"]);
+    cluster
+}
+
+fn has_default_mode(cluster: &TestCluster, path: &str) -> bool {
+    run_line(cluster, &format!("stat -c %a {path}")).stdout == "644\n"
+}
+
+#[test]
+fn changing_commands_spare_a_directory_that_has_left_the_tree() {
+    let cluster = start_cluster();
+    // The command waits in the moved directory's parent, or in the moved directory itself.
+    for blocked_directory in ["/scratch", "/scratch/run"] {
+        for (line, exit_code) in [("rm -r", 0), ("find --delete", 0), ("chmod -R 700", 1)] {
+            let first_file = format!("{blocked_directory}/first");
+            run_lines(
+                &cluster,
+                &[
+                    "mkdir --servers 0 /scratch /scratch/run /scratch/run/a /scratch/run/a/b /scratch/run/a/b/empty /archive",
+                    &format!("touch {first_file} /scratch/run/a/b/result"),
+                    &format!("chmod 644 {first_file} /scratch/run/a/b/result"),
+                    &format!("ln /remote/file {blocked_directory}"),
+                ],
+            );
+            cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
+            let command = BackgroundCommand::spawn_line(
+                &cluster,
+                &format!("{line} varve:/scratch --timeout 300"),
+            );
+            wait_until("the command changes its first file", || {
+                !has_default_mode(&cluster, &first_file)
+            });
+            run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
+            cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
+            let output = command.wait_for_output();
+            assert!(has_default_mode(&cluster, "/archive/run/a/b/result"), "{line}");
+            assert_eq!(output.exit_code, Some(exit_code), "{line}: {output:?}");
+            run_lines(
+                &cluster,
+                &["rmdir /archive/run/a/b/empty", "rm -rf varve:/scratch varve:/archive"],
+            );
+        }
+    }
+}
+
+#[test]
+fn conditional_removal_requires_its_inode_and_its_directory_in_place() {
+    let cluster = start_cluster();
+    run_lines(&cluster, &["mkdir --servers 1 /a /a/run /b", "touch /a/run/f /a/run/g"]);
+    run_with_client(&cluster, async |client| {
+        let old_parent = client.resolve_directory("/a").await.unwrap().inode;
+        let (parent, name) = client.resolve_parent("/a/run/f").await.unwrap();
+        let replaced_node = client.lookup_at(parent, name.clone()).await.unwrap();
+        let remove_name = async |expected_node: Option<Node>, expected_grandparent| {
+            let name = name.clone();
+            client
+                .change(Change::RemoveEntry { parent, name, expected_node, expected_grandparent })
+                .await
+                .map(drop)
+        };
+        client.rename("/a/run/g", "/a/run/f").await.unwrap();
+        assert_eq!(remove_name(Some(replaced_node), None).await, Err(Errno::ENOENT.into()));
+        client.rename("/a/run", "/b/run").await.unwrap();
+        assert_eq!(remove_name(None, Some(old_parent)).await, Err(Errno::ENOENT.into()));
+        client.rename("/b/run", "/a/run").await.unwrap();
+        let node = client.lookup_at(parent, name.clone()).await.unwrap();
+        assert_eq!(remove_name(Some(node), Some(old_parent)).await, Ok(()));
+        assert_eq!(client.lookup_at(parent, name.clone()).await, Err(Errno::ENOENT.into()));
+    });
+}
+
+#[test]
+fn find_prints_what_it_has_removed_before_a_server_failure_ends_it() {
+    let cluster = start_cluster();
+    let paths = Vec::from_iter((0..50).map(|index| format!("varve:/purge/{index:02}")));
+    run_lines(
+        &cluster,
+        &[
+            "mkdir --servers 0 /purge",
+            &format!("touch {}", paths.join(" ")),
+            "ln /remote/file /purge",
+        ],
+    );
+    cluster.kill_server(REMOTE_SERVER).unwrap();
+    let output = run_line(&cluster, "find varve:/purge --delete --timeout 8");
+    assert_eq!(output.exit_code, Some(75), "{output:?}");
+    assert_eq!(sort_lines(&output.stdout), paths);
+}
+
+/// Creates `/tree/D/old-F`, and returns an operand for `/tree` whose length fills the output queue.
+fn create_files(cluster: &TestCluster, directory_count: usize, file_count: usize) -> String {
+    run_with_client(cluster, async |client| {
+        let create_directory = async |index| {
+            let directory =
+                client.mkdir_all(format!("/tree/{index}"), 0o755, LayoutRequest::Default).await?;
+            let create_file = |index| {
+                let name = Name::new(format!("old-{index}").as_bytes()).unwrap();
+                client.create_at(directory, name, varve_proto::NewFile::Regular, 0o644)
+            };
+            for indexes in Vec::from_iter(0..file_count).chunks(500) {
+                try_join_all(indexes.iter().map(create_file)).await?;
+            }
+            Ok::<_, varve_client::Error>(())
+        };
+        for indexes in Vec::from_iter(0..directory_count).chunks(50) {
+            try_join_all(indexes.iter().map(create_directory)).await.unwrap();
+        }
+    });
+    format!("varve:/tree{}", "/.".repeat(1500))
+}
+
+#[test]
+fn find_lists_a_large_directory_at_one_instant_although_servers_restart() {
+    const FILE_COUNT: usize = 60_000;
+    let cluster = TestCluster::start(PROGRAM, 1, 0);
+    let operand = create_files(&cluster, 1, FILE_COUNT);
+    let mut find =
+        BackgroundCommand::spawn_line(&cluster, &format!("find {operand} --type f --timeout 300"));
+    let mut lines = BufReader::new(find.get_child().stdout.take().unwrap()).lines();
+    let first_line = lines.next().unwrap();
+    run_with_client(&cluster, async |client| {
+        let rename_file =
+            |index| client.rename(format!("/tree/0/old-{index}"), format!("/tree/0/new-{index}"));
+        try_join_all((0..400).map(rename_file)).await.unwrap();
+    });
+    cluster.kill_server(MetadataServerId(0)).unwrap();
+    cluster.start_all().unwrap();
+    let parse_index =
+        |line: std::io::Result<String>| line.unwrap().rsplit('-').next().unwrap().parse().unwrap();
+    let mut indexes: Vec<usize> = [first_line].into_iter().chain(lines).map(parse_index).collect();
+    find.wait_for_output().expect_success();
+    indexes.sort_unstable();
+    assert!(indexes.into_iter().eq(0..FILE_COUNT));
+}
+
+#[test]
+fn find_waits_for_its_reader_for_longer_than_its_timeout() {
+    let cluster = TestCluster::start(PROGRAM, 2, 0);
+    let operand = create_files(&cluster, 600, 30);
+    let find = BackgroundCommand::spawn_line(
+        &cluster,
+        &format!("find {operand} --max-size 0 --timeout 10"),
+    );
+    std::thread::sleep(Duration::from_secs(12));
+    assert_eq!(find.wait_for_output().expect_success().lines().count(), 600 * 30);
+}

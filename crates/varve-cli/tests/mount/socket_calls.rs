@@ -1,0 +1,127 @@
+//! The socket and the cache grant what the servers would, and one user's calls block no other.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::Duration;
+
+use varve_client::{Client, ClientOptions, Connector, OpenOptions, Symlinks};
+use varve_cluster::ClusterSpecification;
+use varve_cluster::testing::{TestCluster, wait_until};
+use varve_proto::{AttributeChanges, Credentials, Errno, TimeChange, Timestamp};
+
+use crate::fixture::MountedCluster;
+use crate::local_access::{run_with_client, start_accessible_mounts};
+use crate::watches::run_as_user;
+
+fn create_runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
+}
+
+#[test]
+fn execute_only_file_is_not_readable_but_has_a_layout() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script("echo secret > program; chmod 711 program");
+    run_as_user(|| {
+        run_with_client(&mounts.first, async |client| {
+            let options = OpenOptions { execute: true, ..OpenOptions::READ };
+            assert_eq!(client.open("/program", options).await.err(), Some(Errno::EACCES.into()));
+            let node = client.resolve_path("/program", Symlinks::Follow).await.unwrap();
+            let data = client.get_file_state(node.get_inode(), 0).await.unwrap().data.unwrap();
+            assert_eq!(data.contents, Default::default());
+        });
+    });
+}
+
+#[test]
+fn cache_applies_root_squash_that_only_the_servers_are_configured_with() {
+    let specification = ClusterSpecification {
+        metadata_server_count: 1,
+        data_server_count: 1,
+        root_squash: true,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
+    cluster.start_all().unwrap();
+    let mut config = cluster.load_config().unwrap();
+    config.root_squash = false;
+    create_runtime().block_on(async {
+        let client = Connector::new(config).unwrap().create_client(ClientOptions::default());
+        let owner = client.with_credentials(Credentials::new(1001, 1001, Vec::new()));
+        owner.create_and_open("/private", 0o600).await.unwrap().close().await.unwrap();
+        let root = client.with_credentials(Credentials::default());
+        for _ in 0..10 {
+            owner.open("/private", OpenOptions::READ).await.unwrap();
+            assert_eq!(
+                root.open("/private", OpenOptions::READ_WRITE).await.err(),
+                Some(Errno::EACCES.into())
+            );
+        }
+        client.close().await;
+    });
+}
+
+#[test]
+fn close_of_a_client_commits_the_writes_of_its_open_and_dropped_files() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    run_with_client(&mounts.first, async |client| {
+        let observer = Client::from_cluster_file(mounts.cluster.get_config_path()).unwrap();
+        observer.stat("/").await.unwrap();
+        let (mut files, mut inodes) = (Vec::new(), Vec::new());
+        for name in ["/open", "/dropped"] {
+            let file = client.create_and_open(name, 0o644).await.unwrap();
+            file.write_at(0, &[1; 100_000]).await.unwrap();
+            inodes.push(file.get_handle().inode);
+            files.push(file);
+        }
+        files.pop();
+        client.close().await;
+        for inode in inodes {
+            assert_eq!(observer.get_file_state(inode, 0).await.unwrap().size, 100_000);
+        }
+        observer.close().await;
+    });
+}
+
+#[test]
+fn attributes_of_a_write_shared_file_are_set_through_the_socket() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (first, second) = mounts.get_paths("shared");
+    fs::write(&first, [0; 100_000]).unwrap();
+    let files = [&first, &second].map(|path| fs::File::options().write(true).open(path).unwrap());
+    files.iter().cycle().take(20).for_each(|file| file.write_all_at(b"x", 0).unwrap());
+    run_with_client(&mounts.first, async |client| {
+        let modify_time = Some(TimeChange::At(Timestamp(1_000_000_000)));
+        client
+            .set_attributes("/shared", AttributeChanges { modify_time, ..Default::default() })
+            .await
+            .unwrap();
+    });
+    assert_eq!(second.metadata().unwrap().mtime(), 1);
+}
+
+#[test]
+fn process_that_reads_no_replies_blocks_no_file() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_script("head -c 1M /dev/zero > input; touch status");
+    let runtime = create_runtime();
+    let client = runtime.block_on(async { Client::from_mount(&mounts.first).unwrap() });
+    for _ in 0..4 {
+        let input = runtime.block_on(client.open("/input", OpenOptions::READ)).unwrap();
+        runtime.spawn(async move { while input.read_at(0, 1 << 20).await.is_ok() {} });
+    }
+    let status = runtime.block_on(client.open("/status", OpenOptions::WRITE)).unwrap();
+    runtime.spawn(async move {
+        while status.truncate(0).await.is_ok() && status.write_at(0, b"running").await.is_ok() {}
+    });
+    for _ in 0..20 {
+        // The runtime's tasks run only within `block_on`, so afterwards the client is as if stopped.
+        runtime.block_on(async { tokio::time::sleep(Duration::from_millis(100)).await });
+        let path = mounts.first.join("status");
+        let writer = std::thread::spawn(move || {
+            fs::File::options().append(true).open(path)?.write_all(b"x")
+        });
+        wait_until("another process appends to the file", || writer.is_finished());
+        writer.join().unwrap().unwrap();
+    }
+}
