@@ -112,11 +112,27 @@ async fn is_same_file(
             Ok(Node::Directory(_)) | Err(Error::Errno(_)) => Ok(None),
             Err(error) => Err(error),
         };
-    let source_file = find_file(&resolver.resolve_entry(client, source).await?).await?;
-    let Some(source_file) = source_file else { return Ok(false) };
-    let Some(target_file) = find_file(target).await? else { return Ok(false) };
+    let source_path = resolver.resolve_entry(client, source).await?;
+    let Some(source_file) = find_file(&source_path).await? else { return Ok(false) };
+    let is_symlink = source_file.kind == FileKind::Symlink;
+    let has_one_name = async {
+        !is_symlink
+            && client
+                .get_attributes_of(Node::File(source_file))
+                .await
+                .is_ok_and(|it| it.link_count == 1)
+    };
+    // Either answer suffices, so the check adds no server that the command must wait for.
+    let target_file = tokio::select! {
+        result = find_file(target) => result?,
+        true = has_one_name => {
+            let find_entry = async |path| ignore_unresolvable(client.resolve_parent(path).await.map_err(Into::into));
+            return Ok(find_entry(&source_path).await? == find_entry(target).await?);
+        }
+    };
+    let Some(target_file) = target_file else { return Ok(false) };
     Ok(source_file == target_file
-        || source_file.kind == FileKind::Symlink
+        || is_symlink
             && follow_operand(client, resolver, source).await? == Some(Node::File(target_file)))
 }
 

@@ -80,7 +80,7 @@ fn import_stays_in_its_source_when_a_directory_is_replaced() {
 #[test]
 fn import_does_not_link_a_name_to_the_copy_of_other_contents() {
     let script =
-        "mkdir early middle late; echo old > early/a; ln early/a late/b; printf %99999s > middle/c";
+        "mkdir early middle late; touch early/a; ln early/a late/b; printf %99999s > middle/c";
     let Some(setup) = Setup::create_trees(script) else { return };
     let output = setup.run_during_command(
         "cp -a early middle late varve:/",
