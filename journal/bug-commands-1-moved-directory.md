@@ -1,0 +1,20 @@
+# commands-1: tree commands changed a directory that had left the tree
+
+**Found by.** A tester of the commands and the library, a model.
+
+**Symptom.** A job renamed `run-7` into the archive and listed 20 files there. `rm -r` or `find --delete` of its old
+parent then removed all 20, and exited with 0.
+
+**Cause.** The walker entered subdirectories by the handles of their parent's listing, and removed by name without a
+condition.
+
+**Fix.** Before each batch and each rmdir, a changing walk looks up the names of the directory and its ancestors, 32 at
+most. `Change::RemoveEntry` removes a name only if it has the expected inode and, on the home of the directory, only if
+that has its expected parent. `chmod -R` and `chown -R` look each entry up again and report a moved one. `cp -a
+--delete` uses the same checks.
+
+**Cost and limit.** Two lookups per level for each directory, and one per file for `chmod -R`. As with rm(1), removals
+that are already on their way when a higher ancestor moves still apply.
+
+**Tests.** `tree_races::changing_commands_spare_a_directory_that_has_left_the_tree`,
+`conditional_removal_requires_its_inode_and_its_directory_in_place`.
