@@ -130,9 +130,10 @@ impl Model {
                 self.plan_xattr(caller, node, name, change)
             }
             // These are outside the model, so no result matches.
-            Change::Data { .. } | Change::RemoveEntry { .. } | Change::ReplaceWithLink { .. } => {
-                Err(ErrnoSet::default())
-            }
+            Change::Data { .. }
+            | Change::RemoveEntry { .. }
+            | Change::ReplaceWithLink { .. }
+            | Change::ReplaceDirectory { .. } => Err(ErrnoSet::default()),
         }
     }
 

@@ -232,7 +232,8 @@ impl Client {
             .read_cache(|cache| cache.answer_query(&self.get_effective_credentials(), query))
     }
 
-    /// Sets the function that is called when a server revokes a cached entry or stripe.
+    /// Sets the function that is called when a cached entry or stripe is revoked, or lost with
+    /// its connection.
     pub fn set_entry_revocation_listener(&self, listener: EntryRevocationListener) {
         self.get_engine().set_entry_revocation_listener(listener);
     }

@@ -184,7 +184,17 @@ impl File {
         request: LockRequest,
         cancel: impl Future<Output = ()> + Send,
     ) -> Result<(), Error> {
-        self.0.get_locks()?.wait_for_lock(request, cancel).await
+        self.0.get_locks()?.wait_for_lock(request, cancel, true).await
+    }
+
+    /// Like [`Self::wait_for_lock`], for an owner that can unlock while it waits, such as an open
+    /// file description. The wait is part of no deadlock.
+    pub async fn wait_for_lock_without_detection(
+        &self,
+        request: LockRequest,
+        cancel: impl Future<Output = ()> + Send,
+    ) -> Result<(), Error> {
+        self.0.get_locks()?.wait_for_lock(request, cancel, false).await
     }
 
     /// Returns a lock that prevents `request`, like `F_GETLK`.

@@ -119,6 +119,7 @@ fn get_change_directory(change: &Change) -> Option<InodeId> {
         | Change::ReplaceWithLink { parent, .. }
         | Change::Rmdir { parent, .. }
         | Change::Rename { source_parent: parent, .. }
+        | Change::ReplaceDirectory { source_parent: parent, .. }
         | Change::Exchange { source_parent: parent, .. } => Some(parent.inode),
         Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
             get_node_directory(node)

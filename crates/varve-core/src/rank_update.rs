@@ -36,6 +36,13 @@ impl RankUpdateTask {
         moved_rank: i64,
     ) {
         let (Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+        | Change::ReplaceDirectory {
+            source_parent,
+            source_name,
+            target_parent,
+            target_name,
+            ..
+        }
         | Change::Exchange { source_parent, source_name, target_parent, target_name }) =
             &change.body.change
         else {

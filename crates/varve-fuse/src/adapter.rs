@@ -146,10 +146,10 @@ impl Adapter {
         let files = &self.file_system.files;
         if is_blocking && lock.mode.is_some() {
             self.dispatcher.run_interruptible(request, Lock, reply, |interrupt| {
-                files.set_lock(handle, lock, Some(interrupt))
+                files.set_lock(handle, request.pid(), lock, Some(interrupt))
             });
         } else {
-            let operation = files.set_lock(handle, lock, None);
+            let operation = files.set_lock(handle, request.pid(), lock, None);
             self.dispatcher.run_operation(request, Lock, reply, operation);
         }
     }
@@ -229,8 +229,7 @@ impl Filesystem for Adapter {
     }
 
     fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {
-        let caller = self.end_lookups(request, number);
-        let operation = self.file_system.namespace.read_link(caller, number);
+        let operation = self.file_system.namespace.read_link(request.into(), number);
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
@@ -531,7 +530,7 @@ impl Filesystem for Adapter {
     ) {
         let mode = convert_lock_type(lock_type);
         let lock = LockRequest { class: LockClass::Range, owner: owner.0, pid: 0, start, end, mode };
-        let operation = self.file_system.files.find_lock_conflict(handle, lock);
+        let operation = self.file_system.files.find_lock_conflict(handle, request.pid(), lock);
         self.dispatcher.run_operation(request, Lock, reply, operation);
     }
 

@@ -80,30 +80,32 @@ pub(crate) async fn read_directory_permissions(
     let node = Node::Directory(directory);
     let permissions = client.get_permissions_of(node).await?;
     Ok(match last_known {
-        Some(attributes) => Attributes { permissions, ..attributes },
+        Some(attributes) => {
+            Attributes { permissions, contents: ContentState::Provisional, ..attributes }
+        }
         None => create_partial_attributes(node, permissions),
     })
 }
 
 /// Like [`read_directory_permissions`], for a request that succeeds without the directory's servers.
-/// The kernel asks again before each permission check.
+/// Returns `None` if they are unreachable. The kernel asks again before each permission check.
 pub(crate) async fn read_directory_entry(
     client: &Client,
     directory: DirectoryHandle,
     last_known: Option<Attributes>,
-) -> Result<Attributes, Error> {
+) -> Result<Option<Attributes>, Error> {
     if let Some(attributes) = find_leased_attributes(client, directory) {
-        return Ok(attributes);
+        return Ok(Some(attributes));
     }
     let unreachable_shards = client.get_unreachable_shards();
     if directory.shards.iter().any(|shard| !unreachable_shards.contains(shard)) {
         let client = client.with_timeout(ENTRY_PERMISSIONS_TIMEOUT);
         match read_directory_permissions(&client, directory, last_known).await {
             Err(error) if error.is_retryable() => {}
-            result => return result,
+            result => return result.map(Some),
         }
     }
-    Ok(last_known.unwrap_or_else(|| create_placeholder(client, Node::Directory(directory))))
+    Ok(None)
 }
 
 /// Returns attributes for an inode that cannot be read. They grant no access. The caller is the

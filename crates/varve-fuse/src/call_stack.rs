@@ -11,10 +11,13 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::own_thread::run_on_own_thread;
+use crate::system_call::{RenameKind, SystemCall};
 
 /// Holds the innermost frames, of which about ten matter.
 const STACK_BUFFER_BYTES: usize = 2048;
@@ -23,6 +26,8 @@ const STACK_BUFFER_BYTES: usize = 2048;
 const UNDELAYED_READ_COUNT: usize = 8;
 const RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_READ_COUNT: usize = 100;
+/// Bound on the wait for a caller to sleep, where a missing hint has a lasting cost.
+const MAX_SLEEP_POLL_COUNT: usize = 5000;
 const MAX_STACK_FILE_COUNT: usize = 128;
 
 thread_local! {
@@ -33,7 +38,7 @@ thread_local! {
 /// The kernel function that waits for a reply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum KernelCall {
-    /// The search permission check of a path walk, during which the caller holds no inode lock.
+    /// The search permission check of a path walk or `chdir`, during which the caller holds no inode lock.
     WalkPermissionCheck,
     /// Any other permission check.
     PermissionCheck,
@@ -64,6 +69,11 @@ pub(crate) enum KernelLock {
 pub trait CallClassifier: Send + Sync {
     /// Classifies the request that `thread_id` waits for. Returns `None` if the thread still runs.
     fn classify_call(&self, thread_id: u32) -> Option<KernelCall>;
+
+    /// Returns the kind of the rename that `thread_id` waits in, if it is known to be in one.
+    fn find_rename_kind(&self, thread_id: u32) -> BoxFuture<'_, Option<RenameKind>> {
+        SystemCall::read_call(thread_id).map(|call| call?.find_rename_kind()).boxed()
+    }
 }
 
 impl dyn CallClassifier {
@@ -206,6 +216,60 @@ pub(crate) fn waits_for_nested_lock(thread_id: u32) -> bool {
     read_stack(thread_id, is_nested_wait).unwrap_or(false)
 }
 
+/// What the kernel does with the reply to a LOOKUP.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct LookupOrigin {
+    /// It compares the reply with a cached dentry, and creates none.
+    pub(crate) is_revalidation: bool,
+    /// The caller may keep the inode, and repeats its walk after `ESTALE`.
+    pub(crate) is_walk: bool,
+    /// The name is one that the caller creates, removes or renames, and it keeps no reference.
+    pub(crate) is_operand: bool,
+    /// The caller holds no lock, so a wait delays no other call.
+    pub(crate) is_unlocked: bool,
+}
+
+impl LookupOrigin {
+    /// Classifies the LOOKUP of `thread_id`. Every field is false if the stack is unreadable.
+    pub(crate) async fn read_origin(thread_id: u32) -> Self {
+        let classify = |stack: &str| {
+            let has_any = |names: &[&str]| names.iter().any(|name| stack.contains(name));
+            let is_walk = has_any(&["link_path_walk", "path_lookupat", "path_openat"]);
+            classify_stack(stack).map(|_| Self {
+                is_revalidation: has_any(&["fuse_dentry_revalidate"]),
+                is_walk,
+                is_unlocked: classify_lock(stack) == Some(KernelLock::None),
+                is_operand: !is_walk
+                    && has_any(&["renameat2", "rmdir", "unlinkat", "filename_create"]),
+            })
+        };
+        for _ in 0..MAX_SLEEP_POLL_COUNT {
+            match read_stack(thread_id, classify) {
+                Ok(None) => tokio::time::sleep(RETRY_DELAY).await,
+                result => return result.ok().flatten().unwrap_or_default(),
+            }
+        }
+        Self::default()
+    }
+}
+
+/// Waits until `thread_id` is in none of the kernel's `functions`, for at most `MAX_READ_COUNT`
+/// polls. That includes a thread that has exited or is hidden, and one that stays on a CPU.
+pub(crate) async fn wait_for_return(thread_id: u32, functions: &[&str]) {
+    let find_function = |stack: &str| {
+        classify_stack(stack).map(|_| functions.iter().any(|name| stack.contains(name)))
+    };
+    let mut was_running = false;
+    for _ in 0..MAX_READ_COUNT {
+        match read_stack(thread_id, find_function) {
+            Ok(Some(true)) => was_running = false,
+            Ok(None) if !was_running => was_running = true,
+            _ => return,
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
 /// The kernel truncates the stack of a thread that runs, which gives `None`.
 fn classify_stack(stack: &str) -> Option<KernelCall> {
     let functions = list_functions(stack);
@@ -213,7 +277,7 @@ fn classify_stack(stack: &str) -> Option<KernelCall> {
     let has_substring = |text| functions.iter().any(|function| function.contains(text));
     // An unwinder that guesses also lists stale frames.
     if has_function("fuse_permission") && !has_function("fuse_getattr") {
-        let is_walk = has_function("link_path_walk");
+        let is_walk = has_function("link_path_walk") || has_substring("chdir");
         Some(if is_walk { KernelCall::WalkPermissionCheck } else { KernelCall::PermissionCheck })
     } else if has_function("vfs_statx") {
         Some(KernelCall::PathStat)

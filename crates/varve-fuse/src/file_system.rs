@@ -129,7 +129,8 @@ impl FileSystem {
             let result = caller.create_client(client)?.truncate_file(file, size).await;
             result.map_err(report_stale_inode)?;
         }
-        let attributes = namespace.read_changed_attributes(caller, number).await?;
+        let attributes =
+            ReplyAttributes::from(namespace.read_changed_attributes(caller, number).await?);
         reference.file.record_truncation(&attributes, caller.thread_id);
         Ok(*attributes)
     }

@@ -2,10 +2,11 @@
 
 use fuser::{FileHandle as HandleNumber, LockType};
 use varve_client::Error;
-use varve_proto::{FileLock, LockMode, LockRequest};
+use varve_proto::{FileLock, LockClass, LockMode, LockRequest};
 
 use crate::dispatch::Interrupt;
 use crate::file::OpenFiles;
+use crate::system_call::SystemCall;
 
 pub(crate) fn convert_lock_type(lock_type: LockType) -> Option<LockMode> {
     match lock_type {
@@ -15,12 +16,31 @@ pub(crate) fn convert_lock_type(lock_type: LockType) -> Option<LockMode> {
     }
 }
 
+/// Makes `handle` the owner of `request`, and returns true, if the lock belongs to the open file.
+///
+/// The kernel derives that owner from an address, which the next `open` can reuse before the RELEASE
+/// of this one arrives. Handle numbers are never reused.
+async fn assign_handle_owner(
+    request: &mut LockRequest,
+    handle: HandleNumber,
+    thread_id: u32,
+) -> bool {
+    let is_owned_by_handle = request.class == LockClass::Flock
+        || SystemCall::read_call(thread_id).await.is_some_and(|call| call.is_description_lock());
+    if is_owned_by_handle {
+        request.owner = handle.0;
+    }
+    is_owned_by_handle
+}
+
 impl OpenFiles {
     pub(crate) async fn find_lock_conflict(
         &self,
         handle: HandleNumber,
-        request: LockRequest,
+        thread_id: u32,
+        mut request: LockRequest,
     ) -> Result<Option<FileLock>, Error> {
+        assign_handle_owner(&mut request, handle, thread_id).await;
         self.handles.get_handle(handle)?.file.find_lock_conflict(request).await
     }
 
@@ -28,14 +48,21 @@ impl OpenFiles {
     pub(crate) async fn set_lock(
         &self,
         handle: HandleNumber,
-        request: LockRequest,
+        thread_id: u32,
+        mut request: LockRequest,
         interrupt: Option<Interrupt>,
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
+        let is_owned_by_handle = assign_handle_owner(&mut request, handle, thread_id).await;
         if request.mode.is_none() {
             return open_file.file.set_lock(request).await;
         }
         match interrupt {
+            // Another thread can release the locks of an open file, so its wait proves no deadlock.
+            Some(interrupt) if is_owned_by_handle => {
+                let cancel = interrupt.wait_for_signal();
+                open_file.file.wait_for_lock_without_detection(request, cancel).await?
+            }
             Some(interrupt) => {
                 open_file.file.wait_for_lock(request, interrupt.wait_for_signal()).await?
             }

@@ -5,18 +5,25 @@ use varve_client::{Client, Error};
 use varve_proto::{Attributes, DirectoryHandle, Errno, FileKind, Name, Node};
 
 use crate::attributes::{create_placeholder, read_directory_entry};
-use crate::recent_lookup::FoundEntry;
 
 /// What an entry reply gives the kernel.
 pub(crate) struct EntryContents {
     pub(crate) attributes: Attributes,
     /// The target of a symbolic link. Another node can remove the link before the kernel's READLINK.
     pub(crate) link_target: Option<Bytes>,
+    /// The inode's servers are unreachable, so only `attributes.node` is true.
+    pub(crate) is_placeholder: bool,
+}
+
+impl EntryContents {
+    fn create_placeholder(client: &Client, node: Node) -> Self {
+        Self { is_placeholder: true, ..create_placeholder(client, node).into() }
+    }
 }
 
 impl From<Attributes> for EntryContents {
     fn from(attributes: Attributes) -> Self {
-        Self { attributes, link_target: None }
+        Self { attributes, link_target: None, is_placeholder: false }
     }
 }
 
@@ -42,17 +49,26 @@ pub(crate) async fn read_entry(
         let result = match (node, attributes) {
             (Node::Directory(directory), _) => {
                 let last_known = last_known.filter(|attributes| attributes.node == node);
-                read_directory_entry(&client, directory, last_known).await.map(Into::into)
+                let result = read_directory_entry(&client, directory, last_known).await;
+                result.map(|found| {
+                    found.map_or_else(
+                        || EntryContents::create_placeholder(&client, node),
+                        Into::into,
+                    )
+                })
             }
             (Node::File(file), Some(attributes)) if file.kind == FileKind::Symlink => {
                 let target = client.readlink_of(file).await;
-                target.map(|target| EntryContents { attributes, link_target: Some(target.into()) })
+                target.map(|target| EntryContents {
+                    link_target: Some(target.into()),
+                    ..attributes.into()
+                })
             }
             (Node::File(_), Some(mut attributes)) => {
                 client.overlay_attributes(&mut attributes);
                 Ok(attributes.into())
             }
-            (Node::File(_), None) => Ok(create_placeholder(&client, node).into()),
+            (Node::File(_), None) => Ok(EntryContents::create_placeholder(&client, node)),
         };
         match result {
             // The inode was removed after the lookup, and the name may have a new one.
@@ -62,31 +78,4 @@ pub(crate) async fn read_entry(
             result => return result,
         }
     }
-}
-
-/// How the kernel would end a rename without a request, after its lookups of source and target.
-/// Either result is wrong if another node has moved the source between the two lookups.
-pub(crate) enum RenameShortcut {
-    /// Success, because both are one inode.
-    SameInode,
-    /// `EISDIR` or `ENOTDIR`, because only one of them is a directory.
-    TypeMismatch { source: FoundEntry },
-}
-
-/// Returns the shortcut that applies if `target` and one of `adjacent_entries` are a rename's
-/// operands.
-pub(crate) fn find_rename_shortcut(
-    adjacent_entries: &[FoundEntry],
-    target: &FoundEntry,
-) -> Option<RenameShortcut> {
-    let has_other_name =
-        |entry: &FoundEntry| entry.parent != target.parent || entry.name != target.name;
-    if adjacent_entries.iter().any(|entry| entry.node == target.node && has_other_name(entry)) {
-        return Some(RenameShortcut::SameInode);
-    }
-    let source = adjacent_entries.iter().rfind(|entry| {
-        entry.node.is_directory() != target.node.is_directory()
-            && entry.node != Node::Directory(target.parent)
-    })?;
-    Some(RenameShortcut::TypeMismatch { source: source.clone() })
 }

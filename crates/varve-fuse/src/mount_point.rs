@@ -10,6 +10,19 @@ use varve_proto::Name;
 
 /// The largest READ request, in KiB.
 const READ_AHEAD_KIB: &str = "1024";
+const WALK_FLAGS: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+
+pub(crate) struct WorkingDirectory {
+    /// The inode number or the node number, whichever the latest reply had.
+    pub(crate) number: u64,
+    /// From the root of the mount, unless the process uses another mount point.
+    pub(crate) path: Option<Vec<Name>>,
+}
+
+pub(crate) fn open_subdirectory(parent: &OwnedFd, name: &Name) -> Result<OwnedFd, Errno> {
+    let resolve_flags = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+    rustix::fs::openat2(parent, name.as_bytes(), WALK_FLAGS, Mode::empty(), resolve_flags)
+}
 
 /// Holds no descriptor, which would make `umount` fail with `EBUSY`.
 #[derive(Clone)]
@@ -42,26 +55,47 @@ impl MountPoint {
         read_device(CWD, &self.path) == Ok(self.device)
     }
 
-    /// Makes the kernel look up the directories `names`, from the root of the mount.
-    pub(crate) fn walk_path(&self, names: &[Name]) -> Result<OwnedFd, Errno> {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let root = rustix::fs::open(&self.path, flags, Mode::empty())?;
+    /// Makes the kernel look up the directories `names`, from the root of the mount. Calls
+    /// `end_step` after each, and returns the parent of the last.
+    pub(crate) fn walk_path(
+        &self,
+        names: &[Name],
+        mut end_step: impl FnMut(),
+    ) -> Result<OwnedFd, Errno> {
+        let root = rustix::fs::open(&self.path, WALK_FLAGS, Mode::empty())?;
         if read_device(&root, Path::new(""))? != self.device {
             return Err(Errno::XDEV);
         }
-        let resolve_flags = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
-        names.iter().try_fold(root, |parent, name| {
-            rustix::fs::openat2(parent, name.as_bytes(), flags, Mode::empty(), resolve_flags)
-        })
+        let (last_name, parent_names) = names.split_last().expect("the root has no dentry");
+        let parent = parent_names.iter().try_fold(root, |parent, name| {
+            open_subdirectory(&parent, name).inspect(|_| end_step())
+        })?;
+        match open_subdirectory(&parent, last_name) {
+            // The lookup has succeeded, and found a mount point.
+            Ok(_) | Err(Errno::XDEV) => end_step(),
+            Err(errno) => return Err(errno),
+        }
+        Ok(parent)
     }
 
-    /// Returns the working directories in the mount, as paths from its root.
-    pub(crate) fn list_working_directories(&self) -> Vec<Vec<Name>> {
+    /// Returns the working directories in the mount, also those below its bind mounts.
+    pub(crate) fn list_working_directories(&self) -> Vec<WorkingDirectory> {
         let processes = procfs::process::all_processes().into_iter().flatten().flatten();
         let split_path = |path: PathBuf| {
             let components = path.strip_prefix(&self.path).ok()?.iter();
             components.map(|name| Name::new(name.as_bytes()).ok()).collect()
         };
-        processes.filter_map(|process| split_path(process.cwd().ok()?)).collect()
+        let read_directory = |process: procfs::process::Process| {
+            let link = format!("/proc/{}/cwd", process.pid);
+            let status =
+                rustix::fs::statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+            ((status.stx_dev_major, status.stx_dev_minor) == self.device).then(|| {
+                WorkingDirectory {
+                    number: status.stx_ino,
+                    path: process.cwd().ok().and_then(split_path),
+                }
+            })
+        };
+        processes.filter_map(read_directory).collect()
     }
 }

@@ -1,18 +1,29 @@
 //! The latest lookups of each thread. The kernel splits one system call into several requests, and
 //! another node can change the entry between them.
 
+use std::time::Instant;
+
+use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 use varve_proto::{Attributes, DirectoryHandle, MonotonicTime, Name, Node};
 
-/// Records in one generation. Only threads that end after a lookup or a `stat` leave theirs behind.
+use crate::inode_table::DentryKey;
+
+/// Records in one generation.
 const GENERATION_CAPACITY: usize = 1 << 13;
+/// A rename has two operands.
+const MAX_ENTRY_COUNT: usize = 2;
 
 /// An entry that a lookup found.
 #[derive(Clone)]
 pub(crate) struct FoundEntry {
     pub(crate) parent: DirectoryHandle,
-    pub(crate) name: Name,
+    pub(crate) key: DentryKey,
     pub(crate) node: Node,
+    /// The node number in the reply.
+    pub(crate) number: INodeNo,
+    /// `None` if the reply had a placeholder.
+    pub(crate) attributes: Option<Attributes>,
 }
 
 /// The inode in a thread's latest entry reply.
@@ -25,11 +36,68 @@ pub(crate) struct RecentInode {
     pub(crate) awaits_creation_check: bool,
 }
 
+/// What a thread's requests imply for its later ones, until one that is no LOOKUP or GETATTR.
 #[derive(Default)]
-struct ThreadRecord {
-    inode: Option<RecentInode>,
-    /// What the lookups since the thread's last other request found, the oldest first.
-    adjacent_entries: Vec<FoundEntry>,
+pub(crate) struct WalkState {
+    pub(crate) inode: Option<RecentInode>,
+    /// The thread may repeat its walk after `ESTALE`, and must first wait for this dentry's move.
+    pub(crate) awaited_move: Option<INodeNo>,
+    /// The end of that wait. The kernel does not repeat an `open` a second time.
+    pub(crate) retry_time: Option<Instant>,
+    /// The thread repeats a removal or replacement of this entry, which another node keeps changing.
+    pub(crate) contended_entry: Option<(DirectoryHandle, Name)>,
+    /// The thread may follow a symbolic link that contains `..`.
+    pub(crate) has_parent_link: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct ThreadRecord {
+    pub(crate) walk: WalkState,
+    /// The latest results for distinct keys, the oldest first.
+    entries: Vec<FoundEntry>,
+    /// How many of them were found after the thread's last other request.
+    adjacent_count: usize,
+}
+
+impl ThreadRecord {
+    pub(crate) fn record_entry(&mut self, entry: FoundEntry) {
+        self.remove_entry(&entry.key);
+        if self.entries.len() == MAX_ENTRY_COUNT {
+            self.entries.remove(0);
+        }
+        self.entries.push(entry);
+        self.adjacent_count = self.entries.len().min(self.adjacent_count + 1);
+    }
+
+    pub(crate) fn remove_entry(&mut self, key: &DentryKey) {
+        if let Some(index) = self.entries.iter().position(|entry| entry.key == *key) {
+            self.adjacent_count -= usize::from(index + self.adjacent_count >= self.entries.len());
+            self.entries.remove(index);
+        }
+    }
+
+    /// Returns what the kernel has at `key`, if that is an operand of the thread's current call.
+    pub(crate) fn find_entry(&self, key: &DentryKey) -> Option<&FoundEntry> {
+        self.entries.iter().find(|entry| entry.key == *key)
+    }
+
+    pub(crate) fn find_attributes(&self, node: Node) -> Option<Attributes> {
+        self.entries.iter().rfind(|entry| entry.node == node)?.attributes
+    }
+
+    /// Returns the entry of `node`, if its lookup was the thread's previous request.
+    pub(crate) fn find_adjacent_entry(&self, node: Node) -> Option<FoundEntry> {
+        self.get_adjacent_entries().last().filter(|entry| entry.node == node).cloned()
+    }
+
+    pub(crate) fn get_adjacent_entries(&self) -> &[FoundEntry] {
+        &self.entries[self.entries.len() - self.adjacent_count..]
+    }
+
+    /// Call this for each request that is no LOOKUP.
+    pub(crate) fn end_adjacency(&mut self) {
+        self.adjacent_count = 0;
+    }
 }
 
 #[derive(Default)]
@@ -39,44 +107,16 @@ pub(crate) struct RecentLookups {
 }
 
 impl RecentLookups {
-    /// Records a successful lookup. The kernel looks a name up twice if its dentry fails to
-    /// revalidate, so a rename's source is among the last two entries.
-    pub(crate) fn record_lookup(&mut self, thread_id: u32, entry: FoundEntry, inode: RecentInode) {
-        let mut adjacent_entries = self.take_record(thread_id).adjacent_entries;
-        if adjacent_entries.len() == 2 {
-            adjacent_entries.remove(0);
-        }
-        adjacent_entries.push(entry);
-        self.insert_record(thread_id, ThreadRecord { inode: Some(inode), adjacent_entries });
-    }
-
-    pub(crate) fn record_inode(&mut self, thread_id: u32, inode: RecentInode) {
-        self.take_record(thread_id);
-        self.insert_record(thread_id, ThreadRecord { inode: Some(inode), ..Default::default() });
-    }
-
-    pub(crate) fn get_adjacent_entries(&self, thread_id: u32) -> &[FoundEntry] {
-        let record = self.current.get(&thread_id).or_else(|| self.previous.get(&thread_id));
-        record.map_or(&[], |record| &record.adjacent_entries)
-    }
-
-    /// Ends the thread's record at a request that is not a lookup.
-    pub(crate) fn take_inode(&mut self, thread_id: u32) -> Option<RecentInode> {
-        self.take_record(thread_id).inode
-    }
-
-    fn insert_record(&mut self, thread_id: u32, record: ThreadRecord) {
+    pub(crate) fn get_record(&mut self, thread_id: u32) -> &mut ThreadRecord {
         if self.current.len() >= GENERATION_CAPACITY {
             self.previous = std::mem::take(&mut self.current);
         }
+        let take_previous = || self.previous.remove(&thread_id).unwrap_or_default();
+        let record = self.current.entry(thread_id).or_insert_with(take_previous);
         // All threads outside the mount's PID namespace have the ID 0.
-        if thread_id != 0 {
-            self.current.insert(thread_id, record);
+        if thread_id == 0 {
+            *record = ThreadRecord::default();
         }
-    }
-
-    fn take_record(&mut self, thread_id: u32) -> ThreadRecord {
-        let record = self.current.remove(&thread_id).or_else(|| self.previous.remove(&thread_id));
-        record.unwrap_or_default()
+        record
     }
 }

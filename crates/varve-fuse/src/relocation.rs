@@ -1,53 +1,68 @@
 //! Moves the kernel's dentry of a directory that another node has renamed.
 //!
-//! The kernel resolves `..` and `getcwd` from its dentries, and FUSE has no notification that moves
-//! one. But a lookup that returns a cached directory under a new name does. So the mount looks the
-//! new path up itself. See journal/mount-moved-directories.md.
+//! FUSE has no notification that moves a dentry. But a lookup that returns a cached directory under
+//! a new name does. So the mount looks the new path up itself. See journal/mount-moved-directories.md.
+
+mod own_walk;
+mod position;
+mod walk_check;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, RwLock, watch};
 use varve_client::{Client, Error};
-use varve_proto::{DirectoryHandle, Errno, InodeId, Name, Node};
+use varve_proto::{Errno, InodeId};
 
-use crate::inode_table::{DentryKey, InodeTable, PendingMove};
+use self::own_walk::OwnWalk;
+pub(crate) use self::position::run_with_access;
+use crate::call_stack::wait_for_return;
+use crate::inode_table::InodeTable;
 use crate::mount_point::MountPoint;
-use crate::own_thread::run_on_own_thread;
 
-/// Bound on each query, and on a caller's wait. The caller may not need the parent's servers.
-const RELOCATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// Bound on a lookup's wait. Its caller may hold a lock that the move needs.
-const REATTACH_TIMEOUT: Duration = Duration::from_millis(100);
+/// Bound on each query, and on a wait whose caller may not need the move.
+pub(crate) const RELOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The kernel forgets an unused directory within this time after a failed revalidation.
 const FORGET_DELAY: Duration = Duration::from_millis(5);
 /// The kernel refuses to move a dentry while the rename lock or the old parent's lock is held.
-const MAX_MOVE_ATTEMPT_COUNT: usize = 50;
-const MOVE_RETRY_DELAY: Duration = Duration::from_millis(2);
-/// How long a directory is not checked again after a failure.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_MOVE_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_MOVE_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// While those locks are busy, other path walks pause for this long, and then run for longer.
+const WALK_PAUSE_DURATION: Duration = Duration::from_millis(500);
+const WALK_PAUSE_INTERVAL: Duration = Duration::from_millis(1500);
+/// How long after a failure a directory is moved only for a caller that needs it.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(5);
 /// A revocation precedes its rename: by milliseconds, or by a lease term if another holder is silent.
 const REVOCATION_CHECK_DELAYS: [Duration; 2] =
     [Duration::from_millis(10), Duration::from_millis(1500)];
+/// The kernel functions during which a reply moves or detaches a dentry.
+const DENTRY_FUNCTIONS: [&str; 6] = [
+    "fuse_lookup",
+    "fuse_dentry_revalidate",
+    "d_splice_alias",
+    "d_invalidate",
+    "vfs_rename",
+    "vfs_rmdir",
+];
+
+type UpdateResult = Result<(), Error>;
 
 pub(crate) struct Relocator {
     client: Client,
     inodes: Arc<Mutex<InodeTable>>,
-    mount_point: MountPoint,
-    /// The directories that have a task. Each channel closes when its attempt ends.
-    tasks: Mutex<FxHashMap<INodeNo, watch::Receiver<()>>>,
-    /// Held while `InodeTable::pending_move` is set.
-    move_order: Mutex<()>,
-}
-
-/// A directory, and the entry that the kernel has for it.
-struct CachedEntry {
-    parent: DirectoryHandle,
-    name: Name,
-    node: Node,
+    pub(crate) mount_point: MountPoint,
+    /// The directories that have a task, with the channel of its result.
+    tasks: Mutex<FxHashMap<INodeNo, watch::Receiver<Option<UpdateResult>>>>,
+    failure_times: Mutex<FxHashMap<INodeNo, Instant>>,
+    /// By the ID of the mount's thread.
+    own_walks: Mutex<FxHashMap<u32, OwnWalk>>,
+    /// A task holds this exclusively to pause other path walks.
+    walk_gate: RwLock<()>,
 }
 
 impl Relocator {
@@ -56,24 +71,25 @@ impl Relocator {
         inodes: Arc<Mutex<InodeTable>>,
         mount_point: MountPoint,
     ) -> Arc<Self> {
-        let client = client.with_timeout(RELOCATION_TIMEOUT);
         Arc::new(Self {
-            client,
+            client: client.with_timeout(RELOCATION_TIMEOUT),
             inodes,
             mount_point,
             tasks: Mutex::default(),
-            move_order: Mutex::default(),
+            failure_times: Mutex::default(),
+            own_walks: Mutex::default(),
+            walk_gate: RwLock::default(),
         })
     }
 
-    /// Checks the working directories whenever a server revokes the entry of a cached directory.
+    /// Checks the working directories whenever the entry of a cached directory loses its lease.
     pub(crate) async fn follow_revocations(self: Arc<Self>) {
         let signal = Arc::new(Notify::new());
         let listener_signal = signal.clone();
         let inodes = self.inodes.clone();
         self.client.set_entry_revocation_listener(Box::new(move |parent, name_hash| {
             // This runs under the client's mutex, so no holder of `inodes` may call the client.
-            if inodes.lock().has_subdirectory(parent, name_hash) {
+            if inodes.lock().dentries.has_subdirectory(parent, name_hash) {
                 listener_signal.notify_one();
             }
         }));
@@ -84,182 +100,154 @@ impl Relocator {
             let numbers = scan.await.unwrap_or_default();
             for delay in REVOCATION_CHECK_DELAYS {
                 tokio::time::sleep(delay).await;
-                for &number in numbers.iter().filter(|&&number| self.needs_check(number)) {
-                    self.start_update(number, false);
-                }
+                let unleased_numbers = numbers.iter().filter(|&&number| !self.is_confirmed(number));
+                let updates = join_all(unleased_numbers.map(|&number| self.start_update(number)));
+                let signal = signal.clone();
+                tokio::spawn(async move {
+                    // Without a new lease, no revocation would report the next rename.
+                    if updates.await.iter().any(|it| it.as_ref().is_err_and(Error::is_retryable)) {
+                        tokio::time::sleep(FAILURE_BACKOFF).await;
+                        signal.notify_one();
+                    }
+                });
             }
         }
     }
 
-    fn find_entry(&self, number: INodeNo) -> Option<CachedEntry> {
+    /// Returns the working directories in the mount, and their ancestors. It blocks.
+    fn list_entered_directories(&self) -> FxHashSet<INodeNo> {
+        let directories = self.mount_point.list_working_directories();
         let inodes = self.inodes.lock();
-        let key = inodes.find_dentry(number)?;
-        let Node::Directory(parent) = inodes.get_node(key.parent) else { return None };
-        Some(CachedEntry { parent, name: key.name.clone(), node: inodes.get_node(number) })
-    }
-
-    /// Returns whether no lease confirms the dentry of `number`, and a server could.
-    pub(crate) fn needs_check(&self, number: INodeNo) -> bool {
-        let Some(CachedEntry { parent, name, node }) = self.find_entry(number) else {
-            return false;
-        };
-        if let Some((directory, _)) = self.client.find_cached_directory(parent, &name) {
-            return Node::Directory(directory) != node;
-        }
-        let unreachable_shards = self.client.get_unreachable_shards();
-        parent.get_entry_shards(&name).iter().any(|shard| !unreachable_shards.contains(shard))
-    }
-
-    /// Moves the dentry of `number` if it is stale. The caller must hold no inode lock.
-    pub(crate) async fn update_dentry(self: &Arc<Self>, number: INodeNo) {
-        let mut completion = self.start_update(number, false);
-        _ = tokio::time::timeout(RELOCATION_TIMEOUT, completion.changed()).await;
-    }
-
-    /// Call this when a lookup no longer finds `number`. If that directory is in use, the kernel
-    /// keeps it detached, and `getcwd` fails in it.
-    ///
-    /// The first such lookup is a revalidation, whose reply detaches the dentry wherever it is by
-    /// then. So only the kernel's second lookup waits for the move.
-    pub(crate) async fn reattach_directory(self: &Arc<Self>, number: INodeNo) {
-        let is_repeated = self.tasks.lock().contains_key(&number);
-        let mut completion = self.start_update(number, true);
-        if is_repeated {
-            _ = tokio::time::timeout(REATTACH_TIMEOUT, completion.changed()).await;
-        }
-    }
-
-    fn start_update(self: &Arc<Self>, number: INodeNo, is_detached: bool) -> watch::Receiver<()> {
-        let mut tasks = self.tasks.lock();
-        let completion = tasks.entry(number).or_insert_with(|| {
-            let (sender, receiver) = watch::channel(());
-            tokio::spawn(self.clone().run_update(number, is_detached, sender));
-            receiver
+        let numbers = directories.iter().flat_map(|directory| {
+            let shared_numbers = inodes.dentries.list_numbers(InodeId(directory.number));
+            shared_numbers.iter().copied().chain([INodeNo(directory.number)])
         });
-        completion.clone()
+        numbers.flat_map(|number| inodes.dentries.list_ancestors(number)).collect()
     }
 
-    async fn run_update(
-        self: Arc<Self>,
-        number: INodeNo,
-        is_detached: bool,
-        completion: watch::Sender<()>,
-    ) {
-        if is_detached {
-            tokio::time::sleep(FORGET_DELAY).await;
+    /// Call this after a reply that may move or detach the dentry of `number`.
+    pub(crate) fn schedule_update(self: &Arc<Self>, number: INodeNo) {
+        if !self.has_recent_failure(number) {
+            drop(self.start_task(number, FORGET_DELAY));
         }
-        if let Err(error) = self.relocate_directory(number, is_detached).await {
-            tracing::debug!(number = number.0, %error, "cannot move a directory's dentry");
-            drop(completion);
-            tokio::time::sleep(FAILURE_BACKOFF).await;
+    }
+
+    /// Starts to move the dentry of `number` if it is stale. That continues if the result is dropped.
+    fn start_update(
+        self: &Arc<Self>,
+        number: INodeNo,
+    ) -> impl Future<Output = UpdateResult> + use<> {
+        self.start_task(number, Duration::ZERO)
+    }
+
+    fn start_task(
+        self: &Arc<Self>,
+        number: INodeNo,
+        delay: Duration,
+    ) -> impl Future<Output = UpdateResult> + use<> {
+        let spawn_task = || {
+            let (sender, receiver) = watch::channel(None);
+            let relocator = self.clone();
+            tokio::spawn(async move {
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                sender.send_replace(Some(relocator.run_task(number).await));
+            });
+            receiver
+        };
+        let mut receiver = self.tasks.lock().entry(number).or_insert_with(spawn_task).clone();
+        async move {
+            let result = receiver.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+            result.unwrap_or(Err(Errno::EIO.into()))
+        }
+    }
+
+    fn has_recent_failure(&self, number: INodeNo) -> bool {
+        self.failure_times.lock().get(&number).is_some_and(|time| time.elapsed() < FAILURE_BACKOFF)
+    }
+
+    async fn run_task(self: &Arc<Self>, number: INodeNo) -> UpdateResult {
+        let lock_conflict = Notify::new();
+        let result = tokio::select! {
+            result = self.relocate_directory(number, &lock_conflict) => result,
+            never = self.pause_walks(&lock_conflict) => match never {},
+        };
+        {
+            let mut failure_times = self.failure_times.lock();
+            failure_times.retain(|&it, time| it != number && time.elapsed() < FAILURE_BACKOFF);
+            if let Err(error) = &result {
+                tracing::debug!(number = number.0, %error, "cannot move a directory's dentry");
+                failure_times.insert(number, Instant::now());
+            }
         }
         self.tasks.lock().remove(&number);
+        // A reply may have counted on this task after its last check.
+        if self.inodes.lock().dentries.needs_confirmation(number) {
+            self.schedule_update(number);
+        }
+        result
+    }
+
+    /// Every call that takes a directory's lock starts with a path walk, so the locks become free.
+    async fn pause_walks(&self, lock_conflict: &Notify) -> std::convert::Infallible {
+        loop {
+            lock_conflict.notified().await;
+            let gate = self.walk_gate.write().await;
+            tokio::time::sleep(WALK_PAUSE_DURATION).await;
+            drop(gate);
+            tokio::time::sleep(WALK_PAUSE_INTERVAL).await;
+        }
     }
 
     async fn relocate_directory(
         self: &Arc<Self>,
         number: INodeNo,
-        mut is_detached: bool,
-    ) -> Result<(), Error> {
-        for _ in 0..MAX_MOVE_ATTEMPT_COUNT {
+        lock_conflict: &Notify,
+    ) -> UpdateResult {
+        let start_time = Instant::now();
+        while start_time.elapsed() < MOVE_TIMEOUT {
+            self.wait_for_pending_replies(number).await;
+            let read_time = Instant::now();
             let Some(entry) = self.find_entry(number) else { return Ok(()) };
-            let inode = entry.node.get_inode();
-            if !is_detached && self.has_entry(entry.parent, &entry.name, inode).await? {
+            let needs_confirmation = self.inodes.lock().dentries.needs_confirmation(number);
+            if !needs_confirmation && self.has_entry(&entry).await? {
                 return Ok(());
             }
-            let (parent, path) = self.find_path(inode).await?;
-            let relocator = self.clone();
-            let task =
-                tokio::task::spawn_blocking(move || relocator.move_dentry(number, parent, path));
-            match task.await.map_err(|_| Errno::EIO)? {
-                Ok(()) => is_detached = false,
-                Err(rustix::io::Errno::STALE | rustix::io::Errno::NOENT) => {
-                    tokio::time::sleep(MOVE_RETRY_DELAY).await;
+            let result = match self.find_path(number, entry.directory).await {
+                Ok(Some(path)) => self.move_dentry(number, path, read_time).await,
+                Ok(None) => {
+                    self.inodes.lock().dentries.record_removal(number);
+                    return Ok(());
                 }
-                Err(errno) => return Err(Errno(errno.raw_os_error() as u8).into()),
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(()) if self.is_confirmed_since(number, read_time) => return Ok(()),
+                Err(error) if error == Errno::ESTALE => lock_conflict.notify_one(),
+                // Otherwise a rename, or another reply, has overtaken this attempt.
+                Err(error) if error != Errno::ENOENT && error != Errno::ENOTDIR => {
+                    return Err(error);
+                }
+                _ => {}
             }
+            let delay = start_time.elapsed() / 16;
+            tokio::time::sleep(delay.clamp(MIN_MOVE_RETRY_DELAY, MAX_MOVE_RETRY_DELAY)).await;
         }
-        Err(Errno::EBUSY.into())
+        Err(Errno::EAGAIN.into())
     }
 
-    async fn has_entry(
-        &self,
-        parent: DirectoryHandle,
-        name: &Name,
-        inode: InodeId,
-    ) -> Result<bool, Error> {
-        match self.client.lookup_at(parent, name.clone()).await {
-            Err(error) if error == Errno::ENOENT => Ok(false),
-            result => Ok(result?.get_inode() == inode),
+    /// Waits until the kernel has applied the replies that move or detach the dentry of `number`.
+    async fn wait_for_pending_replies(&self, number: INodeNo) {
+        let (thread_ids, version) = self.inodes.lock().dentries.list_pending_threads(number);
+        if !thread_ids.is_empty() {
+            join_all(thread_ids.iter().map(|&id| wait_for_return(id, &DENTRY_FUNCTIONS))).await;
+            self.inodes.lock().dentries.clear_pending_threads(number, version);
         }
     }
 
-    /// Returns the parent of the directory `inode`, and its path from the root.
-    async fn find_path(&self, mut inode: InodeId) -> Result<(InodeId, Vec<Name>), Error> {
-        let (_, first_parent) = self.client.locate_directory(inode).await?;
-        let mut parent_inode = first_parent;
-        let mut path = Vec::new();
-        while inode != InodeId::ROOT {
-            let (parent, grandparent_inode) = self.client.locate_directory(parent_inode).await?;
-            path.push(self.find_name(parent, inode).await?);
-            inode = parent_inode;
-            parent_inode = grandparent_inode;
-        }
-        path.reverse();
-        Ok((first_parent, path))
-    }
-
-    /// Servers do not store a directory's name with it, so a changed name needs a listing.
-    async fn find_name(&self, parent: DirectoryHandle, inode: InodeId) -> Result<Name, Error> {
-        let cached_key = self.inodes.lock().find_dentry(INodeNo(inode.0)).cloned();
-        if let Some(DentryKey { name, .. }) = cached_key
-            && self.has_entry(parent, &name, inode).await?
-        {
-            return Ok(name);
-        }
-        let mut reader = self.client.read_directory_of(parent).await?.into_resumable();
-        while let Some(entry) = reader.read_entry().await? {
-            if entry.node.get_inode() == inode {
-                return Ok(entry.name);
-            }
-        }
-        Err(Errno::ENOENT.into())
-    }
-
-    /// Returns the working directories in the mount, and their ancestors. It blocks.
-    fn list_entered_directories(&self) -> FxHashSet<INodeNo> {
-        let paths = self.mount_point.list_working_directories();
+    fn is_confirmed_since(&self, number: INodeNo, time: Instant) -> bool {
         let inodes = self.inodes.lock();
-        paths.iter().flat_map(|path| inodes.resolve_path(path)).collect()
-    }
-
-    /// Moves the dentry of `number` to `path`, which ends in the directory `parent`. It blocks.
-    fn move_dentry(
-        &self,
-        number: INodeNo,
-        parent: InodeId,
-        mut path: Vec<Name>,
-    ) -> rustix::io::Result<()> {
-        let _move_order = self.move_order.lock();
-        // Replacing an alias would break `getcwd` for the processes in it. Under another name, the
-        // old dentry still gets the right `..`.
-        let alias = self.inodes.lock().resolve_path(&path).nth(path.len() - 1);
-        let name = path.pop().expect("the root has no dentry");
-        let kernel_name = match alias {
-            Some(alias) if alias != number && self.list_entered_directories().contains(&alias) => {
-                Name::new(format!(".varve-moved-{}", number.0)).expect("the name is valid")
-            }
-            _ => name.clone(),
-        };
-        path.push(kernel_name.clone());
-        let walk_path = |thread_id| {
-            let pending_move =
-                PendingMove { thread_id, number, parent, name, kernel_name, parent_number: None };
-            self.inodes.lock().begin_move(pending_move);
-            let result = self.mount_point.walk_path(&path);
-            self.inodes.lock().end_move(result.is_ok());
-            result.map(drop)
-        };
-        run_on_own_thread(walk_path).unwrap_or(Err(rustix::io::Errno::AGAIN))
+        inodes.dentries.find_dentry(number).is_some_and(|it| it.confirmation_time >= Some(time))
     }
 }

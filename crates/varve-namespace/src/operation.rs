@@ -52,6 +52,19 @@ impl<'a> Planner<'a> {
                 (source_parent, source_name),
                 (target_parent, target_name),
                 *no_replace,
+                None,
+            ),
+            Change::ReplaceDirectory {
+                source_parent,
+                source_name,
+                target_parent,
+                target_name,
+                expected_target,
+            } => self.plan_rename(
+                (source_parent, source_name),
+                (target_parent, target_name),
+                false,
+                Some(*expected_target),
             ),
             Change::Exchange { source_parent, source_name, target_parent, target_name } => {
                 self.plan_exchange((source_parent, source_name), (target_parent, target_name))

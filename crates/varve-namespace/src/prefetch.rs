@@ -43,6 +43,13 @@ impl PrefetchKeys {
             | Change::ReplaceWithLink { parent, name, .. }
             | Change::Rmdir { parent, name } => self.add_entry(parent, name),
             Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+            | Change::ReplaceDirectory {
+                source_parent,
+                source_name,
+                target_parent,
+                target_name,
+                ..
+            }
             | Change::Exchange { source_parent, source_name, target_parent, target_name }
             | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
                 self.add_entry(source_parent, source_name);

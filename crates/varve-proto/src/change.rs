@@ -178,6 +178,14 @@ pub enum Change {
         name: Name,
         link: NewLink,
     },
+    /// A `Rename` that gives `ESTALE` unless it would remove the directory `expected_target`.
+    ReplaceDirectory {
+        source_parent: DirectoryHandle,
+        source_name: Name,
+        target_parent: DirectoryHandle,
+        target_name: Name,
+        expected_target: InodeId,
+    },
 }
 
 /// What [`Change::ReplaceWithLink`] makes.
@@ -200,6 +208,7 @@ impl Change {
             | Self::RemoveEntry { parent, name, .. }
             | Self::ReplaceWithLink { parent, name, .. }
             | Self::Rename { source_parent: parent, source_name: name, .. }
+            | Self::ReplaceDirectory { source_parent: parent, source_name: name, .. }
             | Self::Exchange { source_parent: parent, source_name: name, .. }
             | Self::LinkEntry { source_parent: parent, source_name: name, .. } => {
                 parent.get_entry_shard(name)

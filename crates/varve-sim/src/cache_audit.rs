@@ -42,6 +42,9 @@ fn list_entries(change: &Change) -> Vec<Entry> {
         | Change::ReplaceWithLink { parent, name, .. }
         | Change::Rmdir { parent, name } => vec![(parent, name)],
         Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+        | Change::ReplaceDirectory {
+            source_parent, source_name, target_parent, target_name, ..
+        }
         | Change::Exchange { source_parent, source_name, target_parent, target_name }
         | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
             vec![(source_parent, source_name), (target_parent, target_name)]

@@ -44,7 +44,10 @@ pub(super) fn describe_change(change: &Change) -> String {
         }
         Change::Unlink { parent, name } => format!("unlink {}/{name}", parent.inode),
         Change::RemoveEntry { parent, name, .. } => format!("remove {}/{name}", parent.inode),
-        Change::ReplaceWithLink { parent, name, .. } => format!("replace {}/{name}", parent.inode),
+        Change::ReplaceWithLink { parent, name, .. }
+        | Change::ReplaceDirectory { target_parent: parent, target_name: name, .. } => {
+            format!("replace {}/{name}", parent.inode)
+        }
         Change::Rmdir { parent, name } => format!("rmdir {}/{name}", parent.inode),
         Change::Rename { source_parent, source_name, target_parent, target_name, no_replace } => {
             let flag = if *no_replace { " NOREPLACE" } else { "" };

@@ -39,6 +39,13 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                 Change::Rename {
                     source_parent, source_name, target_parent, target_name, ..
                 }
+                | Change::ReplaceDirectory {
+                    source_parent,
+                    source_name,
+                    target_parent,
+                    target_name,
+                    ..
+                }
                 | Change::Exchange { source_parent, source_name, target_parent, target_name }
                 | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
                     objects.push(get_entry_object(source_parent, source_name));

@@ -85,6 +85,13 @@ impl Model {
                 footprint.add_entry(self, parent, name, access);
             }
             Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+            | Change::ReplaceDirectory {
+                source_parent,
+                source_name,
+                target_parent,
+                target_name,
+                ..
+            }
             | Change::Exchange { source_parent, source_name, target_parent, target_name } => {
                 for (parent, name) in [(source_parent, source_name), (target_parent, target_name)] {
                     footprint.add_entry(self, parent, name, access);

@@ -211,7 +211,10 @@ impl LinuxDirectory {
         let to_mode = |mode: &u16| Mode::from_raw_mode(u32::from(*mode));
         let get_parent = |parent: &DirectoryHandle| self.get_descriptor(parent.inode);
         match change {
-            Change::Data { .. } | Change::RemoveEntry { .. } | Change::ReplaceWithLink { .. } => {
+            Change::Data { .. }
+            | Change::RemoveEntry { .. }
+            | Change::ReplaceWithLink { .. }
+            | Change::ReplaceDirectory { .. } => {
                 unreachable!("the generator makes no such change")
             }
             Change::Create { parent, name, file, mode } => {

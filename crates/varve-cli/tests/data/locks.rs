@@ -168,3 +168,17 @@ fn suspended_client_loses_its_lock_and_its_buffered_writes() {
     let contents = running.block_on(async { read_file(&create_client(&cluster), "/file").await });
     assert_eq!(contents.unwrap(), b"new");
 }
+
+/// The runtime has one thread, so the close comes before the lock's task has started.
+#[tokio::test]
+async fn close_ends_no_lock_that_its_owner_has_requested_through_another_file() {
+    let cluster = start_inline_cluster(1);
+    let client = connect_client(&cluster).await;
+    let earlier = client.create_and_open("/file", 0o644).await.unwrap();
+    let later = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
+    let other = create_client(&cluster).open("/file", OpenOptions::READ_WRITE).await.unwrap();
+    earlier.set_lock(LOCK).await.unwrap();
+    let (lock_result, close_result) = futures::join!(later.set_lock(LOCK), earlier.close());
+    assert_eq!((lock_result, close_result), (Ok(()), Ok(())));
+    assert_eq!(other.set_lock(LOCK).await, Err(Errno::EAGAIN.into()));
+}

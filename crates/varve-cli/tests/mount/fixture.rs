@@ -86,6 +86,12 @@ impl MountedCluster {
             .expect_success()
     }
 
+    /// Like [`Self::run_python`], for a script that also follows `races.py`.
+    #[track_caller]
+    pub(crate) fn run_race(&self, script: &str) -> String {
+        self.run_python(&[include_str!("races.py"), script].concat())
+    }
+
     #[track_caller]
     pub(crate) fn check_consistency(&self) {
         self.cluster.run_successfully(["fsck"]);

@@ -194,3 +194,22 @@ fn shared_flocks_of_one_mount_exclude_writers_until_the_last_one_ends() {
         }
     });
 }
+
+#[test]
+fn open_file_descriptions_that_wait_for_each_other_get_no_edeadlk() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_race(
+        r#"
+import struct
+descriptors = [os.open(f"{mount}/file", os.O_RDWR | os.O_CREAT) for mount in (FIRST, SECOND)]
+def set_lock(index, lock_type, start):
+    return capture_errno(fcntl.fcntl, descriptors[index], fcntl.F_OFD_SETLKW, struct.pack("hhqqi", lock_type, 0, start, 1, 0))
+def release_locks():
+    time.sleep(2)
+    return {set_lock(index, fcntl.F_UNLCK, index) for index in range(2)}
+set_lock(0, fcntl.F_WRLCK, 0), set_lock(1, fcntl.F_WRLCK, 1)
+print(*run_concurrently(lambda: set_lock(0, fcntl.F_WRLCK, 1), lambda: set_lock(1, fcntl.F_WRLCK, 0), release_locks))
+"#,
+    );
+    assert_eq!(output, "ok ok {'ok'}\n");
+}

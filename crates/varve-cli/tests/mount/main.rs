@@ -15,6 +15,7 @@ mod local_access;
 mod locks;
 mod mappings;
 mod moved_directories;
+mod name_races;
 mod parallel_io;
 mod paused_mounts;
 mod permissions;

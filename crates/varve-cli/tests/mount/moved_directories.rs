@@ -5,9 +5,12 @@ use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
 
 use rustix::fs::{AtFlags, statat};
-use varve_cluster::testing::wait_until;
+use varve_cluster::ClusterSpecification;
+use varve_cluster::testing::{TestCluster, require_fuse, require_root, wait_until};
+use varve_proto::MetadataServerId;
 
-use crate::fixture::MountedCluster;
+use crate::fixture::{METADATA_SERVER_COUNT, MountedCluster};
+use crate::permissions::start_shared_mounts;
 
 #[test]
 fn parent_of_a_moved_directory_is_its_new_parent() {
@@ -73,4 +76,162 @@ fn getcwd_follows_a_rename_without_any_other_call() {
         fs::read_link(format!("/proc/{}/cwd", process.id())).unwrap() == mounts.first.join("new")
     });
     process.wait().unwrap();
+}
+
+#[test]
+fn parent_is_right_while_other_renames_hold_the_kernels_lock() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_race(
+        r#"
+for name in ("x", "y", "scratch", "archive"):
+    os.mkdir(name)
+def create_renamer(index):
+    paths = [f"{FIRST}/x/{index}", f"{FIRST}/y/{index}"]
+    create_file(paths[0])
+    return lambda: (os.rename(*paths), paths.reverse())
+with repeat_in_background(*map(create_renamer, range(8))):
+    for index in iterate_rounds(5):
+        os.mkdir(f"{SECOND}/scratch/{index}")
+        os.chdir(f"{FIRST}/scratch/{index}")
+        os.rename(f"{SECOND}/scratch/{index}", f"{SECOND}/archive/{index}")
+        create_file(f"../result-{index}")
+        assert os.path.exists(f"{SECOND}/archive/result-{index}")
+"#,
+    );
+}
+
+#[test]
+fn parent_is_right_after_a_move_that_other_moves_overtake() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_race(
+        r#"
+for index in iterate_rounds(30):
+    for path in ("old/job", "0/batch/marker", "1", "2", "3"):
+        os.makedirs(f"{SECOND}/round-{index}/{path}")
+    root = f"{SECOND}/round-{index}"
+    job = os.open(f"round-{index}/old/job", os.O_PATH)
+    os.rename(f"{root}/old/job", f"{root}/0/batch/job")
+    move_batch = lambda: [os.rename(f"{root}/{stage}/batch", f"{root}/{stage + 1}/batch") for stage in range(3)]
+    run_concurrently(move_batch, lambda: os.stat("../marker", dir_fd=job))
+    os.stat("../../../3/batch", dir_fd=job)
+"#,
+    );
+}
+
+#[test]
+fn renames_use_the_true_ancestors_of_a_descriptor() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_race(
+        r#"
+os.makedirs("x/y/z"), os.makedirs("a/b/c/d")
+inner = os.open("x/y/z", os.O_RDONLY)
+os.rename(f"{SECOND}/x/y", f"{SECOND}/y")
+os.rename("x", "x", dst_dir_fd=inner)
+inner = os.open("a/b/c", os.O_PATH)
+os.rename(f"{SECOND}/a/b", f"{SECOND}/b")
+os.rename("d", "a", src_dir_fd=inner)
+print(os.listdir("y/z"), os.listdir("b/c"), capture_errno(os.rename, "b", "b", dst_dir_fd=inner))
+"#,
+    );
+    assert_eq!(output, "['x'] [] EINVAL\n");
+}
+
+#[test]
+fn moved_directory_keeps_its_lock_and_its_working_directories() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_race(
+        r#"
+os.mkdir("archive")
+for index in range(5):
+    os.mkdir(f"{FIRST}/{index}")
+    holder = os.open(f"{FIRST}/{index}", os.O_RDONLY)
+    fcntl.flock(holder, fcntl.LOCK_EX)
+    os.rename(f"{SECOND}/{index}", f"{SECOND}/archive/{index}")
+    os.chdir(f"{FIRST}/archive/{index}")
+    assert capture_errno(fcntl.flock, os.open(".", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB) == "EAGAIN"
+    os.fchdir(holder)
+    wait_for_working_directory(f"{FIRST}/archive/{index}")
+"#,
+    );
+}
+
+#[test]
+fn getcwd_recovers_from_a_local_rename_beside_lookups_of_the_old_name() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_race(
+        r#"
+for index in iterate_rounds(60):
+    old_path, new_path = f"{FIRST}/run-{index}", f"{FIRST}/archive-{index}"
+    os.mkdir(old_path), os.chdir(old_path)
+    with repeat_in_background(*[lambda: os.path.exists(old_path)] * 3):
+        os.rename(old_path, new_path)
+    wait_for_working_directory(new_path)
+"#,
+    );
+}
+
+#[test]
+fn getcwd_follows_an_ancestor_below_a_bind_mount() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_race(
+        r#"
+import subprocess
+assert LIBC.unshare(0x20000) == 0, "CLONE_NEWNS"
+root = os.environ["LOCAL"]
+subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+subprocess.run(["mount", "--bind", FIRST, root], check=True)
+os.makedirs(f"{SECOND}/run/output")
+os.chdir(f"{root}/run/output")
+os.rename(f"{SECOND}/run", f"{SECOND}/archive")
+wait_for_working_directory(f"{root}/archive/output")
+"#,
+    );
+}
+
+#[test]
+fn getcwd_follows_an_ancestor_after_a_restart_of_the_servers() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    fs::create_dir_all(mounts.second.join("run/output")).unwrap();
+    let mut command = Command::new("/bin/cat");
+    let mut process =
+        command.current_dir(mounts.first.join("run/output")).stdin(Stdio::piped()).spawn().unwrap();
+    for index in 0..METADATA_SERVER_COUNT as u8 {
+        mounts.cluster.kill_server(MetadataServerId(index)).unwrap();
+    }
+    mounts.cluster.start_all().unwrap();
+    fs::rename(mounts.second.join("run"), mounts.second.join("archive")).unwrap();
+    wait_until("the working directory has its new path", || {
+        fs::read_link(format!("/proc/{}/cwd", process.id())).unwrap()
+            == mounts.first.join("archive/output")
+    });
+    process.wait().unwrap();
+}
+
+#[test]
+fn parent_follows_a_move_in_a_directory_that_squashed_root_cannot_search() {
+    if !require_fuse() || !require_root() {
+        return;
+    }
+    let specification = ClusterSpecification {
+        metadata_server_count: METADATA_SERVER_COUNT,
+        data_server_count: 1,
+        root_squash: true,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
+    cluster.start_all().unwrap();
+    cluster.run_successfully(["mkdir", "--admin", "varve:/project"]);
+    cluster.run_successfully(["chown", "--admin", "1002:1002", "varve:/project"]);
+    let output = MountedCluster::mount_cluster(cluster, &[]).run_race(
+        r#"
+other = os.open(SECOND, os.O_PATH)
+become_user()
+os.chmod("project", 0o700)
+os.makedirs("project/scratch/run"), os.makedirs("project/archive/marker")
+os.chdir("project/scratch/run")
+os.rename("project/scratch/run", "project/archive/moved", src_dir_fd=other, dst_dir_fd=other)
+print(*sorted(os.listdir("..")), os.getcwd().removeprefix(FIRST))
+"#,
+    );
+    assert_eq!(output, "marker moved /project/archive/moved\n");
 }

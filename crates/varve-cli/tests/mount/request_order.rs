@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use varve_client::{Client, Error};
 use varve_cluster::testing::TestCluster;
 use varve_fuse::{
-    CallClassifier, Caller, DentryKey, INodeNo, KernelCall, Namespace, PermissionMode,
+    CallClassifier, Caller, DentryKey, INodeNo, KernelCall, Namespace, PermissionMode, RenameKind,
 };
 use varve_proto::{Credentials, Errno, LayoutRequest, Name, ShardId, ShardSet};
 
@@ -20,6 +21,10 @@ struct FixedClassifier(Mutex<KernelCall>);
 impl CallClassifier for FixedClassifier {
     fn classify_call(&self, _: u32) -> Option<KernelCall> {
         Some(*self.0.lock())
+    }
+
+    fn find_rename_kind(&self, _: u32) -> BoxFuture<'_, Option<RenameKind>> {
+        Box::pin(async { Some(RenameKind::Move) })
     }
 }
 

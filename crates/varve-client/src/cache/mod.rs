@@ -67,6 +67,16 @@ pub(crate) struct Cache {
     listener: Option<EntryRevocationListener>,
 }
 
+fn notify_listener(listener: &Option<EntryRevocationListener>, key: LeaseKey) {
+    match (listener, key) {
+        (Some(listener), LeaseKey::Entry { directory, name_hash }) => {
+            listener(directory, Some(name_hash))
+        }
+        (Some(listener), LeaseKey::Stripe(directory)) => listener(directory, None),
+        _ => {}
+    }
+}
+
 #[inline]
 fn list_written_entries(change: &Change) -> impl Iterator<Item = (&DirectoryHandle, &Name)> {
     let entries = match change {
@@ -79,6 +89,9 @@ fn list_written_entries(change: &Change) -> impl Iterator<Item = (&DirectoryHand
         | Change::ReplaceWithLink { parent, name, .. }
         | Change::Rmdir { parent, name } => [Some((parent, name)), None],
         Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+        | Change::ReplaceDirectory {
+            source_parent, source_name, target_parent, target_name, ..
+        }
         | Change::Exchange { source_parent, source_name, target_parent, target_name } => {
             [Some((source_parent, source_name)), Some((target_parent, target_name))]
         }
@@ -130,7 +143,9 @@ impl Cache {
         if self.shards.get_mut(shard.to_index()).and_then(Option::take).is_some() {
             let leases =
                 self.leases.extract_if(.., |&(granting_shard, _), _| granting_shard == shard);
-            self.lost_leases.record_leases(shard, leases.map(|((_, key), lease)| (key, lease)));
+            let leases = leases.map(|((_, key), lease)| (key, lease));
+            let leases = leases.inspect(|&(key, _)| notify_listener(&self.listener, key));
+            self.lost_leases.record_leases(shard, leases);
             self.total_weight = self.leases.values().map(|lease| lease.value.get_weight()).sum();
         }
     }
@@ -258,13 +273,7 @@ impl Cache {
         }
         for &key in &revocation.keys {
             let Some(lease) = self.end_grants(shard, key, revocation.sequence) else { continue };
-            match (&self.listener, key) {
-                (Some(listener), LeaseKey::Entry { directory, name_hash }) => {
-                    listener(directory, Some(name_hash))
-                }
-                (Some(listener), LeaseKey::Stripe(directory)) => listener(directory, None),
-                _ => {}
-            }
+            notify_listener(&self.listener, key);
             if revocation.needs_confirmation && !lease.is_for_path_walks {
                 self.policy.record_revocation(lease.origin);
             }
@@ -372,6 +381,7 @@ impl Cache {
             Change::Link { file, .. } => Some(Node::File(*file)),
             Change::LinkEntry { source_parent: parent, source_name: name, .. }
             | Change::Rename { target_parent: parent, target_name: name, .. }
+            | Change::ReplaceDirectory { target_parent: parent, target_name: name, .. }
             | Change::Exchange { target_parent: parent, target_name: name, .. }
             | Change::Unlink { parent, name }
             | Change::RemoveEntry { parent, name, .. }

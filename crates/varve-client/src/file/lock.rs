@@ -60,10 +60,13 @@ impl FileLocks<'_> {
         self,
         request: LockRequest,
         cancel: impl Future<Output = ()> + Send,
+        detects_deadlock: bool,
     ) -> Result<(), Error> {
-        let mut detector = DeadlockDetector::new(self, request);
-        let result = self.poll_for_lock(request, cancel, &mut detector).await;
-        detector.end_wait().await;
+        let mut detector = detects_deadlock.then(|| DeadlockDetector::new(self, request));
+        let result = self.poll_for_lock(request, cancel, detector.as_mut()).await;
+        if let Some(detector) = detector {
+            detector.end_wait().await;
+        }
         result
     }
 
@@ -71,7 +74,7 @@ impl FileLocks<'_> {
         self,
         request: LockRequest,
         cancel: impl Future<Output = ()>,
-        detector: &mut DeadlockDetector<'_>,
+        mut detector: Option<&mut DeadlockDetector<'_>>,
     ) -> Result<(), Error> {
         let mut cancel = pin!(cancel);
         let start_time = self.shared.get_time();
@@ -98,7 +101,9 @@ impl FileLocks<'_> {
                 if conflict.is_none() {
                     break;
                 }
-                detector.check_for_deadlock().await?;
+                if let Some(detector) = &mut detector {
+                    detector.check_for_deadlock().await?;
+                }
             }
         }
     }
@@ -178,7 +183,7 @@ impl FileLocks<'_> {
     /// returned future is dropped.
     pub(super) fn release_file_locks(self) -> impl Future<Output = Result<(), Error>> {
         let owners = self.shared.lock_owners.lock().close_file(self.number);
-        let start_release = |owner| self.shared.start_unlock(LockRequest::create_release(owner));
+        let start_release = |owner| self.shared.start_file_release(owner, self.number);
         let releases: Vec<_> = owners.into_iter().map(start_release).collect();
         async move {
             try_join_all(releases.into_iter().map(|release| release.wait_for_result(self.client)))

@@ -1,6 +1,6 @@
 //! rename. The shard of the source entry coordinates, so only the target entry can be unknown.
 
-use varve_proto::{ChangeOutput, DirectoryHandle, Errno, Name, Node};
+use varve_proto::{ChangeOutput, DirectoryHandle, Errno, InodeId, Name, Node};
 
 use super::PlanResult;
 use super::remove::check_type;
@@ -13,6 +13,7 @@ impl<'a> Planner<'a> {
         (source_parent, source_name): (&DirectoryHandle, &'a Name),
         (target_parent, target_name): (&DirectoryHandle, &'a Name),
         no_replace: bool,
+        expected_target: Option<InodeId>,
     ) -> PlanResult {
         let (source, _) = self.read_entry(source_parent, source_name)?;
         let node = source.node.ok_or(Errno::ENOENT)?;
@@ -21,6 +22,10 @@ impl<'a> Planner<'a> {
 
         if target.node.is_some() && no_replace {
             return Err(Errno::EEXIST.into());
+        }
+        let replaced_inode = target.node.filter(|&it| it != node).map(|it| it.get_inode());
+        if expected_target.is_some_and(|inode| replaced_inode != Some(inode)) {
+            return Err(Errno::ESTALE.into());
         }
         if target.node == source.node {
             // POSIX leaves both names in place.

@@ -71,6 +71,24 @@ impl OpenFile {
     }
 
     pub(super) fn start_unlock(self: &Arc<Self>, request: LockRequest) -> LockChange<'_> {
+        self.start_conditional_unlock(request, None)
+    }
+
+    /// Releases the locks of `owner` for the close of the `File` with `file_number`, unless a request
+    /// that is ahead in the queue locks through another `File`.
+    pub(super) fn start_file_release(
+        self: &Arc<Self>,
+        owner: LockOwner,
+        file_number: u64,
+    ) -> LockChange<'_> {
+        self.start_conditional_unlock(LockRequest::create_release(owner), Some(file_number))
+    }
+
+    fn start_conditional_unlock(
+        self: &Arc<Self>,
+        request: LockRequest,
+        expected_file_number: Option<u64>,
+    ) -> LockChange<'_> {
         let owner = request.get_owner(self.service.holder);
         if !self.lock_owners.lock().has_owner(owner) {
             return LockChange { file: self, receiver: None };
@@ -78,7 +96,9 @@ impl OpenFile {
         let (sender, receiver) = oneshot::channel();
         let file = self.clone();
         self.spawn_request(owner, async move {
-            let is_needed = file.lock_owners.lock().get_file_number(owner).is_some();
+            let file_number = file.lock_owners.lock().get_file_number(owner);
+            let is_needed =
+                file_number.is_some() && expected_file_number.or(file_number) == file_number;
             let _ = sender.send(if is_needed { file.send_unlock(request).await } else { Ok(()) });
         });
         LockChange { file: self, receiver: Some(receiver) }

@@ -1,0 +1,181 @@
+//! Removals and renames. The kernel applies them to the inodes that its lookups have found, while
+//! the servers apply them to names, which another node may have changed since.
+
+use fuser::INodeNo;
+use tokio::sync::watch;
+use varve_client::Error;
+use varve_proto::{Change, DirectoryHandle, Errno, Node};
+
+use super::Namespace;
+use crate::caller::Caller;
+use crate::inode_table::DentryKey;
+
+/// The inode that the kernel has at an operand's name.
+#[derive(Clone, Copy)]
+struct Operand {
+    number: INodeNo,
+    node: Node,
+}
+
+impl Namespace {
+    /// Returns the results of the caller's lookups of `keys`. The first one must have succeeded.
+    fn find_operands<const N: usize>(
+        &self,
+        caller: Caller,
+        keys: [&DentryKey; N],
+    ) -> [Option<Operand>; N] {
+        let operands = self.with_record(caller, |record| {
+            keys.map(|key| {
+                record.find_entry(key).map(|it| Operand { number: it.number, node: it.node })
+            })
+        });
+        if operands[0].is_some() {
+            return operands;
+        }
+        // The caller is outside the mount's PID namespace.
+        let inodes = self.inodes.lock();
+        keys.map(|key| {
+            let number = inodes.dentries.find_number(key)?;
+            let is_current = inodes.dentries.find_dentry(number)?.key == *key;
+            is_current.then(|| Operand { number, node: inodes.get_node(number) })
+        })
+    }
+
+    fn begin_file_removal(
+        &self,
+        caller: Caller,
+        operand: Option<Operand>,
+    ) -> Option<watch::Sender<()>> {
+        let node = operand.map(|it| it.node).filter(|node| !node.is_directory())?;
+        Some(self.removals.begin_removal(node.get_inode(), caller.thread_id))
+    }
+
+    /// Returns the directory that a removal of `operand` must remove. After a success, the kernel
+    /// marks its inode as dead, and then lists it as empty and refuses new entries in it.
+    fn find_expected_directory(&self, operand: Option<Operand>) -> Option<DirectoryHandle> {
+        match operand? {
+            Operand { number, node: Node::Directory(directory) } => {
+                self.inodes.lock().dentries.is_shared(number).then_some(directory)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the error that makes the kernel repeat the call. Its lookup of `key` then gets an
+    /// alias that nobody else uses, so that the removal needs no condition.
+    fn request_retry(&self, caller: Caller, parent: DirectoryHandle, key: DentryKey) -> Error {
+        self.with_record(caller, |record| record.walk.contended_entry = Some((parent, key.name)));
+        Errno::ESTALE.into()
+    }
+
+    /// After `ENOENT`, the kernel unhashes the dentries of all `operands`.
+    fn record_failure(&self, caller: Caller, operands: &[Option<Operand>], error: Error) -> Error {
+        if error == Errno::ENOENT {
+            operands.iter().flatten().for_each(|it| self.record_detachment(caller, it.number));
+        }
+        error
+    }
+
+    pub(crate) async fn unlink_file(&self, caller: Caller, key: DentryKey) -> Result<(), Error> {
+        let client = caller.create_client(&self.client)?;
+        let [operand] = self.find_operands(caller, [&key]);
+        let _removal = self.begin_file_removal(caller, operand);
+        client.unlink_at(self.get_directory(key.parent)?, key.name).await?;
+        Ok(())
+    }
+
+    pub(crate) async fn remove_directory(
+        &self,
+        caller: Caller,
+        key: DentryKey,
+    ) -> Result<(), Error> {
+        let client = caller.create_client(&self.client)?;
+        let (parent, name) = (self.get_directory(key.parent)?, key.name.clone());
+        let [operand] = self.find_operands(caller, [&key]);
+        let expected_node = self.find_expected_directory(operand).map(Node::Directory);
+        let change = match expected_node {
+            Some(_) => {
+                Change::RemoveEntry { parent, name, expected_node, expected_grandparent: None }
+            }
+            None => Change::Rmdir { parent, name },
+        };
+        match client.change(change).await {
+            Err(error) if error == Errno::ENOENT && expected_node.is_some() => {
+                return Err(self.request_retry(caller, parent, key));
+            }
+            result => result.map_err(|error| self.record_failure(caller, &[operand], error))?,
+        };
+        if let Some(operand) = operand {
+            self.inodes.lock().dentries.record_removal(operand.number);
+        }
+        Ok(())
+    }
+
+    pub async fn rename_entry(
+        &self,
+        caller: Caller,
+        source: DentryKey,
+        target: DentryKey,
+        no_replace: bool,
+    ) -> Result<(), Error> {
+        let client = caller.create_client(&self.client)?;
+        let (source_parent, source_name) =
+            (self.get_directory(source.parent)?, source.name.clone());
+        let (target_parent, target_name) =
+            (self.get_directory(target.parent)?, target.name.clone());
+        let operands @ [moved, replaced] = self.find_operands(caller, [&source, &target]);
+        let _removal = self.begin_file_removal(caller, replaced);
+        let expected_target = self.find_expected_directory(replaced).filter(|_| !no_replace);
+        let change = match expected_target {
+            Some(directory) => Change::ReplaceDirectory {
+                source_parent,
+                source_name,
+                target_parent,
+                target_name,
+                expected_target: directory.inode,
+            },
+            None => Change::Rename {
+                source_parent,
+                source_name,
+                target_parent,
+                target_name,
+                no_replace,
+            },
+        };
+        match client.change(change).await {
+            Err(error) if error == Errno::ESTALE => {
+                return Err(self.request_retry(caller, target_parent, target));
+            }
+            result => result.map_err(|error| self.record_failure(caller, &operands, error))?,
+        };
+        let dentries = &mut self.inodes.lock().dentries;
+        if let Some(replaced) = replaced {
+            dentries.record_removal(replaced.number);
+        }
+        if let Some(moved) = moved {
+            dentries.record_rename(moved.number, target, caller.thread_id);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn exchange_entries(
+        &self,
+        caller: Caller,
+        source: DentryKey,
+        target: DentryKey,
+    ) -> Result<(), Error> {
+        let client = caller.create_client(&self.client)?;
+        let source_entry = (self.get_directory(source.parent)?, source.name.clone());
+        let target_entry = (self.get_directory(target.parent)?, target.name.clone());
+        let operands = self.find_operands(caller, [&source, &target]);
+        let result = client.exchange_at(source_entry, target_entry).await;
+        result.map_err(|error| self.record_failure(caller, &operands, error))?;
+        let dentries = &mut self.inodes.lock().dentries;
+        for (operand, key) in operands.into_iter().zip([target, source]) {
+            if let Some(operand) = operand {
+                dentries.record_rename(operand.number, key, caller.thread_id);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! Keeps the kernel from ending a rename by itself, on operands that were never true together.
+//!
+//! With kernel permission checks, only a rename sends two lookups without a request between them.
+
+use fuser::INodeNo;
+use varve_client::Error;
+use varve_proto::{DirectoryHandle, Errno, Node};
+
+use super::{Namespace, PermissionMode};
+use crate::call_stack::LookupOrigin;
+use crate::caller::Caller;
+use crate::inode_table::DentryKey;
+use crate::recent_lookup::FoundEntry;
+use crate::system_call::RenameKind;
+
+impl Namespace {
+    /// Precedes the reply to a lookup that found `node` and may be that of a rename's target. Returns
+    /// whether it needs an alias. With that or an absent target, the kernel sends RENAME.
+    pub(super) async fn check_rename_operands(
+        &self,
+        caller: Caller,
+        source: Option<FoundEntry>,
+        parent: DirectoryHandle,
+        node: Node,
+    ) -> Result<bool, Error> {
+        // The kernel would report success. The lookups may belong to an exchange or to two system
+        // calls, so the name must exist.
+        if source.as_ref().is_some_and(|source| source.node == node) {
+            return Ok(true);
+        } else if self.permission_mode == PermissionMode::ServersOnly {
+            return Ok(false);
+        }
+        // The kernel would give `EISDIR` or `ENOTDIR`.
+        let has_other_type = |entry: &FoundEntry| entry.node.is_directory() != node.is_directory();
+        let Some(source) = source else {
+            let previous = self.with_record(caller, |it| it.get_adjacent_entries().last().cloned());
+            // A new lookup follows a failed revalidation, so a second revalidation is for a target.
+            let has_changed = previous.as_ref().is_some_and(has_other_type) && {
+                let origin = LookupOrigin::read_origin(caller.thread_id).await;
+                origin.is_operand && origin.is_revalidation
+            };
+            return if has_changed { Err(Errno::ESTALE.into()) } else { Ok(false) };
+        };
+        if !has_other_type(&source) || source.node == Node::Directory(parent) {
+            return Ok(false);
+        }
+        let client = caller.create_client(&self.client)?;
+        match client.lookup_at(source.parent, source.key.name).await {
+            Ok(current) if current == source.node => return Ok(false),
+            Err(error) if !matches!(error, Error::Errno(_)) => return Err(error),
+            _ => {}
+        }
+        match self.classifier.find_rename_kind(caller.thread_id).await {
+            // An exchange accepts any types, and would return an `ENOENT` to the caller.
+            Some(RenameKind::Exchange) => Ok(false),
+            Some(RenameKind::Move) => Err(Errno::ENOENT.into()),
+            None => Err(Errno::ESTALE.into()),
+        }
+    }
+
+    /// The kernel refuses a rename if one operand is an ancestor of the other's parent. Gives `ESTALE`
+    /// if that is true only of its dentries. `target_number` is the cached directory at `target`.
+    pub(super) async fn check_rename_ancestors(
+        &self,
+        caller: Caller,
+        source: &FoundEntry,
+        target: &DentryKey,
+        target_number: Option<INodeNo>,
+    ) -> Result<(), Error> {
+        let Some(relocator) = self.relocator.get() else { return Ok(()) };
+        if self.permission_mode == PermissionMode::ServersOnly {
+            return Ok(());
+        }
+        for (operand, parent) in
+            [(Some(source.number), target.parent), (target_number, source.key.parent)]
+        {
+            let ancestors: Vec<_> = self.inodes.lock().dentries.list_ancestors(parent).collect();
+            let depth = ancestors.iter().position(|&ancestor| Some(ancestor) == operand);
+            for &number in &ancestors[..depth.unwrap_or(0)] {
+                if !relocator
+                    .has_true_parent(&caller.create_primary_client(&self.client), number)
+                    .await?
+                {
+                    self.with_record(caller, |record| record.walk.awaited_move = Some(number));
+                    return Err(Errno::ESTALE.into());
+                }
+            }
+        }
+        Ok(())
+    }
+}

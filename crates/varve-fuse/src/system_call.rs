@@ -1,0 +1,104 @@
+//! The system call behind a request, for the arguments that FUSE omits.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use crate::own_thread::run_on_own_thread;
+
+/// `/proc/TID/syscall` is readable once the thread sleeps, normally microseconds after its request.
+/// This many reads follow each other without a timer.
+const UNDELAYED_READ_COUNT: usize = 8;
+const RETRY_DELAY: Duration = Duration::from_millis(1);
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// A smaller argument is a descriptor, a mode or flags.
+const MIN_ADDRESS: u64 = 1 << 16;
+/// The offset of the path in a `sockaddr_un`, before which a NUL ends no path.
+const SOCKET_PATH_OFFSET: usize = 2;
+#[cfg(target_arch = "x86_64")]
+const FLAGLESS_RENAME_NUMBERS: [i64; 2] = [libc::SYS_rename, libc::SYS_renameat];
+/// `renameat` in the generic table.
+#[cfg(not(target_arch = "x86_64"))]
+const FLAGLESS_RENAME_NUMBERS: [i64; 1] = [38];
+
+/// The flag of a rename that decides which checks the kernel makes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RenameKind {
+    Move,
+    Exchange,
+}
+
+pub(crate) struct SystemCall {
+    thread_id: u32,
+    number: i64,
+    arguments: [u64; 6],
+}
+
+impl SystemCall {
+    /// Returns the call in which `thread_id` waits for a reply, or `None` if `/proc` hides it.
+    pub(crate) async fn read_call(thread_id: u32) -> Option<Self> {
+        let deadline = Instant::now() + READ_TIMEOUT;
+        let mut read_count = 0;
+        while Instant::now() < deadline {
+            let text = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).ok()?;
+            if !text.starts_with("running") {
+                return Self::parse_call(thread_id, &text);
+            }
+            read_count += 1;
+            if read_count >= UNDELAYED_READ_COUNT {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+        None
+    }
+
+    /// `text` has the decimal number, and then the hexadecimal arguments.
+    fn parse_call(thread_id: u32, text: &str) -> Option<Self> {
+        let mut fields = text.split_whitespace();
+        let number = fields.next()?.parse().ok()?;
+        let mut arguments = [0; 6];
+        for argument in &mut arguments {
+            *argument = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()?;
+        }
+        Some(Self { thread_id, number, arguments })
+    }
+
+    /// Returns `None` for a call that is no known rename, such as one of `io_uring`.
+    pub(crate) fn find_rename_kind(&self) -> Option<RenameKind> {
+        if self.number != libc::SYS_renameat2 {
+            return FLAGLESS_RENAME_NUMBERS.contains(&self.number).then_some(RenameKind::Move);
+        }
+        let is_exchange = self.arguments[4] as u32 & libc::RENAME_EXCHANGE != 0;
+        Some(if is_exchange { RenameKind::Exchange } else { RenameKind::Move })
+    }
+
+    /// Returns whether this call, which must be an `fcntl`, has an open file description command.
+    pub(crate) fn is_description_lock(&self) -> bool {
+        let commands = [libc::F_OFD_GETLK, libc::F_OFD_SETLK, libc::F_OFD_SETLKW];
+        commands.contains(&(self.arguments[1] as i32))
+    }
+
+    /// Returns false if this call has string arguments, and none of them contains `..`.
+    pub(crate) async fn may_have_parent_component(self) -> bool {
+        // A page fault in the caller's memory can send a request to this mount.
+        let search = move || run_on_own_thread(|_| self.search_strings());
+        !matches!(tokio::task::spawn_blocking(search).await, Ok(Ok(Some(false))))
+    }
+
+    fn search_strings(&self) -> Option<bool> {
+        if self.number == libc::SYS_io_uring_enter {
+            return None;
+        }
+        let memory = File::open(format!("/proc/{}/mem", self.thread_id)).ok()?;
+        let search_string = |&address: &u64| {
+            let mut buffer = [0; libc::PATH_MAX as usize];
+            let byte_count = memory.read_at(&mut buffer, address).ok()?;
+            let bytes = &buffer[..byte_count];
+            let length = (SOCKET_PATH_OFFSET..byte_count).find(|&index| bytes[index] == 0);
+            Some(bytes[..length.unwrap_or(byte_count)].windows(2).any(|pair| pair == b".."))
+        };
+        // No call has a path after its fourth argument.
+        let addresses = self.arguments[..4].iter().filter(|&&argument| argument >= MIN_ADDRESS);
+        addresses.filter_map(search_string).max()
+    }
+}

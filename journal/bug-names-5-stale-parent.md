@@ -1,0 +1,16 @@
+# `..` was the old parent of a moved directory
+
+- **Found by** four testers (models): of histories, the mount, real programs, and the clients.
+- **Symptom.** After another node's rename, `../result` was created in the old parent, and legal renames gave `EINVAL` or `ENOENT`.
+  With root squash, that lasted for good below a private directory.
+- **Cause.** A walk continued after 1 s or any failure of the dentry's move, and a failure blocked new attempts for 5 s. The move
+  failed if an ancestor moved meanwhile, if other renames held the kernel's lock (`__d_unalias` only tries it), or if root was squashed.
+  Only the directory's own entry was checked, and not after a lookup, which an earlier `O_PATH` open may have sent.
+- **Fix.** A walk continues only if a lease or a server confirms the parent, or if its path has no `..`. Otherwise it waits, or gives
+  `ESTALE` if the mount cannot reach its own mount point. A blocked move pauses other walks, so that the locks become free. The mount
+  reads a private directory as its owner. A rename whose operand is an ancestor only in the kernel is repeated after the move.
+- **Cost.** A relative path checks one lease for each ancestor. A blocked move pauses the node's path walks for up to 0.5 s in every 2 s.
+- **Limit.** A mount that leaves all permission checks to the servers gets no request before `..`.
+- **Tests.** In `crates/varve-cli/tests/mount/moved_directories.rs`: `parent_is_right_while_other_renames_hold_the_kernels_lock`,
+  `parent_is_right_after_a_move_that_other_moves_overtake`, `renames_use_the_true_ancestors_of_a_descriptor` and
+  `parent_follows_a_move_in_a_directory_that_squashed_root_cannot_search`.
