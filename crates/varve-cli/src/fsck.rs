@@ -254,10 +254,14 @@ async fn check_and_repair(
         let mut added = RepairSummary::default();
         added.add_findings(findings, config.get_root());
         consequences.add_findings(findings, config.get_root());
+        // No later run can name the entries that this one removes, and it may fail before its report.
+        if args.json && added != RepairSummary::default() {
+            print_diagnostic(format_args!("{}", format_consequences(&added).trim_end()));
+        }
         output.print_text(|| format_findings(findings) + &format_consequences(&added))
     };
     if args.repair && !args.dry_run {
-        let result = repair_cluster(
+        let repair = repair_cluster(
             &mut cluster,
             client,
             report,
@@ -265,13 +269,7 @@ async fn check_and_repair(
             show_progress,
             print_plan,
         )
-        .await;
-        let repair = result.inspect_err(|_| {
-            // No later run can name the entries that this one has removed.
-            if args.json {
-                print_diagnostic(format_args!("{}", format_consequences(&consequences).trim_end()));
-            }
-        })?;
+        .await?;
         (report, repair_count) = (repair.final_report, repair.applied_count);
         output.print_text(|| format!("repair: {repair_count} updates applied\n"))?;
     }

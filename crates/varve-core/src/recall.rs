@@ -3,7 +3,7 @@
 //!
 //! Every query sends `Notice::RequestReport`, which a running holder answers at once. A recall also
 //! sends `Notice::RecallLease`, whose answer follows the flush. Only a holder that misses the first
-//! answer is silent.
+//! answer, and sends nothing else meanwhile, is silent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -86,7 +86,7 @@ impl Recalls {
         let Query::UseFile { inode, holder: client, intent } = query else {
             unreachable!("only `Query::UseFile` returns a `FileUse`")
         };
-        self.record_contact(client);
+        self.record_contact(context, client);
         let data = file_use.state.data.as_ref().expect("`use_file` requires a data state");
         let recalled_generation = (intent != FileIntent::Stat).then_some(data.generation);
         let holder = match data.sharing {
@@ -142,22 +142,24 @@ impl Recalls {
         if !(self.silences.is_empty() && self.queries.is_empty())
             && let Some(client) = context.leases.find_client(connection)
         {
-            self.record_contact(client);
+            self.record_contact(context, client);
         }
     }
 
-    fn record_contact(&mut self, holder: ClientId) {
+    fn record_contact(&mut self, context: &Context, holder: ClientId) {
         self.silences.remove(&holder);
-        // Tags rise, so the queries without a contact are the last ones.
-        let queries = self.queries.range_mut((holder, 0)..=(holder, u64::MAX)).rev();
-        for (_, query) in queries.take_while(|(_, query)| !query.has_holder_contact) {
+        for (_, query) in self.queries.range_mut((holder, 0)..=(holder, u64::MAX)) {
             query.has_holder_contact = true;
+            // The answer may be queued behind the holder's other requests.
+            if !query.is_acknowledged {
+                query.deadline = query.deadline.max(compute_report_deadline(context));
+            }
         }
     }
 
     /// Sends the notices that `holder` may have missed while it was not connected.
     pub(crate) fn resend_notices(&mut self, context: &mut Context, holder: ClientId) {
-        self.record_contact(holder);
+        self.record_contact(context, holder);
         for (&key, query) in self.queries.range_mut((holder, 0)..=(holder, u64::MAX)) {
             query.send_notices(context, key);
         }
@@ -170,7 +172,7 @@ impl Recalls {
         tag: u64,
         report: Option<WriteReport>,
     ) {
-        self.record_contact(holder);
+        self.record_contact(context, holder);
         let key = (holder, tag & !RECALL_TAG_BIT);
         let Some(query) = self.queries.get_mut(&key) else { return };
         query.is_acknowledged = true;

@@ -47,7 +47,13 @@ impl Stripe {
         id: TransactionId,
         time: Timestamp,
     ) {
+        // A change may commit after one with a later time, and must still raise the times. The two
+        // copies of the root apply changes in different orders, and must stay equal.
+        let step = i64::from(self.handle.inode != InodeId::ROOT);
+        let [min_modify_time, min_change_time] =
+            [self.times.modify, self.times.change].map(|it| Timestamp(it.0.saturating_add(step)));
         self.record_change(id, time);
+        self.times.change = self.times.change.max(min_change_time);
         let count_directories =
             |node: Option<Node>| u32::from(node.is_some_and(|node| node.is_directory()));
         self.entry_count = self
@@ -59,7 +65,7 @@ impl Stripe {
             .saturating_add(count_directories(new))
             .saturating_sub(count_directories(old));
         let was_explicit = std::mem::take(&mut self.is_modify_time_explicit);
-        self.times.modify = if was_explicit { time } else { self.times.modify.max(time) };
+        self.times.modify = if was_explicit { time } else { min_modify_time.max(time) };
     }
 }
 

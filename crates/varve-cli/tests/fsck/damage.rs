@@ -224,6 +224,14 @@ async fn second_entry_of_a_directory_in_one_copy_of_the_root() {
 }
 
 #[tokio::test]
+async fn lost_names_are_printed_before_the_json_report() {
+    let fixture = Fixture::start().await;
+    fixture.change_stores(|stores| stores.set_entry(2, "/two", "alias", Some("/one/a")));
+    let output = fixture.cluster.run_command(["fsck", "--repair", "--json", "--timeout", "120"]);
+    assert!(output.stderr.contains("lost name: /two/alias"), "{output:#?}");
+}
+
+#[tokio::test]
 async fn wrong_stripe_counts() {
     let plant = |stores: &Stores<'_>| {
         stores.change_stripe(1, "/large", |stripe| stripe.entry_count += 1);

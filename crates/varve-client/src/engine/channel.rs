@@ -76,8 +76,8 @@ impl Channel {
     }
 
     #[inline]
-    pub(super) fn push_call(&mut self, index: usize) {
-        self.queue.push_back(index);
+    pub(super) fn push_call(&mut self, index: usize, is_urgent: bool) {
+        if is_urgent { self.queue.push_front(index) } else { self.queue.push_back(index) }
     }
 
     #[inline]

@@ -145,15 +145,18 @@ impl Dispatcher {
             let delay = self.router.get_latency(shard, now).get_hedge_delay() * factor;
             self.calls.set_retry_time(index, now + delay, &mut self.router.driver);
         }
-        if let CallRequest::Query(varve_proto::Query::ReportWrites { .. }) =
-            self.calls[index].request
-        {
+        // Without this answer, the shard soon counts the client as silent.
+        let is_urgent = matches!(
+            self.calls[index].request,
+            CallRequest::Query(varve_proto::Query::ReportWrites { .. })
+        );
+        if is_urgent {
             self.router.end_pause(shard);
         }
         self.calls[index].queued_on.insert(shard);
         self.calls[index].first_check_time = MonotonicTime::NEVER;
         let link = self.links.get_or_create_link(shard);
-        link.channel.push_call(index);
+        link.channel.push_call(index, is_urgent);
         link.request_paced_output(get_time, &mut self.router);
     }
 

@@ -4,6 +4,7 @@ mod admission;
 mod contention;
 mod crash_points;
 mod direct_ack;
+mod directory_times;
 mod disks;
 mod exchange;
 mod file_attributes;

@@ -1,8 +1,11 @@
 //! Calls on healthy servers succeed after pauses, late records and the death of other servers.
 
-use varve_proto::{MetadataServerId, ShardId};
-use varve_sim::{Cluster, Fault};
+use std::rc::Rc;
 
+use varve_proto::{MetadataServerId, ShardId};
+use varve_sim::{Cluster, Fault, Machine};
+
+use crate::file_support::create_config;
 use crate::support::*;
 
 #[test]
@@ -65,4 +68,27 @@ fn move_into_a_newer_directory_does_not_need_the_home_of_a_newer_ancestor() {
         anyhow::ensure!(move_below_dead_ancestor(true), "the rename needs the dead server");
         Ok(())
     });
+}
+
+#[test]
+fn writer_whose_requests_keep_arriving_is_not_silent() {
+    let mut cluster = Cluster::start_cluster(create_config(1, 1, 1));
+    let file = cluster
+        .run_task(0, async |client| Rc::new(client.create_and_open("/file", 0o666).await.unwrap()));
+    let home = file.get_handle().inode.get_home();
+    let parent = cluster.create_directory("/other", &[home.0]);
+    cluster.run_task(0, async move |client| {
+        client.create("/other/first", 0o644).await.unwrap();
+    });
+    let writer = file.clone();
+    cluster.run_task(0, async move |_| writer.write_at(0, b"returned").await.unwrap());
+    // Each request of the writer takes 1.5 s, so its answer follows 16 earlier ones.
+    let (source, destination) = (Machine::Client(0), get_machine(home.0));
+    let latency = MILLISECOND * 1500;
+    cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency });
+    for index in 0..16 {
+        cluster.spawn_change(build_create(parent, create_name(&index.to_string())));
+        cluster.run_for(MILLISECOND * 50);
+    }
+    assert_eq!(cluster.run_task(1, async |client| client.stat("/file").await.unwrap().size), 8);
 }
