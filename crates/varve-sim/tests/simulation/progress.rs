@@ -82,13 +82,12 @@ fn writer_whose_requests_keep_arriving_is_not_silent() {
     });
     let writer = file.clone();
     cluster.run_task(0, async move |_| writer.write_at(0, b"returned").await.unwrap());
-    // Each request of the writer takes 1.5 s, so its answer follows 16 earlier ones.
-    let (source, destination) = (Machine::Client(0), get_machine(home.0));
+    // The notice takes 1.5 s, during which the writer makes another change.
+    let (source, destination) = (get_machine(home.0), Machine::Client(0));
     let latency = MILLISECOND * 1500;
     cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency });
-    for index in 0..16 {
-        cluster.spawn_change(build_create(parent, create_name(&index.to_string())));
-        cluster.run_for(MILLISECOND * 50);
-    }
-    assert_eq!(cluster.run_task(1, async |client| client.stat("/file").await.unwrap().size), 8);
+    let stat = cluster.spawn_task(1, async |client| client.stat("/file").await.unwrap().size);
+    cluster.run_for(MILLISECOND * 700);
+    cluster.spawn_change(build_create(parent, create_name("second")));
+    assert_eq!(cluster.finish_task(&stat), 8);
 }
