@@ -23,7 +23,7 @@ pub use self::inline::FIRST_INLINE_SEED;
 use self::inline::{draw_full_shard, draw_inline_limit};
 pub use self::mirror::FIRST_MIRROR_SEED;
 use self::mirror::{Mirroring, draw_mirroring};
-use self::repair_worker::SimulatedShardAccess;
+pub use self::repair_worker::SimulatedShardAccess;
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
 use crate::config::ClusterConfig;
 use crate::data_server::DataFault;

@@ -3,6 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use varve_client::{Cause, ClientOptions, Connector, Error};
@@ -110,4 +111,47 @@ async fn buffered_writes_outlast_another_clusters_server_at_their_address() {
     wait_until("the right server is connected", is_connected).await;
     file.close().await.unwrap();
     assert_eq!(read_file(&create_client(&cluster), "/file").await.unwrap(), b"first second");
+}
+
+/// Is killed when it is dropped.
+struct ServerProcess(std::process::Child);
+
+impl Drop for ServerProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_succeed_while_connections_fill_the_open_file_limit() {
+    const LIMIT: usize = 200;
+    let cluster = create_cluster(1);
+    let mut config = cluster.load_config().unwrap();
+    config.hold_term_seconds = None;
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.start_all().unwrap();
+    cluster.kill_server(get_data_server(0)).unwrap();
+    let server = Command::new("prlimit")
+        .args([&format!("--nofile={LIMIT}"), env!("CARGO_BIN_EXE_varve"), "data", "--server=0"])
+        .arg("--config")
+        .arg(cluster.get_config_path())
+        .arg("--dir")
+        .arg(cluster.get_server_directory(get_data_server(0)))
+        .stderr(std::process::Stdio::null())
+        .spawn();
+    let _server = ServerProcess(server.unwrap());
+    let clients = futures::future::join_all((0..8).map(|_| connect_client(&cluster))).await;
+    let connector = Connector::new(config).unwrap();
+    let mut idle_connections = Vec::new();
+    let table = connector.get_server_table();
+    while let Ok(connection) =
+        table.connect_server(get_data_server(0), Purpose::Data, 30 * SHORT_TIMEOUT).await
+    {
+        idle_connections.push(connection);
+    }
+    let contents = generate_bytes(1, 300_000);
+    let paths = Vec::from_iter((0..320).map(|index| format!("/{index}")));
+    let writes = paths.iter().zip(clients.iter().cycle());
+    try_join_all(writes.map(|(path, client)| write_file(client, path, &contents))).await.unwrap();
 }

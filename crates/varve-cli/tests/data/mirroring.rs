@@ -4,6 +4,7 @@ mod administration;
 mod checks;
 mod faults;
 mod load;
+mod redundancy;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use varve_client::{Client, OpenOptions};
+use futures::future::try_join_all;
+use varve_client::{Client, ClientOptions, Connector, OpenOptions};
 use varve_proto::{Errno, InodeId, Node};
 
+use crate::loop_disk::{LoopDisk, has_loop_devices};
 use crate::support::*;
 
 async fn is_reclaimed(client: &Client, inode: InodeId) -> bool {
@@ -127,4 +129,45 @@ async fn unlinked_open_file_survives_a_metadata_outage_longer_than_the_term() {
     tokio::time::sleep(2 * Duration::from_secs(SHORT_HOLD_TERM_SECONDS.into())).await;
     cluster.start_all().unwrap();
     assert_eq!(read_contents(&file).await.unwrap(), b"contents");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_with_a_longer_term_in_its_cluster_file_keeps_its_open_file() {
+    let cluster = create_cluster(1);
+    let mut config = cluster.load_config().unwrap();
+    config.hold_term_seconds = 6.try_into().ok();
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.start_all().unwrap();
+    config.hold_term_seconds = 3600.try_into().ok();
+    let client = Connector::new(config).unwrap().create_client(ClientOptions::default());
+    write_file(&client, "/file", b"contents").await.unwrap();
+    let file = client.open("/file", OpenOptions::READ).await.unwrap();
+    client.unlink("/file").await.unwrap();
+    // Its name puts this file on the same shard.
+    let inode = client.create_and_open("/file", 0o644).await.unwrap().get_handle().inode;
+    client.unlink("/file").await.unwrap();
+    wait_until("the later file is reclaimed", async || is_reclaimed(&client, inode).await).await;
+    assert_eq!(read_contents(&file).await.unwrap(), b"contents");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hung_disk_does_not_delay_the_deletion_of_objects_on_other_servers() {
+    const FILE_COUNT: usize = 3200;
+    if !has_loop_devices() {
+        return;
+    }
+    let cluster = create_cluster(2);
+    let directory = cluster.get_server_directory(get_data_server(0));
+    let disk = LoopDisk::replace_directory(&directory, cluster.get_scratch_path("img"), 256 * MIB);
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    let paths = Vec::from_iter((0..FILE_COUNT).map(|index| format!("/{index}")));
+    for paths in paths.chunks(64) {
+        try_join_all(paths.iter().map(|path| write_file(&client, path, b"x"))).await.unwrap();
+    }
+    let _freeze = disk.freeze_disk();
+    try_join_all(paths.iter().map(|path| client.unlink(path))).await.unwrap();
+    let is_deleted =
+        async || list_object_paths(&cluster).iter().all(|path| path.starts_with(&directory));
+    wait_until("the other server has no objects", is_deleted).await;
 }

@@ -15,7 +15,8 @@ use crate::cluster::Cluster;
 
 type Call = Box<dyn FnOnce(&mut ShardStateMachine)>;
 
-pub(super) struct SimulatedShardAccess {
+/// The calls of a worker wait for the next [`Self::serve_calls`].
+pub struct SimulatedShardAccess {
     id: ShardId,
     calls: RefCell<Vec<Call>>,
     /// What the leader's store held at the latest [`Self::serve_calls`].
@@ -25,12 +26,12 @@ pub(super) struct SimulatedShardAccess {
 }
 
 impl SimulatedShardAccess {
-    pub(super) fn new(id: ShardId) -> Self {
+    pub fn new(id: ShardId) -> Self {
         let (calls, files, queue, status) = Default::default();
         Self { id, calls, files, queue, status }
     }
 
-    pub(super) fn serve_calls(&self, cluster: &mut Cluster) {
+    pub fn serve_calls(&self, cluster: &mut Cluster) {
         let Some(leader) = cluster.find_leader(self.id) else { return };
         if !self.calls.borrow().is_empty() {
             cluster.update_state_machine(self.id, |shard| {

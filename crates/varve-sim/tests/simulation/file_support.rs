@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use varve_client::{File, OpenOptions};
 use varve_proto::{Change, DataChange, DataState};
-use varve_sim::{Cluster, ClusterConfig, run_campaign};
+use varve_sim::{Cluster, ClusterConfig, SimulatedShardAccess, run_campaign};
 
 pub(crate) const HOLD_TERM: Duration = Duration::from_secs(3);
 
@@ -85,4 +85,17 @@ pub(crate) fn change_data(cluster: &mut Cluster, file: &File, change: DataChange
     cluster.run_task(1, async move |client| {
         client.change(Change::Data { inode, change }).await.unwrap()
     });
+}
+
+/// Runs `cluster` for `duration`, and serves the calls of the workers of `shard`.
+pub(crate) fn run_with_workers(
+    cluster: &mut Cluster,
+    shard: &SimulatedShardAccess,
+    duration: Duration,
+) {
+    let start_time = cluster.get_time();
+    while cluster.get_time() - start_time < duration {
+        shard.serve_calls(cluster);
+        cluster.run_for(Duration::from_millis(10));
+    }
 }

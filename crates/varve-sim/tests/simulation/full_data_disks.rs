@@ -206,3 +206,22 @@ fn first_write_that_waits_for_a_stopped_server_uses_space_that_another_regains()
     assert!(cluster.run_until(2 * SECOND, |_| write.is_finished()));
     assert_eq!(cluster.finish_task(&write), b"first"[..]);
 }
+
+#[test]
+fn restarts_do_not_increase_the_withheld_space() {
+    let free = Space { bytes: 1 << 30, object_count: 1 << 20 };
+    let mut cluster = start_cluster(1, 1, free);
+    let _file = cluster.run_task(0, async |client| {
+        let file = client.create_and_open("/file", 0o644).await.unwrap();
+        file.write_at(0, b"first").await.unwrap();
+        file
+    });
+    let mut withheld_sizes = Vec::new();
+    for _ in 0..12 {
+        restart_server(&mut cluster, SERVER, MILLISECOND);
+        cluster.run_for(2 * SECOND);
+        let statuses = cluster.run_task(0, async |client| client.get_data_server_statuses().await);
+        withheld_sizes.push(statuses[0].as_ref().unwrap().granted_space.bytes);
+    }
+    assert!(withheld_sizes[11] <= withheld_sizes[1], "{withheld_sizes:?}");
+}

@@ -236,3 +236,43 @@ fn only_an_open_fetches_contents_and_no_link_or_rename_logs_them() {
     });
     assert!((1..LIMIT as u64).contains(&(count_log_bytes(&cluster) - log_bytes)));
 }
+
+#[test]
+fn new_small_file_needs_no_data_server() {
+    let mut cluster = start_cluster();
+    let crash = DataFault::Crash { loses_power: false, downtime: 100 * SECOND };
+    cluster.apply_fault(Fault::DataServer(SERVER, crash));
+    cluster.run_task(0, async |client| {
+        let file = client.create_and_open("/file", 0o666).await.unwrap();
+        file.write_at(0, b"first").await.unwrap();
+        file.close().await.unwrap();
+    });
+    let files = open_on_both_clients(&mut cluster);
+    append_bytes(&mut cluster, &files, 1, b"+1");
+    assert_eq!(read_bytes(&mut cluster, &files, 0), b"first+1");
+    cluster.run_for(100 * SECOND);
+    append_bytes(&mut cluster, &files, 0, &[b'+'; LIMIT]);
+    assert!(!sync_file(&mut cluster, &files).is_inline());
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1+++");
+}
+
+#[test]
+fn inline_file_moves_to_other_servers_if_its_own_is_full() {
+    for (is_contended, bytes) in [(true, &[b'+'; 5][..]), (false, &[b'+'; LIMIT])] {
+        let mut config = create_config(1, 3, 1);
+        config.inline_file_bytes = LIMIT as u64;
+        let mut cluster = Cluster::start_cluster(config);
+        cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
+        let files = open_on_both_clients(&mut cluster);
+        append_bytes(&mut cluster, &files, 0, b"first");
+        let server = sync_file(&mut cluster, &files).layout.stripes[0].get_primary().server;
+        cluster.apply_fault(Fault::DataServer(server, DataFault::SetFull(true)));
+        cluster.run_for(2 * SECOND);
+        if is_contended {
+            read_bytes(&mut cluster, &files, 1);
+        }
+        append_bytes(&mut cluster, &files, 0, bytes);
+        assert!(!sync_file(&mut cluster, &files).is_inline());
+        assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+++++");
+    }
+}

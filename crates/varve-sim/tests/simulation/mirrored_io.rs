@@ -519,3 +519,15 @@ fn truncation_aborts_a_lease_that_only_the_home_lists() {
     assert_eq!((data.aborted_generation, data.may_differ), (Some(leased.generation), true));
     assert_eq!(read_bytes(&mut cluster, &files, 0), b"fir");
 }
+
+#[test]
+fn read_uses_another_copy_while_one_does_not_complete_it() {
+    let mut scenario = Scenario::new(&[0]);
+    scenario.read_bytes();
+    let fault = DataFault::SetDiskLatency(1000 * SECOND);
+    scenario.cluster.apply_fault(Fault::DataServer(scenario.primary, fault));
+    let start_time = scenario.cluster.get_time();
+    assert_eq!(scenario.read_bytes(), b"first");
+    assert!(scenario.cluster.get_time() - start_time < 3 * SECOND);
+    assert_eq!(scenario.list_in_sync_servers().len(), 2);
+}

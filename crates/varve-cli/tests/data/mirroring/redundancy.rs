@@ -1,0 +1,150 @@
+//! Copies that are listed but give no protection, and removed copies that are still needed.
+
+use varve_client::{Client, Connector, ClientOptions, OpenOptions};
+use varve_proto::DataState;
+
+use super::*;
+use crate::loop_disk::{LoopDisk, has_loop_devices};
+
+async fn read_data_state(client: &Client, path: &str) -> DataState {
+    let inode = client.stat(path).await.unwrap().node.get_inode();
+    client.get_file_state(inode, 0).await.unwrap().data.unwrap()
+}
+
+/// Waits until the servers of each stripe of `path` satisfy `is_expected`.
+async fn wait_for_servers(client: &Client, path: &str, is_expected: impl Fn(&[u16]) -> bool) {
+    let has_expected_servers = async || {
+        read_data_state(client, path).await.layout.stripes.iter().all(|stripe| {
+            let servers = stripe.list_in_sync_copies().map(|copy| copy.server.0);
+            is_expected(&Vec::from_iter(servers))
+        })
+    };
+    wait_until(&format!("the copies of {path} have moved"), has_expected_servers).await;
+}
+
+/// Servers 0 and 1 are in one rack, and 2 and 3 in another.
+fn start_two_racks() -> TestCluster {
+    let cluster = create_cluster(4);
+    let mut config = cluster.load_config().unwrap();
+    config.data_replica_count = 2;
+    config.hold_term_seconds = None;
+    for (index, entry) in config.data_servers.iter_mut().enumerate() {
+        entry.failure_domain = Some(format!("rack-{}", index / 2));
+    }
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.start_all().unwrap();
+    cluster
+}
+
+fn spans_both_racks(servers: &[u16]) -> bool {
+    servers.iter().any(|server| *server < 2) && servers.iter().any(|server| *server >= 2)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_move_to_a_failure_domain_that_returns() {
+    let cluster = start_two_racks();
+    cluster.kill_servers(&[2, 3].map(get_data_server)).unwrap();
+    let (client, contents) = (create_client(&cluster), generate_bytes(1, 3 * MIB));
+    write_file(&client, "/file", &contents).await.unwrap();
+    cluster.start_all().unwrap();
+    wait_for_servers(&client, "/file", spans_both_racks).await;
+    wait_for_repair(&cluster).await;
+    cluster.kill_servers(&[0, 1].map(get_data_server)).unwrap();
+    assert_same_bytes(&read_file(&client, "/file").await.unwrap(), &contents, "/file");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_move_to_a_failure_domain_that_only_their_writer_could_not_reach() {
+    let cluster = start_two_racks();
+    wait_for_repair(&cluster).await;
+    let mut config = cluster.load_config().unwrap();
+    for index in [2, 3] {
+        config.data_servers[index].address = format!("127.0.0.1:{}", cluster.get_spare_port(0));
+    }
+    config.file_path = None;
+    let writer = Connector::new(config).unwrap().create_client(ClientOptions::default());
+    write_file(&writer, "/file", &generate_bytes(1, 3 * MIB)).await.unwrap();
+    wait_for_servers(&create_client(&cluster), "/file", spans_both_racks).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_on_a_hung_disk_are_rebuilt() {
+    if !has_loop_devices() {
+        return;
+    }
+    let cluster = create_cluster(3);
+    let mut config = cluster.load_config().unwrap();
+    config.data_replica_count = 2;
+    config.hold_term_seconds = None;
+    config.data_rebuild_delay_seconds = 1.try_into().ok();
+    config.save_file(&cluster.get_config_path()).unwrap();
+    let directory = cluster.get_server_directory(get_data_server(0));
+    let disk = LoopDisk::replace_directory(&directory, cluster.get_scratch_path("img"), 256 * MIB);
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    for path in ["/idle", "/written"] {
+        write_file(&client, path, &generate_bytes(1, 3 * MIB)).await.unwrap();
+    }
+    let _freeze = disk.freeze_disk();
+    let file = client.open("/written", OpenOptions::WRITE).await.unwrap();
+    file.write_at(0, &generate_bytes(2, 3 * MIB)).await.unwrap();
+    file.close().await.unwrap();
+    for path in ["/idle", "/written"] {
+        wait_for_servers(&client, path, |servers| servers.len() == 2 && !servers.contains(&0)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_copy_restores_a_bad_block_of_the_remaining_one() {
+    for copy_count in ["2", "1"] {
+        let cluster = start_mirrored_cluster(2, 600);
+        let client = connect_client(&cluster).await;
+        let mut contents = generate_bytes(1, 100_000);
+        write_file(&client, "/file", &contents).await.unwrap();
+        corrupt_objects(&cluster, 0, 5000);
+        cluster.kill_server(get_data_server(1)).unwrap();
+        // The append changes the stamp of the damaged unit.
+        let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+        file.append(b"end").await.unwrap();
+        file.close().await.unwrap();
+        contents.extend(b"end");
+        cluster.run_successfully(["layout", "/file", "--set-data-replicas", copy_count]);
+        cluster.start_all().unwrap();
+        let is_repaired =
+            async || read_data_state(&client, "/file").await.get_queue_reason().is_none();
+        wait_until("the file has left the queue", is_repaired).await;
+        assert_same_bytes(&read_file(&client, "/file").await.unwrap(), &contents, copy_count);
+        wait_for_repair(&cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_settings_of_one_server_do_not_spread() {
+    let cluster = start_mirrored_cluster(2, 600);
+    cluster.run_successfully(["set-data-replicas", "2", "--wait"]);
+    let path = cluster.get_server_directory(get_data_server(0)).join("settings.toml");
+    for damaged_line in ["value = 6", "value = 3"] {
+        cluster.kill_server(get_data_server(0)).unwrap();
+        let text = fs::read_to_string(&path).unwrap();
+        assert!(text.contains("value = 2"), "{text}");
+        fs::write(&path, text.replace("value = 2", damaged_line)).unwrap();
+        cluster.start_all().unwrap();
+        assert_eq!(get_status(&cluster)["data_replica_count"], 2);
+        let is_restored = async || fs::read_to_string(&path).unwrap().contains("value = 2");
+        wait_until("the settings are restored", is_restored).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_starts_without_its_incarnations_and_a_bucket_and_is_repaired() {
+    let cluster = start_mirrored_cluster(2, 600);
+    let (client, contents) = (connect_client(&cluster).await, generate_bytes(1, 3 * MIB));
+    write_file(&client, "/file", &contents).await.unwrap();
+    cluster.stop_server(get_data_server(0)).unwrap();
+    fs::remove_file(cluster.get_server_directory(get_data_server(0)).join("incarnations")).unwrap();
+    fs::remove_dir_all(list_server_objects(&cluster, 0)[0].parent().unwrap()).unwrap();
+    cluster.start_all().unwrap();
+    let is_refilled = async || sum_object_bytes(&cluster, 0) == contents.len() as u64;
+    wait_until("the objects are rebuilt", is_refilled).await;
+    wait_for_repair(&cluster).await;
+}

@@ -1,0 +1,126 @@
+//! Open files, locks and appends outlast every outage or silence that is shorter than the hold term.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use varve_client::{File, OpenOptions, run_reclaim_worker};
+use varve_proto::limits::{DEFAULT_HOLD_TERM, add_drift_margin};
+use varve_proto::{DataServerId, LockClass, LockMode, LockRequest};
+use varve_sim::{Cluster, ClusterConfig, DataFault, Fault, Machine, SimulatedShardAccess};
+
+use crate::file_support::{
+    HOLD_TERM, create_config, open_on_both_clients, open_shared_file, read_bytes, run_with_workers,
+};
+use crate::support::{MILLISECOND, SECOND};
+
+/// Returns a cluster with the default term, after its grace period, in which `/file` exists.
+fn start_default_cluster() -> Cluster {
+    let mut config: ClusterConfig = create_config(1, 1, 1);
+    config.settings.checkpoint_interval = SECOND;
+    let mut cluster = Cluster::start_cluster(config);
+    cluster.run_task(0, async |client| {
+        let file = client.create_and_open("/file", 0o666).await.unwrap();
+        file.write_at(0, b"first").await.unwrap();
+        file.close().await.unwrap();
+    });
+    cluster.run_for(2 * DEFAULT_HOLD_TERM);
+    cluster
+}
+
+/// Client 0 opens and unlinks `/file`. After `delay`, a reclaim worker starts on client 1.
+fn open_unlinked_file(delay: Duration) -> (Cluster, [Rc<File>; 1], Rc<SimulatedShardAccess>) {
+    let mut cluster = start_default_cluster();
+    let file = cluster.run_task(0, async |client| {
+        let file = client.open("/file", OpenOptions::READ).await.unwrap();
+        client.unlink("/file").await.unwrap();
+        Rc::new(file)
+    });
+    let home = file.get_handle().inode.get_home();
+    cluster.apply_fault(Fault::RequestCheckpoint(home.to_unreplicated_server()));
+    cluster.run_for(delay);
+    let shard = Rc::new(SimulatedShardAccess::new(home));
+    shard.serve_calls(&mut cluster);
+    let worker_shard = shard.clone();
+    cluster.spawn_task(1, async move |client| run_reclaim_worker(&client, &*worker_shard).await);
+    (cluster, [file], shard)
+}
+
+#[test]
+fn outage_of_the_home_does_not_count_towards_reclaiming_an_open_file() {
+    let (mut cluster, files, shard) = open_unlinked_file(SECOND);
+    let home = files[0].get_handle().inode.get_home().to_unreplicated_server();
+    run_with_workers(&mut cluster, &shard, 100 * MILLISECOND);
+    let (source, destination) = (Machine::Client(0), Machine::Server(home));
+    let block_client = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
+    cluster.apply_fault(block_client(true));
+    cluster.apply_fault(Fault::PauseServer(home));
+    cluster.run_for(2 * DEFAULT_HOLD_TERM);
+    // The worker reaches the shard before the client does.
+    cluster.apply_fault(Fault::ResumeServer(home));
+    run_with_workers(&mut cluster, &shard, 2 * SECOND);
+    cluster.apply_fault(block_client(false));
+    assert_eq!(read_bytes(&mut cluster, &files, 0), b"first");
+
+    let inode = files[0].get_handle().inode;
+    cluster.run_task(0, async move |_| drop(files));
+    run_with_workers(&mut cluster, &shard, 3 * DEFAULT_HOLD_TERM);
+    assert!(cluster.run_task(0, async move |client| client.get_file_state(inode, 0).await.is_err()));
+}
+
+#[test]
+fn open_file_survives_a_pause_of_one_term_that_starts_at_any_time() {
+    for delay_seconds in [0, 2, 10, 19] {
+        let (mut cluster, files, shard) = open_unlinked_file(SECOND);
+        run_with_workers(&mut cluster, &shard, delay_seconds * SECOND);
+        cluster.apply_fault(Fault::PauseClient(0));
+        run_with_workers(&mut cluster, &shard, add_drift_margin(DEFAULT_HOLD_TERM) - SECOND);
+        cluster.apply_fault(Fault::ResumeClient(0));
+        assert_eq!(read_bytes(&mut cluster, &files, 0), b"first", "delay of {delay_seconds} s");
+    }
+}
+
+#[test]
+fn lock_survives_a_pause_of_one_term_that_starts_at_any_time() {
+    let request = LockRequest {
+        class: LockClass::Flock,
+        owner: 1,
+        mode: Some(LockMode::Exclusive),
+        start: 0,
+        end: u64::MAX,
+        pid: 1,
+    };
+    for delay_seconds in [0, 2, 10, 19] {
+        let mut cluster = start_default_cluster();
+        let [holder, waiter] = open_on_both_clients(&mut cluster);
+        let file = holder.clone();
+        cluster.run_task(0, async move |_| file.set_lock(request).await.unwrap());
+        cluster.run_for(delay_seconds * SECOND);
+        cluster.apply_fault(Fault::PauseClient(0));
+        let wait = cluster.spawn_task(1, async move |_| {
+            waiter.wait_for_lock(request, std::future::pending()).await.unwrap();
+        });
+        cluster.run_for(add_drift_margin(DEFAULT_HOLD_TERM) - SECOND);
+        assert!(!wait.is_finished(), "delay of {delay_seconds} s");
+        assert!(cluster.run_until(7 * SECOND, |_| wait.is_finished()));
+    }
+}
+
+#[test]
+fn shared_append_outlasts_a_long_outage_of_its_only_data_server() {
+    let (mut cluster, files) = open_shared_file();
+    for index in [0, 1, 0, 1] {
+        let file = files[index].clone();
+        cluster.run_task(index, async move |_| file.append(b"+").await.unwrap());
+    }
+    let crash = DataFault::Crash { loses_power: false, downtime: 5 * HOLD_TERM };
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
+    let file = files[0].clone();
+    let append = cluster.spawn_task(0, async move |_| file.append(b"!").await);
+    cluster.run_for(4 * HOLD_TERM);
+    // This raises the generation, in which an expired reservation is void.
+    let file = files[1].clone();
+    let truncation = cluster.spawn_task(1, async move |_| file.truncate(20).await);
+    assert_eq!(cluster.finish_task(&append), Ok(9));
+    cluster.finish_task(&truncation).unwrap();
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first++++!");
+}

@@ -1,0 +1,87 @@
+//! What one client's calls mean for the writes, the size and the time that another one sees.
+
+use std::rc::Rc;
+
+use varve_client::File;
+use varve_proto::{
+    ClientId, DataChange, DataState, Errno, STRIPE_UNIT_BYTES, Space, Timestamp, WriteSummary,
+};
+use varve_sim::{Cluster, DataFault, Fault};
+
+use crate::file_support::{
+    change_data, create_config, open_on_both_clients, open_shared_file, read_bytes, read_data_state,
+};
+use crate::support::{MILLISECOND, SECOND};
+
+/// Returns a write-shared file of five bytes, with stripes on two servers.
+fn open_write_shared_file(copy_count: u8) -> (Cluster, [Rc<File>; 2], DataState) {
+    let mut cluster = Cluster::start_cluster(create_config(1, 2, copy_count));
+    cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
+    let files = open_on_both_clients(&mut cluster);
+    for index in [0, 1, 0, 1, 0] {
+        let file = files[index].clone();
+        cluster.run_task(index, async move |_| file.write_at(0, b"first").await.unwrap());
+    }
+    let data = read_data_state(&mut cluster, &files[0]);
+    assert!(data.sharing.is_shared());
+    (cluster, files, data)
+}
+
+#[test]
+fn sync_makes_the_returned_write_of_another_client_durable() {
+    let (mut cluster, files) = open_shared_file();
+    let [writer, syncer] = files.clone();
+    cluster.run_task(0, async move |_| writer.append(b"+1").await.unwrap());
+    cluster.run_task(1, async move |_| syncer.sync().await.unwrap());
+    cluster.apply_fault(Fault::RestartClient(0));
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
+}
+
+#[test]
+fn long_unaligned_write_is_split_only_between_units() {
+    const END: u64 = 5 * STRIPE_UNIT_BYTES;
+    let (mut cluster, [writer, _], _) = open_write_shared_file(1);
+    let inode = writer.get_handle().inode;
+    let bytes = vec![1; END as usize - 100];
+    cluster.spawn_task(0, async move |_| writer.write_at(100, &bytes).await.unwrap());
+    let mut size = 0;
+    while size < END {
+        cluster.run_for(MILLISECOND / 10);
+        size = cluster.run_task(1, async move |it| it.get_file_state(inode, 0).await.unwrap().size);
+        assert!(size == 5 || size.is_multiple_of(STRIPE_UNIT_BYTES), "size {size}");
+    }
+}
+
+#[test]
+fn size_is_final_when_a_refused_write_returns() {
+    let (mut cluster, files, data) = open_write_shared_file(1);
+    let server = data.layout.stripes[1].get_primary().server;
+    cluster.apply_fault(Fault::DataServer(server, DataFault::SetFreeSpace(Some(Space::ZERO))));
+    cluster.apply_fault(Fault::DataServer(server, DataFault::SetFull(true)));
+    change_data(&mut cluster, &files[0], DataChange::RaiseEpoch);
+    let file = files[0].clone();
+    let write = async move |_| file.write_at(STRIPE_UNIT_BYTES - 100, &[1; 200]).await;
+    assert_eq!(cluster.run_task(0, write).unwrap_err(), Errno::ENOSPC);
+    let sizes = [0, 1, 2].map(|_| {
+        let size = cluster.run_task(1, async |client| client.stat("/file").await.unwrap().size);
+        cluster.run_for(3 * SECOND);
+        size
+    });
+    assert_eq!(sizes, [sizes[0]; 3]);
+}
+
+#[test]
+fn write_changes_the_time_after_a_write_from_a_faster_clock() {
+    let (mut cluster, files, data) = open_write_shared_file(1);
+    let get_time = |cluster: &mut Cluster| {
+        cluster.run_task(1, async |client| client.stat("/file").await.unwrap().modify_time)
+    };
+    let time = Timestamp(get_time(&mut cluster).0 + 60_000_000_000);
+    let writes = WriteSummary { size: 5, time, ..WriteSummary::default() };
+    let (holder, epoch) = (ClientId(1), data.epoch);
+    let commit = DataChange::CommitShared { holder, epoch, writes, append_sequence: 0 };
+    change_data(&mut cluster, &files[0], commit);
+    let file = files[0].clone();
+    cluster.run_task(0, async move |_| file.write_at(0, b"later").await.unwrap());
+    assert!(get_time(&mut cluster) > time);
+}
