@@ -217,7 +217,14 @@ fn restarts_do_not_increase_the_withheld_space() {
         file
     });
     let mut withheld_sizes = Vec::new();
-    for _ in 0..12 {
+    for index in 0..12 {
+        cluster.run_task(1, async move |client| {
+            let file = client.create_and_open(format!("/{index}"), 0o644).await.unwrap();
+            file.write_at(0, b"first").await.unwrap();
+            file.close().await.unwrap();
+            client.close().await;
+        });
+        cluster.apply_fault(Fault::RestartClient(1));
         restart_server(&mut cluster, SERVER, MILLISECOND);
         cluster.run_for(2 * SECOND);
         let statuses = cluster.run_task(0, async |client| client.get_data_server_statuses().await);

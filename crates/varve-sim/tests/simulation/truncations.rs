@@ -67,7 +67,7 @@ fn delayed_truncation_of_a_dead_client_does_not_erase_a_later_write() {
             read_bytes(&mut cluster, &files, 0);
         }
         let (source, destination) = (Machine::Client(0), get_home(&files[0]));
-        cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: SECOND / 2 });
+        cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: 2 * SECOND });
         let file = files[0].clone();
         cluster.spawn_task(0, async move |_| file.truncate(0).await);
         cluster.run_for(10 * MILLISECOND);
@@ -77,7 +77,7 @@ fn delayed_truncation_of_a_dead_client_does_not_erase_a_later_write() {
             file.write_at(0, b"later").await.unwrap();
             file.flush().await.unwrap();
         });
-        cluster.run_for(SECOND);
+        cluster.run_for(3 * SECOND);
         assert_eq!(read_bytes(&mut cluster, &files, 1), b"later", "is_shared: {is_shared}");
     }
 }
