@@ -15,7 +15,7 @@ use varve_client::{
 };
 use varve_core::{scan_files, scan_queue};
 use varve_proto::{
-    DataRepairStatus, DataSettings, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
+    DataRepairStatus, DataSettings, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
     ShardId,
 };
 
@@ -106,6 +106,14 @@ impl ShardAccess for LedShard {
 
     async fn write_checkpoint(&self) -> io::Result<()> {
         self.0.write_checkpoint().await.map_err(convert_call_error)
+    }
+
+    async fn read_hold_clock(&self) -> io::Result<HoldClock> {
+        self.0.call_server(|shard| shard.read_hold_clock()).await.map_err(convert_call_error)
+    }
+
+    async fn take_min_domain_count(&self) -> io::Result<Option<usize>> {
+        self.0.call_server(|shard| shard.take_min_domain_count()).await.map_err(convert_call_error)
     }
 
     fn scan_files(&self, start: InodeId, max_count: usize) -> io::Result<FilePage> {

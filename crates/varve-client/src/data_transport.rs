@@ -42,15 +42,9 @@ pub(crate) fn create_data_engine(
         tick_requests: Arc::default(),
         timer_task: OnceLock::new(),
     });
-    let hold_term = connector.get_cluster_config().get_hold_term();
     let inline_file_bytes = connector.get_cluster_config().get_inline_file_bytes();
-    let config = DataEngineConfig {
-        holder,
-        hold_term,
-        inline_file_bytes,
-        min_staged_bytes: MIN_STAGED_BYTES,
-        options,
-    };
+    let config =
+        DataEngineConfig { holder, inline_file_bytes, min_staged_bytes: MIN_STAGED_BYTES, options };
     let engine = DataEngine::new(config, driver.clone());
     driver.engine.get_or_init(|| Arc::downgrade(&engine));
     engine
@@ -108,6 +102,10 @@ impl DataDriver for TokioDriver {
         self.servers.get_config().data_replica_count as u8
     }
 
+    fn get_hold_term(&self) -> Duration {
+        self.servers.get_hold_term()
+    }
+
     fn connect(&self, id: DataConnectionId) {
         let (frames, frame_receiver) = mpsc::unbounded_channel();
         let engine = self.get_engine();
@@ -116,9 +114,12 @@ impl DataDriver for TokioDriver {
         let task = spawn_owned_task(&self.connection_runtime, async move {
             let server = ServerAddress::from_data_index(id.server.0);
             let error = match servers.connect_server(server, Purpose::Data, timeout).await {
-                Ok(connection) => ConnectError::Io(
-                    transfer_frames(&engine, id, connection.stream, frame_receiver).await,
-                ),
+                Ok(connection) => {
+                    servers.record_hold_term(connection.hold_term);
+                    ConnectError::Io(
+                        transfer_frames(&engine, id, connection.stream, frame_receiver).await,
+                    )
+                }
                 Err(error) => error,
             };
             let config = servers.get_config();

@@ -342,6 +342,10 @@ impl Reads {
                 self.recalls.resend_notices(context, *holder);
                 QueryOutput::Done
             }
+            Query::HoldFile { inode, holder, hold } => {
+                context.database.namespace.hold_file(*inode, *holder, *hold)?;
+                QueryOutput::Done
+            }
             Query::UseFile { inode, holder, intent } => {
                 add_read(*inode);
                 let file_use = context.database.namespace.use_file(*inode, *holder, *intent)?;

@@ -62,8 +62,10 @@ pub struct Settings {
     pub grant_count: usize,
     /// Below this much free space, growth is refused with `ENOSPC`.
     pub reserve_bytes: u64,
-    /// The cluster file's hold term. Unlike the rest, it must equal the clients' value.
+    /// The cluster file's hold term, which the server announces to its clients.
     pub hold_term: Duration,
+    /// The hold term with which clients may have renewed before this process started.
+    pub previous_hold_term: Duration,
 }
 
 impl Default for Settings {
@@ -104,6 +106,7 @@ impl Settings {
             grant_count: 750_000,
             reserve_bytes: 512 << 20,
             hold_term: varve_proto::limits::DEFAULT_HOLD_TERM,
+            previous_hold_term: Duration::ZERO,
         }
     }
 }

@@ -84,7 +84,11 @@ impl ShardStateMachine {
         incarnation: u64,
     ) -> Self {
         let now = context.now.monotonic;
-        context.database.namespace.holds = OpenFileLeases::new(context.settings.hold_term, now);
+        context.database.namespace.holds = OpenFileLeases::new(
+            context.settings.hold_term,
+            context.settings.previous_hold_term,
+            now,
+        );
         context.database.engine.start_incarnation(incarnation);
         context.tasks.start_incarnation(incarnation);
         context.leases.start_incarnation(context.id, ShardIncarnation(incarnation));

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use varve_net::{BulkFrame, Role, TlsStream, get_peer_role, read_bulk_frame, write_bulk_frames};
+use varve_net::{
+    BulkFrame, Role, TlsStream, get_file_reserve, get_peer_role, read_bulk_frame, write_bulk_frames,
+};
 use varve_objects::Store;
 use varve_proto::{
     DataOutput, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG, MAX_DATA_PAYLOAD_BYTES,
@@ -25,6 +27,8 @@ const CONNECTION_BUFFER_BYTES: usize = 16 << 20;
 const WRITE_BUFFER_BYTES: usize = 512 << 20;
 /// What a request counts as at least, which bounds the threads that one connection occupies.
 const MIN_REQUEST_BYTES: usize = 64 << 10;
+/// The files that one request may have open at a time.
+const REQUEST_DESCRIPTOR_COUNT: u64 = 3;
 const MAX_UNSENT_STATUS_COUNT: usize = 64;
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Clients send a request at least every 20 s, so a silent one is gone.
@@ -40,12 +44,17 @@ pub(crate) struct Service {
     settings: SettingsFile,
     start_time: Instant,
     write_buffers: Arc<Semaphore>,
+    /// Bounds the running requests, so that the objects that they open leave half of the descriptors
+    /// that connections cannot take to the journal and the index.
+    request_slots: Arc<Semaphore>,
 }
 
 impl Service {
     pub(crate) fn new(store: Store<LocalDisk>, settings: SettingsFile) -> Self {
         let write_buffers = Arc::new(Semaphore::new(WRITE_BUFFER_BYTES));
+        let slot_count = (get_file_reserve() / REQUEST_DESCRIPTOR_COUNT).min(u32::MAX.into());
         Self {
+            request_slots: Arc::new(Semaphore::new(slot_count as usize)),
             store,
             watchdog: DiskWatchdog::default(),
             settings,
@@ -138,20 +147,22 @@ impl Service {
                     continue;
                 }
                 DataRequest::Read { range, .. } => range.length as usize,
-                DataRequest::ReadUnit { .. } | DataRequest::VerifyUnit { .. } => {
-                    STRIPE_UNIT_BYTES as usize
-                }
+                DataRequest::ReadUnit { .. }
+                | DataRequest::ReadStaleUnit { .. }
+                | DataRequest::VerifyUnit { .. } => STRIPE_UNIT_BYTES as usize,
                 DataRequest::List { .. } | DataRequest::Inspect { .. } => MAX_DATA_PAYLOAD_BYTES,
                 _ => payload.len(),
             };
             let buffer = acquire_permits(&buffers, byte_count.max(MIN_REQUEST_BYTES));
             let buffer = tokio::time::timeout(IDLE_TIMEOUT, buffer).await?;
             let write_buffer = acquire_permits(&self.write_buffers, payload.len()).await;
+            let request_slot = acquire_permits(&self.request_slots, 1).await;
             let running_request = self.watchdog.register_request();
             let service = self.clone();
             let session = session.clone();
             let replies = replies.clone();
             tokio::task::spawn_blocking(move || {
+                let _request_slot = request_slot;
                 let uptime = service.start_time.elapsed();
                 // The permit of the final reply, which follows it, bounds the queue for both.
                 let send_output = |tag, output| {

@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use varve_log::server_directory::sync_directory;
 use varve_proto::DiskVersion;
 
 /// A record never crosses a sector boundary, so appending one cannot damage another.
@@ -12,7 +13,13 @@ const RECORD_BYTES: usize = 16;
 
 /// Durably appends a start at `position` to the file at `path`. Returns all starts.
 pub(crate) fn append_incarnation(path: &Path, position: u64) -> io::Result<Vec<DiskVersion>> {
-    let mut file = File::options().read(true).write(true).open(path)?;
+    let is_missing = !path.try_exists()?;
+    let mut file =
+        File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    if is_missing && let Some(directory) = path.parent() {
+        tracing::error!(?path, "the records of earlier starts are missing");
+        sync_directory(directory)?;
+    }
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
     let mut records = Vec::from_iter(bytes.chunks(RECORD_BYTES).map(decode_record));

@@ -44,6 +44,8 @@ pub(crate) fn create_options() -> io::Result<Options> {
     options.set_block_based_table_factory(&table);
     options.set_compression_type(DBCompressionType::None);
     options.set_write_buffer_size(WRITE_BUFFER_BYTES);
+    // Two copies share the descriptors that neither connections nor objects can take.
+    options.set_max_open_files((varve_net::get_file_reserve() / 3).min(1 << 16) as i32);
     options.set_max_manifest_file_size(4 << 20);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(4);

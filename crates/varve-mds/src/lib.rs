@@ -22,6 +22,7 @@ mod command;
 mod control;
 mod directory;
 mod event_loop;
+mod hold_term;
 mod inbox;
 mod lease_term;
 mod log_thread;

@@ -13,6 +13,7 @@ use varve_proto::{LeaderEpoch, MetadataServerId};
 use crate::control::{ControlThreads, ShardHandle};
 use crate::directory::{ServerDirectory, get_server_address};
 use crate::event_loop::EventLoop;
+use crate::hold_term::adopt_hold_term;
 use crate::inbox::{Event, Inbox};
 use crate::lease_term::adopt_lease_term;
 use crate::log_thread::LogThread;
@@ -166,6 +167,7 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
         settings: options.host_settings.clone(),
         shard_settings: Settings {
             root_squash: options.config.root_squash,
+            previous_hold_term: adopt_hold_term(&options.directory, options.settings.hold_term),
             ..options.settings.clone()
         },
     };

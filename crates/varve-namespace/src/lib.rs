@@ -20,6 +20,7 @@ mod reclaim;
 mod repair;
 mod schema;
 mod store;
+mod truncation_deferral;
 mod validate;
 
 pub use action::{

@@ -12,6 +12,7 @@ use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
 use crate::file_locks::{FileLockTable, LockWaits};
 use crate::file_usage::FileUsage;
 use crate::name_filter::NameFilters;
+use crate::truncation_deferral::TruncationDeferrals;
 use crate::{
     Action, CacheLimits, Generation, Inode, LoadedValue, OpenFileLeases, ParentLink, StoreKey,
     Stripe, StripeSnapshot, Xattrs,
@@ -57,6 +58,10 @@ pub struct Namespace {
     pub data_settings: DataSettings,
     pub(crate) file_usage: FileUsage,
     pub(crate) file_locks: FileLockTable,
+    pub(crate) truncation_deferrals: TruncationDeferrals,
+    /// The fewest failure domains of a new stripe that has two copies in one of them. The repair
+    /// worker resets it.
+    pub min_domain_count: Option<usize>,
     pub(crate) lock_waits: LockWaits,
 }
 
@@ -72,6 +77,8 @@ impl Namespace {
             data_settings: DataSettings::default(),
             file_usage: FileUsage::default(),
             file_locks: FileLockTable::default(),
+            truncation_deferrals: TruncationDeferrals::default(),
+            min_domain_count: None,
             lock_waits: LockWaits::default(),
         }
     }

@@ -70,6 +70,8 @@ pub struct ServerIdentity {
     pub server: ServerAddress,
     /// Checked only between metadata servers.
     pub lease_term: Duration,
+    /// Not checked. The server sends its own in the reply.
+    pub hold_term: Duration,
 }
 
 /// The first frame from the connecting side.
@@ -107,8 +109,8 @@ impl Hello {
     }
 }
 
-/// Interprets the payload of the first frame from a server.
-pub fn parse_hello_reply(payload: &[u8]) -> Result<(), HandshakeError> {
+/// Interprets the payload of the first frame from a server, and returns that server's hold term.
+pub fn parse_hello_reply(payload: &[u8]) -> Result<Duration, HandshakeError> {
     parse_versioned(payload, |server| HandshakeError::WireVersion {
         server,
         connector: WIRE_VERSION,
@@ -123,6 +125,7 @@ impl ServerIdentity {
             initial_server_count,
             server: server.into(),
             lease_term: config.get_lease_term(),
+            hold_term: config.get_hold_term(),
         }
     }
 
@@ -136,7 +139,7 @@ impl ServerIdentity {
         output: &mut Vec<u8>,
     ) -> Result<Purpose, HandshakeError> {
         let result = self.check_hello(payload, role);
-        append_versioned_frame(&result.map(|_| ()), output);
+        append_versioned_frame(&result.map(|_| self.hold_term), output);
         result
     }
 

@@ -7,6 +7,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -74,6 +75,7 @@ pub struct ServerTable {
     credentials: TlsCredentials,
     /// When the last search ended. It is locked during a search, so concurrent callers share one.
     search_time: Mutex<Option<Instant>>,
+    hold_term_milliseconds: AtomicU64,
 }
 
 fn is_stale(search_time: Option<Instant>, max_age: Duration) -> bool {
@@ -112,11 +114,22 @@ impl ServerTable {
         Arc::new(Self {
             latest_file: watch::Sender::new(config.clone()),
             read_time: Arc::new(Mutex::new(Instant::now())),
+            hold_term_milliseconds: AtomicU64::new(config.get_hold_term().as_millis() as u64),
             file: config,
             current,
             credentials,
             search_time: Mutex::default(),
         })
+    }
+
+    /// Returns the least of the cluster file's hold term and those that servers have announced.
+    pub fn get_hold_term(&self) -> Duration {
+        Duration::from_millis(self.hold_term_milliseconds.load(Relaxed))
+    }
+
+    /// Records the [`Connection::hold_term`] of a server, before any of its replies is used.
+    pub fn record_hold_term(&self, term: Duration) {
+        self.hold_term_milliseconds.fetch_min(term.as_millis() as u64, Relaxed);
     }
 
     /// Returns the cluster file as it was read.

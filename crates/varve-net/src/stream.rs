@@ -58,6 +58,8 @@ pub struct Connection {
     pub stream: TlsStream,
     /// May hold bytes that followed the hello frame.
     pub decoder: FrameDecoder,
+    /// That of the accepting side.
+    pub hold_term: Duration,
 }
 
 impl Connection {
@@ -100,11 +102,12 @@ impl Connection {
         let protocols = matches!(hello.purpose, Purpose::Peer(..)).then(|| PEER_PROTOCOL.to_vec());
         let connector = connector.with_alpn(Vec::from_iter(protocols));
         let stream = connector.connect(get_tls_server_name(), socket).await?.into();
-        let mut connection = Self { stream, decoder: FrameDecoder::default() };
+        let mut connection =
+            Self { stream, decoder: FrameDecoder::default(), hold_term: hello.expected.hold_term };
         let mut output = Vec::new();
         hello.append_frame(&mut output);
         write_bytes(&mut connection.stream, &output).await?;
-        parse_hello_reply(connection.read_required_frame().await?)?;
+        connection.hold_term = parse_hello_reply(connection.read_required_frame().await?)?;
         Ok(connection)
     }
 
@@ -173,8 +176,11 @@ impl StartedHandshake {
                 StartHandshake::from_parts(self.client_hello, TcpStream::from_std(self.socket)?);
             let stream = start.into_stream(credentials.get_server_config()).await?;
             let role = get_peer_role(stream.get_ref().1);
-            let mut connection =
-                Connection { stream: stream.into(), decoder: FrameDecoder::default() };
+            let mut connection = Connection {
+                stream: stream.into(),
+                decoder: FrameDecoder::default(),
+                hold_term: identity.hold_term,
+            };
             let mut reply = Vec::new();
             let result =
                 identity.answer_hello(connection.read_required_frame().await?, role, &mut reply);
@@ -235,16 +241,24 @@ pub enum DescriptorClass {
     Control,
 }
 
+fn get_descriptor_limit() -> u64 {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Returns the count of descriptors that [`DescriptorClass::Control`] leaves free. `Client` leaves
+/// twice as many.
+pub fn get_file_reserve() -> u64 {
+    const MIN_FILE_RESERVE: u64 = 20;
+    (get_descriptor_limit() / 16).max(MIN_FILE_RESERVE)
+}
+
 /// Fails if `socket` occupies a descriptor that `class` must leave free. Linux assigns the lowest
 /// free descriptor, so closing such sockets at once keeps the highest ones available.
 pub fn check_descriptor_reserve(
     socket: &impl std::os::fd::AsRawFd,
     class: DescriptorClass,
 ) -> io::Result<()> {
-    const MIN_FILE_RESERVE: u64 = 20;
-    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-    let limit = limit.unwrap_or(u64::MAX);
-    let file_reserve = (limit / 16).max(MIN_FILE_RESERVE);
+    let (limit, file_reserve) = (get_descriptor_limit(), get_file_reserve());
     let reserve = match class {
         DescriptorClass::Client => 2 * file_reserve,
         DescriptorClass::Control => file_reserve,

@@ -112,10 +112,12 @@ impl Grants {
     /// Returns a bound to log, if the logged one is too low or wastes much space after a restart.
     pub(crate) fn take_new_bound(&mut self) -> Option<Space> {
         let total = self.granted + self.inherited;
+        // A margin on top of inherited space would accumulate over restarts.
+        let margin = if self.inherited == Space::ZERO { total.divide_by(4) } else { Space::ZERO };
         let is_valid = total.fits_in(self.logged_bound)
-            && self.logged_bound.fits_in(total + total.divide_by(2));
+            && self.logged_bound.fits_in(total + margin.multiply_by(2));
         (!is_valid).then(|| {
-            self.logged_bound = total + total.divide_by(4);
+            self.logged_bound = total + margin;
             self.logged_bound
         })
     }

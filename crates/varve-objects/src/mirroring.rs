@@ -3,8 +3,8 @@
 
 use bytes::Bytes;
 use varve_proto::{
-    ClientId, DataOutput, ObjectRange, ObjectReference, ObjectStatus, STRIPE_UNIT_BYTES, Space,
-    SpaceGrant, StampChange, Timestamp, UnitImage, UnitStamp, WriteHeader, WriteId,
+    ClientId, DataOutput, ObjectId, ObjectRange, ObjectReference, ObjectStatus, STRIPE_UNIT_BYTES,
+    Space, SpaceGrant, StampChange, Timestamp, UnitImage, UnitStamp, WriteHeader, WriteId,
     compute_payload_checksum, list_unit_indexes,
 };
 
@@ -182,6 +182,15 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         Ok(Self { row: object.read_unit_row(index)?, object, index })
     }
 
+    pub(crate) fn lock_in_any_epoch(
+        database: &'a Database<D>,
+        id: ObjectId,
+        index: u64,
+    ) -> Result<Self, Failure> {
+        let object = LockedObject::lock_units(database, id, index..index + 1, Access::Shared)?;
+        Ok(Self { row: object.read_unit_row(index)?, object, index })
+    }
+
     /// See [`varve_proto::DataRequest::ReadUnit`].
     pub(crate) fn export_image(mut self) -> Result<(DataOutput, Bytes), Failure> {
         let blocks = read_unit(&mut self.object, self.index, &self.row)?;
@@ -278,12 +287,20 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         let Self { mut object, index, row } = self;
         let mut blocks = read_unit(&mut object, index, &row)?;
         let mut payload = Payload::new(&image.ranges, payload, image.checksum);
-        payload.retain_blocks(|block| image.stamp == row.stamp && blocks.is_bad(block));
+        let mut restored_blocks = Vec::new();
+        for (offset, bytes) in &payload.parts {
+            for (block, bytes) in (offset / BLOCK_BYTES..).zip(bytes.chunks(BLOCK_BYTES as usize)) {
+                if blocks.is_bad(block)
+                    && (image.stamp == row.stamp
+                        || Checksum::from_block(bytes) == row.checksums.get_checksum(block))
+                {
+                    restored_blocks.push(block);
+                }
+            }
+        }
+        payload.retain_blocks(|block| restored_blocks.contains(&block));
         if !payload.parts.is_empty() {
-            let is_restored = |block: &mut u64| {
-                let offset = *block * BLOCK_BYTES;
-                image.ranges.iter().any(|range| (range.offset..range.get_end()).contains(&offset))
-            };
+            let is_restored = |block: &mut u64| restored_blocks.contains(block);
             // As holes, the blocks are written at once, and need space: the file may lack them.
             object.database.flush_deferred_operations(object.id)?;
             let mut old_row = row.clone();

@@ -132,6 +132,7 @@ impl<D: Disk> Store<D> {
             | DataRequest::DeleteCopy { object } => {
                 self.database.index.get_object_position(object.id)
             }
+            DataRequest::ReadStaleUnit { id, .. } => self.database.index.get_object_position(*id),
             DataRequest::Delete { .. }
             | DataRequest::List { .. }
             | DataRequest::ListDamaged { .. }
@@ -294,6 +295,12 @@ impl<D: Disk> Store<D> {
                 let output;
                 (output, read_payload) =
                     lock_unit(object, unit_index, Access::Shared)?.export_image()?;
+                output
+            }
+            DataRequest::ReadStaleUnit { id, unit_index } => {
+                let output;
+                (output, read_payload) =
+                    LockedUnit::lock_in_any_epoch(database, id, unit_index)?.export_image()?;
                 output
             }
             DataRequest::VerifyUnit { ref object, unit_index } => {

@@ -38,7 +38,9 @@ pub(crate) fn validate_request(
             let byte_count = header.ranges.iter().map(|range| range.length as usize).sum();
             check_write(&header.ranges, byte_count, true)
         }
-        DataRequest::ReadUnit { unit_index, .. } | DataRequest::VerifyUnit { unit_index, .. } => {
+        DataRequest::ReadUnit { unit_index, .. }
+        | DataRequest::ReadStaleUnit { unit_index, .. }
+        | DataRequest::VerifyUnit { unit_index, .. } => {
             check_limit("unit index", *unit_index, MAX_UNIT_INDEX)
         }
         DataRequest::ReplaceUnit {

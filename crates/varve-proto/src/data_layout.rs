@@ -87,7 +87,7 @@ impl DataLayout {
 
     /// Returns the count of in-sync copies that each stripe should have.
     pub fn get_copy_count(&self) -> u8 {
-        if self.policy.copy_count == 0 { self.default_copy_count } else { self.policy.copy_count }
+        self.policy.get_copy_count(self.default_copy_count)
     }
 
     /// Returns whether a stripe has or should have several copies.

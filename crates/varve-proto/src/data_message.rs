@@ -147,8 +147,10 @@ pub enum DataRequest {
     /// Atomically replaces a unit by the primary's, which has no bad block, unless its stamp covers
     /// that one. `source` is the primary's status. Returns `Written`.
     ReplaceUnit { object: ObjectReference, unit: UnitImage, source: ObjectStatus, reserved: Space },
-    /// Rewrites the bad blocks that `unit` contains, if the stamps are equal. Returns `Done` if the
-    /// unit is intact afterwards.
+    /// Like `ReadUnit`, for a joining or removed copy. It checks and changes no epoch.
+    ReadStaleUnit { id: ObjectId, unit_index: u64 },
+    /// Rewrites the bad blocks that `unit` contains, if the stamps or the blocks' checksums are
+    /// equal. Returns `Done` if the unit is intact afterwards.
     RestoreUnit { object: ObjectReference, unit: UnitImage },
     /// Returns `Units`.
     ListUnits { object: ObjectReference, first_unit_index: u64 },

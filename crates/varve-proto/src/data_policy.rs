@@ -32,6 +32,10 @@ impl DataPolicy {
         }
     }
 
+    pub fn get_copy_count(self, default_count: u8) -> u8 {
+        if self.copy_count == 0 { default_count } else { self.copy_count }
+    }
+
     pub fn to_xattrs(self) -> Xattrs {
         let mut xattrs = Xattrs::default();
         let counts = [(COPY_COUNT_XATTR, self.copy_count), (STRIPE_COUNT_XATTR, self.stripe_count)];

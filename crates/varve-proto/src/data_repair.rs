@@ -1,5 +1,7 @@
 //! What the repair workers read and report.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode_value;
@@ -29,6 +31,15 @@ impl DataRepairStatus {
     }
 }
 
+/// The clock of a shard's open leases.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct HoldClock {
+    /// For how long clients could renew since the shard's start.
+    pub serving_time: Duration,
+    /// The serving time for which a lease lasts.
+    pub term: Duration,
+}
+
 /// The files with a data state among consecutive inodes of a shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FilePage {
@@ -37,8 +48,10 @@ pub struct FilePage {
     pub next_inode: Option<InodeId>,
 }
 
-/// Returns a hash of the incarnations and settings of the data servers that are up, in index order.
+/// Returns a hash of the incarnations and settings of the data servers that are up and not stalled, in
+/// index order.
 pub fn compute_server_digest<'a>(statuses: impl Iterator<Item = &'a DataServerStatus>) -> u32 {
+    let statuses = statuses.filter(|status| !status.is_stalled);
     let states = Vec::from_iter(statuses.map(|it| (it.incarnation, it.settings_version)));
     xxhash_rust::xxh3::xxh3_64(&encode_value(&states)) as u32
 }

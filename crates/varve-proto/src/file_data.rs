@@ -1,6 +1,8 @@
 //! What a metadata server keeps about a regular file's data, and the operations on it.
 //! `docs/data.md` describes the protocol.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -109,6 +111,11 @@ impl DataState {
         size > 0 && !self.is_inline()
     }
 
+    /// Returns the file offset up to which a new segment must keep the units of a file of `size`.
+    pub fn get_object_end(&self, size: u64) -> u64 {
+        if self.is_inline() { 0 } else { size }
+    }
+
     /// Returns the most urgent background work that the file needs while it has links.
     pub fn get_queue_reason(&self) -> Option<QueueReason> {
         let stripes = &self.layout.stripes;
@@ -209,15 +216,17 @@ impl DataState {
         // The objects of an inline file may hold the bytes of an unfinished move.
         let size = if self.is_inline() { 0 } else { size };
         self.truncations.retain(|truncation| truncation.size < size);
+        self.pending_appends.retain(|append| append.start < size);
+        // A truncation beyond the start of a pending append is later, so its writer must learn of it.
         while self.truncations.len() >= MAX_TRUNCATION_COUNT
             && self.truncations[0].epoch <= self.confirmed_epoch
+            && self.pending_appends.iter().all(|append| append.start >= self.truncations[0].size)
         {
             self.forgotten_epoch = self.truncations.remove(0).epoch;
         }
         self.raise_epoch();
         self.truncations.push(Truncation { epoch: self.epoch, size });
         self.reserved_size = self.reserved_size.min(size);
-        self.pending_appends.retain(|append| append.start < size);
         for (stripe_index, copy) in self.layout.list_copies() {
             if self.layout.get_object_size(stripe_index, size) == 0 {
                 self.copy_versions.remove_version(copy.get_id());
@@ -339,13 +348,15 @@ pub enum DataChange {
     EndWriting {
         generation: FileGeneration,
     },
-    /// Sets the size. With `acquires_lease`, it may return `Leased`. `generation` identifies the
-    /// sender's exclusive lease, if there is one. Gives `EBUSY` if `MAX_TRUNCATION_COUNT`
-    /// truncations are unconfirmed.
+    /// Sets the size of a file that still has `generation`, and no shared write after
+    /// `max_write_time`, so that a delayed request erases nothing. With `acquires_lease`, it may
+    /// return `Leased`. Gives `EBUSY` if `MAX_TRUNCATION_COUNT` truncations are unconfirmed or
+    /// follow a pending append, and `EAGAIN` during a [`FileHold::DeferTruncations`].
     Truncate {
         holder: ClientId,
         generation: FileGeneration,
         eviction_count: u64,
+        max_write_time: Timestamp,
         size: u64,
         acquires_lease: bool,
     },
@@ -408,6 +419,8 @@ pub enum DataChange {
         changes: Box<AttributeChanges>,
         write_time: Timestamp,
     },
+    /// Like `RaiseEpoch`, behind a barrier, which commits what a failed write has left.
+    RaiseBarrier,
 }
 
 /// What a client is about to do with a file that has a writer.
@@ -416,6 +429,16 @@ pub enum FileIntent {
     Stat,
     Read,
     Write,
+}
+
+/// What a running call asks the file's home to wait for. The home does not store it durably.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileHold {
+    /// Extends the sender's pending append by one hold term. Gives `ESTALE` if it has expired.
+    RenewAppend,
+    /// Asks the home to refuse truncations for `duration`, because they keep restarting a call.
+    /// With `is_truncation`, that call is the sender's own truncation, which is then accepted.
+    DeferTruncations { duration: Duration, is_truncation: bool },
 }
 
 /// The reply to `Query::UseFile`.

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Attributes, ClientId, DirectoryEntry, DirectoryHandle, FileHandle, FileIntent,
-    FileLock, FileState, FileUse, InodeId, LockQuery, LockWait, Name, Node, Permissions, ShardId,
-    ShardSet, ShardStatus, WriteReport,
+    Activity, Attributes, ClientId, DirectoryEntry, DirectoryHandle, FileHandle, FileHold,
+    FileIntent, FileLock, FileState, FileUse, InodeId, LockQuery, LockWait, Name, Node,
+    Permissions, ShardId, ShardSet, ShardStatus, WriteReport,
 };
 
 /// A snapshot of one large stripe, held by its shard while clients page through it.
@@ -126,6 +126,12 @@ pub enum Query {
     GetPreferredLeaders {
         shards: ShardSet,
     },
+    /// Returns `Done`.
+    HoldFile {
+        inode: InodeId,
+        holder: ClientId,
+        hold: FileHold,
+    },
 }
 
 impl Query {
@@ -146,6 +152,7 @@ impl Query {
             Self::GetFileState { inode, .. }
             | Self::UseFile { inode, .. }
             | Self::FileLocks { inode, .. }
+            | Self::HoldFile { inode, .. }
             | Self::LocateDirectory { inode } => inode.get_home().into(),
             Self::GetPreferredLeaders { shards } => *shards,
             Self::GetStatus { shard }

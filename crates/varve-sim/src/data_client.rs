@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::executor::LocalSpawner;
@@ -33,6 +34,7 @@ struct Driver {
     boot_time: Timestamp,
     server_count: u16,
     default_copy_count: u8,
+    hold_term: Duration,
     outputs: mpsc::Sender<Output>,
 }
 
@@ -58,6 +60,10 @@ impl DataDriver for Driver {
 
     fn get_default_copy_count(&self) -> u8 {
         self.default_copy_count
+    }
+
+    fn get_hold_term(&self) -> Duration {
+        self.hold_term
     }
 
     fn connect(&self, connection: DataConnectionId) {
@@ -113,11 +119,11 @@ impl DataClient {
             boot_time,
             server_count: config.data_server_count,
             default_copy_count: config.data_replica_count,
+            hold_term: config.settings.hold_term,
             outputs: sender,
         };
         let config = DataEngineConfig {
             holder: client.get_client_id(),
-            hold_term: config.settings.hold_term,
             inline_file_bytes: config.inline_file_bytes,
             // Most simulated writes are small. The clients cover both ways to send a payload.
             min_staged_bytes: if index.is_multiple_of(2) { 1 } else { usize::MAX },

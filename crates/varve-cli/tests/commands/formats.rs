@@ -85,7 +85,11 @@ fn an_unknown_wire_version_is_refused_with_both_versions() {
             let socket = tokio::net::TcpStream::connect(&entry.address).await.unwrap();
             let connector = tokio_rustls::TlsConnector::from(tls_config.clone());
             let stream = connector.connect(varve_net::get_tls_server_name(), socket).await.unwrap();
-            let mut connection = Connection { stream: stream.into(), decoder: Default::default() };
+            let mut connection = Connection {
+                stream: stream.into(),
+                decoder: Default::default(),
+                hold_term: Default::default(),
+            };
             connection.write_frame(&999u32.to_le_bytes()).await.unwrap();
             varve_net::parse_hello_reply(connection.read_required_frame().await.unwrap())
         });

@@ -67,7 +67,6 @@ pub(super) struct Link {
 
     /// Locked after the link.
     pub(super) ledger: Arc<Mutex<Ledger>>,
-    hold_term: Duration,
     /// That of the unanswered `RenewGrant`.
     renewal_tag: Option<u64>,
     /// Signalled when a `RenewGrant` is answered or its connection ends.
@@ -93,7 +92,6 @@ impl Link {
             stall_time: None,
             staging_resume_time: MonotonicTime::default(),
             ledger: Arc::default(),
-            hold_term: config.hold_term,
             renewal_tag: None,
             renewal_ends: Arc::default(),
         }
@@ -262,7 +260,7 @@ impl Link {
         let mut ledger = self.ledger.lock();
         match *reply {
             Ok(DataOutput::Written { grant, .. }) => return ledger.update_grant(grant),
-            Ok(DataOutput::Grant(grant)) => ledger.finish_renewal(grant, self.hold_term),
+            Ok(DataOutput::Grant(grant)) => ledger.finish_renewal(grant, driver.get_hold_term()),
             Ok(DataOutput::Status(status)) => {
                 ledger.handle_heartbeat(status.idle_grant, driver.get_time());
             }

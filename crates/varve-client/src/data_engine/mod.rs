@@ -55,6 +55,8 @@ pub trait DataDriver: Send + Sync + 'static {
     fn get_server_count(&self) -> u16;
     /// Returns the cluster's `data_replica_count`.
     fn get_default_copy_count(&self) -> u8;
+    /// Returns the least hold term of the servers that have replied so far. It never rises.
+    fn get_hold_term(&self) -> Duration;
     /// Starts an attempt that ends with `handle_connected` or `handle_disconnected`.
     fn connect(&self, connection: DataConnectionId);
     /// Closes the connection. The engine needs no confirmation.
@@ -75,8 +77,6 @@ pub trait DataDriver: Send + Sync + 'static {
 pub struct DataEngineConfig {
     /// The ID under which the client's [`crate::engine::Engine`] connects. It also seeds the jitter.
     pub holder: ClientId,
-    /// The cluster's `hold_term_seconds`.
-    pub hold_term: Duration,
     /// The cluster's `inline_file_bytes`.
     pub inline_file_bytes: u64,
     /// A shared write of this size or more sends its payload to all copies at once.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use varve_proto::{
     DataError, DataOutput, DataRequest, DataState, InodeId, MonotonicTime, ObjectRange,
@@ -25,6 +26,8 @@ use super::{CopyError, CopyFailure, DataEngine, ObjectWrite, SpaceReservation};
 /// it is compared again.
 const COMPARISON_DELAYS: [Duration; 3] =
     [Duration::ZERO, Duration::from_millis(2), Duration::from_millis(10)];
+/// After this time, a read also goes to the next copy.
+const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Whole units that one write transfers to one copy at a time.
 const MAX_CONCURRENT_UNIT_COUNT: usize = 4;
 
@@ -372,7 +375,7 @@ impl<'a> StripeAccess<'a> {
     }
 
     /// Makes the server of copy `index` read a unit, and rewrites the bad blocks that it finds. The
-    /// inner error reports blocks that are bad on all in-sync copies.
+    /// inner error reports blocks that are bad on all copies.
     pub(crate) async fn verify_unit(
         &self,
         unit_index: u64,
@@ -397,7 +400,7 @@ impl<'a> StripeAccess<'a> {
         self.rewrite_bad_blocks(unit_index, index).await?
     }
 
-    /// The inner error reports blocks that are bad on all in-sync copies.
+    /// The inner error reports blocks that are bad on all copies.
     async fn rewrite_bad_blocks(
         &self,
         unit_index: u64,
@@ -434,6 +437,9 @@ impl<'a> StripeAccess<'a> {
                 break;
             }
         }
+        if !has_intact_source && self.restore_from_stale_copies(unit_index, index).await? {
+            return Ok(Ok(()));
+        }
         let error = CopyError::from_refusal(self.0.get_id(index), error);
         match has_intact_source {
             true => Err(error),
@@ -444,18 +450,61 @@ impl<'a> StripeAccess<'a> {
         }
     }
 
+    /// Rewrites bad blocks of copy `index` from the joining and the removed copies, where those have
+    /// not changed since. Returns whether the unit is intact afterwards.
+    async fn restore_from_stale_copies(
+        &self,
+        unit_index: u64,
+        index: usize,
+    ) -> Result<bool, CopyError> {
+        let StripeCopies { engine, inode, deadline, .. } = self.0;
+        let copy = self.0.get_id(index);
+        for source in self.0.list_stale_copies().filter(|source| *source != copy) {
+            let request = DataRequest::ReadStaleUnit { id: source.to_object_id(inode), unit_index };
+            let (unit, payload) = match engine.send_request(source.server, deadline, &request).await
+            {
+                Ok(Ok((DataOutput::Unit { unit, .. }, payload))) => (unit, payload),
+                Err(error) if error.is_retryable() => {
+                    return Err(CopyError { copy, failure: CopyFailure::Failed(error) });
+                }
+                _ => continue,
+            };
+            let object = self.0.locate_in_any_incarnation(index);
+            let request = DataRequest::RestoreUnit { object, unit };
+            match self.0.send_request(index, &request, &[payload]).await? {
+                Err(DataError::DamagedObject { .. }) => {}
+                reply => return self.0.check_reply(index, reply).map(|_| true),
+            }
+        }
+        Ok(false)
+    }
+
     /// Reads `range`, which lies in one unit, from the first in-sync copy that can serve it. They
     /// must be equal there. The result is short if the object ends inside it.
     pub(crate) async fn read_any_copy(&self, range: ObjectRange) -> Result<Bytes, CopyError> {
         let mut silent_indexes = Vec::new();
         let mut last_error = None;
-        for index in self.0.list_readable_indexes() {
-            match self.read_copy(index, range, false).await {
-                Err(CopyError { failure: CopyFailure::Silent(_), .. }) => {
+        let mut indexes = self.0.list_readable_indexes().into_iter();
+        let mut reads = FuturesUnordered::new();
+        let read_copy = |index| async move { (index, self.read_copy(index, range, false).await) };
+        loop {
+            reads.extend(indexes.next().map(read_copy));
+            // A disk may hang on one read while its server answers.
+            let timeout = if indexes.len() > 0 {
+                self.0.engine.get_time() + SLOW_READ_TIMEOUT
+            } else {
+                MonotonicTime::NEVER
+            };
+            match self.0.engine.run_until(timeout, reads.next()).await {
+                None => {}
+                Some(None) => break,
+                Some(Some((index, Err(CopyError { failure: CopyFailure::Silent(_), .. })))) => {
                     silent_indexes.push(index)
                 }
-                Err(error) if error.failure != CopyFailure::StaleEpoch => last_error = Some(error),
-                result => return result,
+                Some(Some((_, Err(error)))) if error.failure != CopyFailure::StaleEpoch => {
+                    last_error = Some(error)
+                }
+                Some(Some((_, result))) => return result,
             }
         }
         if silent_indexes.is_empty() {
@@ -477,7 +526,7 @@ impl<'a> StripeAccess<'a> {
             false => self.0.send_request(index, &request, &[]).await?,
         };
         if let Err(DataError::DamagedObject { offset }) = reply
-            && self.0.list_copies().len() > 1
+            && (self.0.list_copies().len() > 1 || self.0.list_stale_copies().next().is_some())
         {
             Box::pin(self.restore_unit(offset / STRIPE_UNIT_BYTES, index)).await?;
             reply = self.0.send_request(index, &request, &[]).await?;

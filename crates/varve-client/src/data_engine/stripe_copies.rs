@@ -49,6 +49,14 @@ impl StripeCopies<'_> {
         indexes
     }
 
+    /// Returns the joining and the removed copies, which may lack writes.
+    pub(super) fn list_stale_copies(&self) -> impl Iterator<Item = CopyId> {
+        let joining = self.list_copies().iter().filter(|copy| copy.is_joining);
+        let removed = self.data.removed_copies.iter();
+        let removed = removed.filter(|copy| usize::from(copy.stripe_index) == self.stripe_index);
+        joining.map(DataCopy::get_id).chain(removed.map(|copy| copy.id))
+    }
+
     pub(super) fn locate_copy(&self, index: usize) -> ObjectReference {
         self.data.locate_copy(self.inode, self.stripe_index, &self.list_copies()[index])
     }

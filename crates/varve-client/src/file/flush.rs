@@ -247,7 +247,7 @@ impl<'a> Batch<'a> {
             return Ok(None);
         }
         file.ensure_open_lease(&self.writer).await?;
-        if file.get_data().layout.is_empty() {
+        if self.contents.is_none() && file.get_data().layout.is_empty() {
             file.assign_layout(&self.writer).await?;
         }
         loop {

@@ -46,7 +46,7 @@ impl OpenFile {
             drop(state);
             return Err(self.mark_stale());
         }
-        let expiry = send_time + self.service.hold_term;
+        let expiry = send_time + self.service.get_hold_term();
         state.open_lease.record_revalidation(expiry, data.eviction_count);
         Ok(())
     }
@@ -65,7 +65,7 @@ impl OpenFile {
 /// Renews the open leases of `files`, whose home is `shard`.
 pub(super) async fn renew_open_leases(shard: ShardId, files: Vec<Arc<OpenFile>>) {
     for files in files.chunks(MAX_RENEWAL_INODE_COUNT) {
-        let term = files[0].service.hold_term;
+        let term = files[0].service.get_hold_term();
         let client = files[0].client.with_timeout(term / 3);
         let send_time = client.get_engine().get_time();
         let inodes = files.iter().map(|file| file.inode).collect();

@@ -1,8 +1,8 @@
 //! One client's requests to the home of one file, which it need not have open.
 
 use varve_proto::{
-    Change, ChangeOutput, DataChange, DataState, Errno, FileIntent, FileLock, FileState, FileUse,
-    InodeId, LockQuery, MonotonicTime, Query, QueryOutput, Sharing,
+    Change, ChangeOutput, DataChange, DataState, Errno, FileHold, FileIntent, FileLock, FileState,
+    FileUse, InodeId, LockQuery, MonotonicTime, Query, QueryOutput, Sharing,
 };
 
 use super::service::DataService;
@@ -58,6 +58,11 @@ impl<'a> FileHome<'a> {
             QueryOutput::FileUse(file_use) => Ok(*file_use),
             output => Err(Error::from_unexpected_reply(output)),
         }
+    }
+
+    pub(super) async fn hold_file(self, hold: FileHold) -> Result<(), Error> {
+        let query = Query::HoldFile { inode: self.inode, holder: self.service.holder, hold };
+        self.client.query(query).await.map(drop)
     }
 
     pub(super) async fn query_locks(self, query: LockQuery) -> Result<QueryOutput, Error> {

@@ -27,6 +27,7 @@ mod server_choice;
 mod service;
 mod shared_write;
 mod sharing;
+mod starvation;
 mod state;
 mod stripe;
 mod truncate;
@@ -41,7 +42,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use varve_proto::{
-    ContentState, Credentials, Errno, FileHandle, FileKind, MAX_FILE_BYTES, Sharing,
+    ContentState, Credentials, Errno, FileHandle, FileKind, MAX_FILE_BYTES, STRIPE_UNIT_BYTES,
+    Sharing,
 };
 
 pub(crate) use self::attributes::{
@@ -174,8 +176,7 @@ impl FileBackend for InProcessFile {
     async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
         self.check_writable()?;
         check_range(offset, data.len())?;
-        let offsets = (offset..).step_by(MAX_WRITE_PART_BYTES);
-        for (part, offset) in data.chunks(MAX_WRITE_PART_BYTES).zip(offsets) {
+        for (offset, part) in split_write(offset, data, MAX_WRITE_PART_BYTES) {
             if self.shared.try_buffer_write(&self.client, Some(offset), part)?.is_none() {
                 Box::pin(self.shared.write_data(&self.client, Some(offset), part)).await?;
             }
@@ -214,6 +215,7 @@ impl FileBackend for InProcessFile {
 
     async fn sync(&self) -> Result<(), Error> {
         self.shared.wait_for_flush(&self.client).await?;
+        Box::pin(self.shared.flush_foreign_writes(&self.client)).await?;
         let mut state = self.shared.state.lock();
         let loss_count = state.losses.mark_reported();
         state.losses.get_errors().check_since(self.reported_loss_count.swap(loss_count, Relaxed))
@@ -243,6 +245,25 @@ impl FileBackend for InProcessFile {
     async fn claim_mapping(&self) -> Result<bool, Error> {
         Ok(self.options.write && self.shared.claim_mapping(&self.client).await?)
     }
+}
+
+/// Returns `data` in parts of at most `max_bytes` with their offsets. No stripe unit is divided.
+pub(crate) fn split_write(
+    mut offset: u64,
+    mut data: &[u8],
+    max_bytes: usize,
+) -> impl Iterator<Item = (u64, &[u8])> {
+    assert!(max_bytes.is_multiple_of(STRIPE_UNIT_BYTES as usize), "{max_bytes} divides a unit");
+    std::iter::from_fn(move || {
+        let length = match data.len() {
+            0 => return None,
+            length if length <= max_bytes => length,
+            _ => max_bytes - (offset % STRIPE_UNIT_BYTES) as usize,
+        };
+        let part = (offset, data.split_off(..length)?);
+        offset = offset.saturating_add(length as u64);
+        Some(part)
+    })
 }
 
 async fn yield_once() {

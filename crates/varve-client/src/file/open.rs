@@ -98,7 +98,7 @@ async fn open_inode(
         file_state = client.get_file_state(inode, 0).await?;
     }
     let link_time = if known_file.is_none() && file_state.link_count == 0 {
-        let is_recent = |&time: &_| client.get_engine().get_time() < time + service.hold_term;
+        let is_recent = |&time: &_| client.get_engine().get_time() < time + service.get_hold_term();
         link_time.filter(is_recent).ok_or(Errno::ENOENT)?
     } else {
         send_time

@@ -158,6 +158,28 @@ impl OpenFile {
         Ok(())
     }
 
+    /// Waits until another client has committed its buffered writes. Those of a silent client are
+    /// not visible, and stay buffered.
+    pub(super) async fn flush_foreign_writes(
+        self: &Arc<Self>,
+        client: &Client,
+    ) -> Result<(), Error> {
+        {
+            let state = self.state.lock();
+            let mode = state.get_access_mode(FileIntent::Read, self.get_time());
+            if mode == Some(AccessMode::Exclusive) || state.open_lease.is_stale() {
+                return Ok(());
+            }
+        }
+        let home = self.get_home(client);
+        if home.has_foreign_lease(&self.refresh_state(client).await?) {
+            let start = self.start_query();
+            let reply = use_file(home, FileIntent::Read, true, client.compute_deadline()).await;
+            self.merge_reply(reply, start)?;
+        }
+        Ok(())
+    }
+
     /// Tries to make the file of `data` writable. The caller checks the state again.
     pub(super) async fn acquire_lease(
         self: &Arc<Self>,
@@ -165,9 +187,6 @@ impl OpenFile {
         data: &DataState,
         is_append: bool,
     ) -> Result<(), Error> {
-        if data.layout.is_empty() {
-            return self.assign_layout(client).await;
-        }
         // The layout of a write-shared file is fixed, so this is the last chance to change it.
         let size = self.state.lock().cache.get_size();
         if let Some(change) =
@@ -317,7 +336,7 @@ impl OpenFile {
         // A request that was delayed past the deletion has created its object again.
         let engine = self.service.engine.clone();
         let files = [(self.inode, super::reclaim::list_object_ids(&self.get_data()))];
-        let deadline = self.get_time() + self.service.hold_term;
+        let deadline = self.get_time() + self.service.get_hold_term();
         self.service.engine.spawn_task(async move {
             super::reclaim::delete_objects(&engine, &files, deadline).await;
         });

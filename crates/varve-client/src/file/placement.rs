@@ -108,6 +108,7 @@ pub(super) async fn plan_segment(
     size: u64,
     written_end: u64,
 ) -> Option<DataChange> {
+    let (size, written_end) = (data.get_object_end(size), written_end.max(size));
     let get_known_status = |server| engine.get_status(server).ok();
     let statuses = data.layout.list_servers_from(size).into_iter().filter_map(get_known_status);
     let fullest = statuses

@@ -15,6 +15,7 @@ use varve_proto::{
 use super::buffer::split_into_units;
 use super::open_file::OpenFile;
 use super::read_ahead::{UnitRead, collect_units};
+use super::starvation::StarvationGuard;
 use super::state::{AccessMode, State};
 use super::stripe::StripeIo;
 use crate::{Client, Error};
@@ -61,6 +62,7 @@ impl OpenFile {
     ) -> Result<Bytes, Error> {
         let deadline = client.compute_deadline();
         let mut validation_failure_count = 0;
+        let mut starvation_guard = StarvationGuard::default();
         loop {
             let plan_read = |mode, state: &mut State| {
                 let plan = ReadPlan::new(state, &range);
@@ -72,6 +74,7 @@ impl OpenFile {
             let (mode, plan, units) =
                 self.gain_access(client, FileIntent::Read, deadline, plan_read).await?;
             let data = plan.data.clone();
+            starvation_guard.record_attempt(self.get_home(client), &data).await;
             let result = match mode {
                 AccessMode::Shared => {
                     Box::pin(self.read_shared(client, plan, &range, deadline)).await

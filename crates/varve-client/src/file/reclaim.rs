@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use varve_proto::{
-    CopyId, DataRequest, DataServerId, DataSettings, DataState, InodeId, MonotonicTime,
+    CopyId, DataRequest, DataServerId, DataSettings, DataState, HoldClock, InodeId, MonotonicTime,
     QueueReason, ReclaimStep,
 };
 
@@ -48,11 +48,11 @@ pub async fn run_reclaim_worker(
         });
         // Entries that wait for a dead server must not hide the ones after them.
         cursor = entries.get(MAX_PASS_ENTRY_COUNT - 1).map(|(inode, _)| *inode);
-        engine.sleep(service.hold_term + service.hold_term / 10).await;
+        wait_for_hold_term(engine, shard).await;
         settings = fetch_settings(engine, &settings).await;
         entries.retain(|(_, reason)| *reason != QueueReason::RemovedCopy);
         let batch_count = entries.len().div_ceil(BATCH_FILE_COUNT).max(1) as u32;
-        let interval = BATCH_INTERVAL.min(service.hold_term / 2 / batch_count);
+        let interval = BATCH_INTERVAL.min(service.get_hold_term() / 2 / batch_count);
         for entries in entries.chunks(BATCH_FILE_COUNT) {
             let select_inodes = |is_unlinked: bool| {
                 let selected = entries.iter().filter(move |it| it.1.is_unlinked() == is_unlinked);
@@ -66,6 +66,24 @@ pub async fn run_reclaim_worker(
                 engine.sleep(interval),
             );
         }
+    }
+}
+
+/// Returns once clients have been able to renew at `shard` for one hold term.
+async fn wait_for_hold_term(engine: &DataEngine, shard: &impl ShardAccess) {
+    let (mut waited_time, mut last_serving_time) = (Duration::ZERO, None);
+    loop {
+        let mut delay = Duration::ZERO;
+        if let Ok(HoldClock { serving_time, term }) = shard.read_hold_clock().await {
+            // A restart resets the serving time.
+            let last_time = last_serving_time.replace(serving_time).unwrap_or(serving_time);
+            waited_time += serving_time.saturating_sub(last_time);
+            if waited_time >= term {
+                return;
+            }
+            delay = term - waited_time;
+        }
+        engine.sleep(delay.max(BATCH_INTERVAL)).await;
     }
 }
 
@@ -137,9 +155,16 @@ pub(super) async fn delete_objects(
     }
     let find_failure = |(server, objects)| async move {
         let request = DataRequest::Delete { objects };
-        match engine.send_request(server, deadline, &request).await {
-            Ok(Ok(_)) => None,
-            _ => Some(server),
+        // The link would keep a request to a hung disk, so each batch would add one.
+        if engine.get_status(server).is_ok_and(|status| status.is_stalled) {
+            return Some(server);
+        }
+        tokio::select! {
+            biased;
+            reply = engine.send_request(server, deadline, &request) => {
+                (!matches!(reply, Ok(Ok(_)))).then_some(server)
+            }
+            () = engine.wait_for_silence(server) => Some(server),
         }
     };
     let failures = join_all(objects_by_server.into_iter().map(find_failure)).await;

@@ -22,7 +22,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
-    DataRepairStatus, DataSettings, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
+    DataRepairStatus, DataSettings, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
     ShardId,
 };
 
@@ -44,6 +44,10 @@ pub trait ShardAccess {
     fn get_id(&self) -> ShardId;
     /// Returns once the store has every change that preceded the call.
     fn write_checkpoint(&self) -> impl Future<Output = io::Result<()>>;
+    fn read_hold_clock(&self) -> impl Future<Output = io::Result<HoldClock>>;
+    /// Returns the fewest failure domains of a stripe that has got two copies in one of them since
+    /// the last call.
+    fn take_min_domain_count(&self) -> impl Future<Output = io::Result<Option<usize>>>;
     /// Reads up to `max_count` inodes of the store, from `start` on.
     fn scan_files(&self, start: InodeId, max_count: usize) -> io::Result<FilePage>;
     /// Reads up to `max_count` entries of the stored queue, in inode order.
@@ -156,7 +160,7 @@ impl Worker<'_> {
             return self.service.engine.sleep(POLL_PERIOD).await;
         }
         tracing::error!(%error, "the repair worker cannot read its shard");
-        self.service.engine.sleep(self.service.hold_term / 6).await;
+        self.service.engine.sleep(self.service.get_hold_term() / 6).await;
     }
 
     /// Returns after `timeout`, or once `is_due` holds.

@@ -10,6 +10,7 @@ use futures::future::{RemoteHandle, join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
+use varve_proto::limits::{get_renewal_check_period, get_renewal_period};
 use varve_proto::{ClientId, DataServerStatus, FileState, InodeId, MonotonicTime, ShardId};
 
 use super::buffer::BufferUsage;
@@ -25,13 +26,10 @@ use crate::{Client, Error};
 const MAX_READ_AHEAD_UNIT_COUNT: usize = 256;
 /// Age at which writes are flushed without a sync.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
-/// Such a holder renews this often per hold term, so that its lease survives nearly a term of silence.
-const HOLDER_RENEWALS_PER_TERM: u32 = 20;
 
 pub(crate) struct DataService {
     pub(crate) engine: Arc<DataEngine>,
     pub(super) holder: ClientId,
-    pub(super) hold_term: Duration,
     pub(super) lease_term: Duration,
     pub(super) buffer_usage: Arc<BufferUsage>,
     pub(super) read_ahead_units: Arc<Semaphore>,
@@ -50,7 +48,6 @@ impl DataService {
         let driver = engine.get_driver().clone();
         let service = Arc::new(DataService {
             holder: engine.get_config().holder,
-            hold_term: engine.get_config().hold_term,
             lease_term: client.get_config().lease_term,
             engine,
             buffer_usage: Arc::default(),
@@ -97,6 +94,10 @@ impl DataService {
         super::placement::fetch_statuses(&self.engine).await
     }
 
+    pub(super) fn get_hold_term(&self) -> Duration {
+        self.engine.get_driver().get_hold_term()
+    }
+
     /// Returns a number above 0 and above all that it returned before.
     pub(super) fn allocate_sequence(&self) -> u64 {
         self.last_sequence.fetch_add(1, Relaxed) + 1
@@ -137,7 +138,7 @@ impl DataService {
             self.holder,
             file_state,
             self.engine.get_time(),
-            link_time + self.hold_term,
+            link_time + self.get_hold_term(),
             self.lease_term,
         );
         let file = Arc::new(OpenFile {
@@ -185,7 +186,8 @@ impl DataService {
     /// Flushes old writes and evicts idle read-ahead. Returns the files whose renewal is due.
     fn maintain_files(&self) -> BTreeMap<ShardId, Vec<Arc<OpenFile>>> {
         let mut due_files = BTreeMap::<_, Vec<_>>::new();
-        let now = self.engine.get_time();
+        let (now, term) = (self.engine.get_time(), self.get_hold_term());
+        let renewal_expiry = now + (term - get_renewal_period(term));
         for file in self.list_files() {
             let mut state = file.state.lock();
             state.record_tick(now);
@@ -193,17 +195,17 @@ impl DataService {
             if now - state.flush_queue.get_dirty_time() >= WRITEBACK_DELAY {
                 file.request_flush(&mut state);
             }
-            let mut period = self.hold_term / 3;
             if state.get_lease().is_some() {
                 // An idle holder would otherwise miss that a silent home has a successor, which could
                 // then neither recall the lease nor ask for the size.
                 let home_check_period = self.lease_term * 3 / 4;
-                period =
-                    period.min(home_check_period.max(self.hold_term / HOLDER_RENEWALS_PER_TERM));
                 file.client.get_engine().watch_shard(file.inode.get_home(), home_check_period);
             }
-            let remaining_term = state.open_lease.get_expiry() - now;
-            if !state.open_lease.is_stale() && remaining_term < self.hold_term - period {
+            // A server has announced a lower term since the last renewal.
+            if state.open_lease.get_expiry() > self.engine.get_time() + term {
+                state.open_lease.lower_expiry(renewal_expiry);
+            }
+            if !state.open_lease.is_stale() && state.open_lease.get_expiry() <= renewal_expiry {
                 due_files.entry(file.inode.get_home()).or_default().push(file.clone());
             }
         }
@@ -218,9 +220,9 @@ async fn run_maintenance(
 ) {
     // One task per shard, so that a dead one delays no other's renewals.
     let mut renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
-    let period = (WRITEBACK_DELAY.min(lease_term) / 2).min(engine.get_config().hold_term / 10);
     loop {
-        engine.sleep(period).await;
+        let check_period = get_renewal_check_period(engine.get_driver().get_hold_term());
+        engine.sleep(check_period.min(WRITEBACK_DELAY.min(lease_term) / 2)).await;
         let Some(service) = service.upgrade() else { return };
         let now = engine.get_time();
         if service.pause_detector.has_unreported_pause(|| now) {

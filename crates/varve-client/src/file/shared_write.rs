@@ -1,14 +1,17 @@
 //! Writes and appends to a write-shared file. Each is durable and committed when it returns.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use varve_proto::{
-    ChangeOutput, DataChange, DataState, Errno, MonotonicTime, ObjectRange, WriteSummary,
+    ChangeOutput, DataChange, DataState, Errno, FileHold, MonotonicTime, ObjectRange, WriteSummary,
 };
 
 use super::open_file::OpenFile;
+use super::sharing::complete_barrier;
+use super::starvation::StarvationGuard;
 use super::state::{Abandonment, AccessMode, SharedCommit};
 use super::stripe::StripeIo;
 use crate::data_engine::{ObjectWrite, PendingWrite, split_into_units};
@@ -26,6 +29,7 @@ pub(super) struct SharedWrite<'a> {
     abandonment: Abandonment,
     /// The write is counted in `OpenFile::repeated_write_count`.
     is_repeated: bool,
+    starvation_guard: StarvationGuard,
 }
 
 impl Drop for SharedWrite<'_> {
@@ -50,6 +54,7 @@ impl<'a> SharedWrite<'a> {
             unit_writes: Vec::new(),
             abandonment: Abandonment::default(),
             is_repeated: false,
+            starvation_guard: StarvationGuard::default(),
         }
     }
 
@@ -102,11 +107,15 @@ impl<'a> SharedWrite<'a> {
         write.abandonment.append_sequence = sequence;
         let (holder, length) = (file.service.holder, bytes.len() as u64);
         let change = DataChange::ReserveAppend { holder, epoch: data.epoch, sequence, length };
-        let expiry = file.get_time() + file.service.hold_term;
+        let expiry = AtomicU64::new((file.get_time() + file.service.get_hold_term()).0);
         match file.change_data(client, change).await {
-            Ok(ChangeOutput::AppendReserved { offset }) => {
-                write.write_reserved_range(data, offset, expiry).await.map(|()| Some(offset))
-            }
+            Ok(ChangeOutput::AppendReserved { offset }) => tokio::select! {
+                biased;
+                result = write.write_reserved_range(data, offset, &expiry) => {
+                    result.map(|()| Some(offset))
+                }
+                never = renew_append(file, &expiry) => match never {},
+            },
             Err(error) if error != Errno::ESTALE => Err(error),
             _ => {
                 write.abandonment = Abandonment::default();
@@ -121,17 +130,20 @@ impl<'a> SharedWrite<'a> {
         &mut self,
         mut data: Arc<DataState>,
         offset: u64,
-        expiry: MonotonicTime,
+        expiry: &AtomicU64,
     ) -> Result<(), Error> {
         let DataState { epoch, generation, .. } = *data;
         let reservation = (self.file.service.holder, self.abandonment.append_sequence);
         // The append is ordered at its reservation, so later truncations apply to it.
-        while let Some(size) = data.get_surviving_size(epoch) {
+        loop {
+            // The home forgets a later truncation only after the append has ceased to be pending.
+            let size = data.get_surviving_size(epoch).unwrap_or(0);
             self.bytes.truncate(size.saturating_sub(offset) as usize);
             // Within one generation, the home gives even an expired range to no other append.
             let is_reserved = data.generation == generation
                 || data.pending_appends.iter().any(|it| (it.holder, it.sequence) == reservation);
             // After the expiry, the truncation may be the fence of an aborted lease instead.
+            let expiry = MonotonicTime(expiry.load(Relaxed));
             if !is_reserved && (!self.bytes.is_empty() || self.file.get_time() >= expiry) {
                 break;
             } else if self.bytes.is_empty() || self.try_write(&data, offset).await? {
@@ -145,14 +157,20 @@ impl<'a> SharedWrite<'a> {
 
     /// Writes and commits the bytes in `data.epoch`. Returns false if that must be repeated.
     async fn try_write(&mut self, data: &DataState, start: u64) -> Result<bool, Error> {
+        self.starvation_guard.record_attempt(self.file.get_home(self.client), data).await;
         let mut commit = SharedCommit { epoch: data.epoch, ..SharedCommit::default() };
         self.abandonment.raises_epoch = true;
         match self.write_units(data, start, &mut commit.writes).await {
             Ok(true) => commit.append_sequence = self.abandonment.append_sequence,
-            Err(error) if !error.is_retryable() && !self.is_repeated => {
-                // No request is left running, and the units before the refused one are written.
+            Err(error) if !error.is_retryable() => {
+                // The units before the refused one are written. Only an earlier attempt can have
+                // written others, or have left a request running.
+                if self.is_repeated || !self.commit_writes(commit).await? {
+                    self.file.change_data(self.client, DataChange::RaiseBarrier).await?;
+                    self.file.expire_state();
+                    complete_barrier(self.file.get_home(self.client)).await?;
+                }
                 self.abandonment.raises_epoch = false;
-                self.commit_writes(commit).await?;
                 return Err(error);
             }
             result => return result,
@@ -205,5 +223,19 @@ impl<'a> SharedWrite<'a> {
         };
         self.file.wait_for_write(self.client, number).await?;
         Ok(result.get().cloned().transpose()?.is_some())
+    }
+}
+
+/// Renews this client's pending append to `file`, and raises `expiry` with each renewal.
+async fn renew_append(file: &OpenFile, expiry: &AtomicU64) -> Infallible {
+    loop {
+        let term = file.service.get_hold_term();
+        file.service.engine.sleep(term / 6).await;
+        let send_time = file.get_time();
+        let result = file.get_home(&file.client).hold_file(FileHold::RenewAppend).await;
+        // A restarted home also renews a reservation that had expired.
+        if result.is_ok() && file.get_time().0 < expiry.load(Relaxed) {
+            expiry.store((send_time + term).0, Relaxed);
+        }
     }
 }

@@ -7,6 +7,7 @@ use varve_proto::{
 
 use super::home::{FileHome, get_data};
 use super::placement::is_connected;
+use super::starvation::StarvationGuard;
 use super::stripe::StripeIo;
 use crate::{Cause, Error};
 
@@ -21,6 +22,7 @@ pub(super) async fn use_file(
     keeps_sharing: bool,
     deadline: MonotonicTime,
 ) -> Result<FileState, Error> {
+    let mut starvation_guard = StarvationGuard::default();
     loop {
         let FileUse { state, is_holder_silent, .. } =
             query_file_use(home, intent, keeps_sharing, deadline).await?;
@@ -36,6 +38,7 @@ pub(super) async fn use_file(
                 return Ok(current_state);
             }
         }
+        starvation_guard.record_attempt(home, data).await;
         home.check_deadline(deadline)?;
     }
 }
@@ -48,10 +51,12 @@ pub(super) async fn query_file_use(
     mut keeps_sharing: bool,
     deadline: MonotonicTime,
 ) -> Result<FileUse, Error> {
+    let mut starvation_guard = StarvationGuard::default();
     loop {
         let file_use = home.query_use(intent, deadline).await?;
         let data = get_data(&file_use.state)?;
         let result = if data.barrier.is_some() {
+            starvation_guard.record_attempt(home, data).await;
             confirm_epoch(home, data, deadline).await
         } else if file_use.can_end_writing && !(keeps_sharing && data.sharing.is_shared()) {
             keeps_sharing |= data.sharing.is_shared();

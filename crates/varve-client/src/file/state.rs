@@ -276,9 +276,7 @@ impl State {
         let (data, size) = (self.get_data(), self.cache.get_size());
         let InlineContents { revision, bytes } = &data.contents;
         let length = batch.get_end_offset().max(bytes.len() as u64);
-        // With a layout, a move needs no change of the inode but its commit.
-        let is_inline =
-            size.max(length) <= max_bytes && !data.uses_objects(size) && !data.layout.is_empty();
+        let is_inline = size.max(length) <= max_bytes && !data.uses_objects(size);
         is_inline.then(|| InlineContents {
             revision: revision + 1,
             bytes: batch.overlay_contents(bytes, length),

@@ -1,14 +1,43 @@
 //! Sets a file's size.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use varve_proto::{ChangeOutput, DataChange, Errno, FileIntent, STRIPE_UNIT_BYTES, Sharing};
+use varve_proto::{
+    ChangeOutput, DataChange, Errno, FileIntent, STRIPE_UNIT_BYTES, Sharing, Timestamp,
+};
 
 use super::check_range;
 use super::home::FileHome;
 use super::open_file::OpenFile;
 use super::sharing::{complete_barrier, confirm_epoch};
+use super::starvation::StarvationGuard;
+use super::state::Abandonment;
 use crate::{Client, Error};
+
+/// The delay after the home has deferred a truncation.
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// Orders this client's later writes behind a truncation of unknown outcome.
+struct TruncationFence<'a> {
+    file: &'a Arc<OpenFile>,
+    client: &'a Client,
+    /// Otherwise the next write acquires a lease, which makes the home refuse a delayed request.
+    raises_epoch: bool,
+}
+
+impl Drop for TruncationFence<'_> {
+    fn drop(&mut self) {
+        let Self { file, client, raises_epoch } = *self;
+        let mut state = file.state.lock();
+        state.cache.expire_state();
+        if raises_epoch {
+            let abandonment = Abandonment { raises_epoch, append_sequence: 0 };
+            state.flush_queue.abandon_write(abandonment, &client.credentials, file.get_time());
+            file.request_flush(&mut state);
+        }
+    }
+}
 
 impl OpenFile {
     /// Gives [`Error::NotApplied`] or an errno only if the size is unchanged.
@@ -21,16 +50,29 @@ impl OpenFile {
         let deadline = client.compute_deadline();
         let home = self.get_home(client);
         let old_size = self.state.lock().get_size();
+        let start_time = self.get_time();
+        let mut write_tolerance = Duration::ZERO;
+        let mut starvation_guard = StarvationGuard::for_truncation();
         let output = loop {
-            match self.send_truncation(client, size).await {
+            starvation_guard.record_attempt(home, &self.get_data()).await;
+            match self.send_truncation(client, size, write_tolerance).await {
                 // The state is outdated, or another client has the exclusive lease.
                 Err(error) if error == Errno::ESTALE => {
+                    // Continuous shared writes would refuse every attempt without a tolerance.
+                    write_tolerance = 2 * (self.get_time() - start_time);
                     self.gain_access(client, FileIntent::Write, deadline, |_, _| ()).await?;
                 }
                 Err(error) if error == Errno::EBUSY => {
                     let data = self.refresh_state(client).await?;
-                    let result = confirm_epoch(home, &data, deadline).await;
-                    result.map_err(Error::into_not_applied)?;
+                    if data.confirmed_epoch == data.epoch {
+                        self.service.engine.sleep(RETRY_DELAY).await;
+                    } else {
+                        let result = confirm_epoch(home, &data, deadline).await;
+                        result.map_err(Error::into_not_applied)?;
+                    }
+                }
+                Err(error) if error == Errno::EAGAIN => {
+                    self.service.engine.sleep(RETRY_DELAY).await
                 }
                 result => break result?,
             }
@@ -44,7 +86,7 @@ impl OpenFile {
         if old_size.saturating_sub(size) >= STRIPE_UNIT_BYTES && data.confirmed_epoch < data.epoch {
             // Frees the space sooner than the reclaim worker, which repeats this if it fails.
             let (service, inode) = (self.service.clone(), self.inode);
-            let client = client.with_timeout(self.service.hold_term / 3);
+            let client = client.with_timeout(self.service.get_hold_term() / 3);
             self.service.engine.spawn_task(async move {
                 let home = FileHome { client: &client, service: &service, inode };
                 let _ = confirm_epoch(home, &data, client.compute_deadline()).await;
@@ -53,14 +95,16 @@ impl OpenFile {
         Ok(())
     }
 
+    /// The home refuses it after a shared write that is `write_tolerance` later than the known ones.
     async fn send_truncation(
         self: &Arc<Self>,
         client: &Client,
         size: u64,
+        write_tolerance: Duration,
     ) -> Result<ChangeOutput, Error> {
         let _order = self.lease_order.write().await;
         self.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
-        let change = loop {
+        let (change, lease_generation, is_shared) = loop {
             self.wait_for_release(client).await.map_err(Error::into_not_applied)?;
             self.ensure_open_lease(client).await?;
             let mut state = self.state.lock();
@@ -71,27 +115,39 @@ impl OpenFile {
             if state.get_lease().is_none() && state.get_data().sharing == Sharing::Exclusive(holder)
             {
                 // The home may have refused an abort, whose writes are on only some copies.
-                break DataChange::AbortLease { holder, generation };
+                break (DataChange::AbortLease { holder, generation }, None, false);
             }
-            // The truncation ends the lease. After an unknown outcome, the next write acquires a
-            // new one, which makes the home refuse a delayed copy.
-            let generation = state.remove_lease().unwrap_or(generation);
-            break DataChange::Truncate {
+            // The truncation ends the lease.
+            let lease_generation = state.remove_lease();
+            let latest_time = state.cache.get_latest_time();
+            let change = DataChange::Truncate {
                 holder,
-                generation,
+                generation: lease_generation.unwrap_or(generation),
+                max_write_time: Timestamp(
+                    latest_time.0.saturating_add(write_tolerance.as_nanos() as i64),
+                ),
                 eviction_count: state.open_lease.get_verified_eviction_count(),
                 size,
                 acquires_lease: state.has_writable_file(),
             };
+            break (change, lease_generation, state.get_data().sharing.is_shared());
         };
         let is_abort = matches!(change, DataChange::AbortLease { .. });
+        let mut fence = TruncationFence { file: self, client, raises_epoch: is_shared };
         let result = self.change_data(client, change).await;
-        self.expire_state();
+        fence.raises_epoch &= !matches!(result, Ok(_) | Err(Error::Errno(_)));
+        drop(fence);
         if is_abort {
             result.map_err(Error::into_not_applied)?;
             return Err(Errno::ESTALE.into());
         }
-        if let Ok(ChangeOutput::Leased { generation }) = result {
+        let lease_generation = match result {
+            Ok(ChangeOutput::Leased { generation }) => Some(generation),
+            // These refusals follow the check of the lease, and leave it.
+            Err(Error::Errno(Errno::EAGAIN | Errno::EBUSY)) => lease_generation,
+            _ => None,
+        };
+        if let Some(generation) = lease_generation {
             let mut state = self.state.lock();
             state.accept_lease(generation);
             self.request_flush(&mut state);

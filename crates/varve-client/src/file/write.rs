@@ -9,6 +9,7 @@ use varve_proto::{DataState, FileIntent, MonotonicTime};
 use super::check_range;
 use super::open_file::OpenFile;
 use super::shared_write::SharedWrite;
+use super::starvation::StarvationGuard;
 use super::state::{AccessMode, State};
 use crate::{Client, Error};
 
@@ -112,9 +113,15 @@ impl OpenFile {
         bytes: &[u8],
     ) -> Result<u64, Error> {
         let deadline = client.compute_deadline();
+        let mut starvation_guard = StarvationGuard::default();
         loop {
             let (mode, data) = self.gain_write_access(client, deadline).await?;
+            starvation_guard.record_attempt(self.get_home(client), &data).await;
             let written_offset = match (mode, offset) {
+                (AccessMode::ReadOnly, _) if self.requires_layout(&data, offset, bytes.len()) => {
+                    self.assign_layout(client).await?;
+                    None
+                }
                 (AccessMode::ReadOnly, _) => {
                     self.acquire_lease(client, &data, offset.is_none()).await?;
                     None
@@ -138,6 +145,14 @@ impl OpenFile {
                 None => self.get_home(client).check_deadline(deadline)?,
             }
         }
+    }
+
+    /// Returns whether `data` has no layout, and the file would not be inline after the write.
+    fn requires_layout(&self, data: &DataState, offset: Option<u64>, length: usize) -> bool {
+        let size = self.state.lock().get_size();
+        let end = size.max(offset.unwrap_or(size).saturating_add(length as u64));
+        data.layout.is_empty()
+            && (data.uses_objects(size) || end > self.service.engine.get_config().inline_file_bytes)
     }
 
     pub(super) async fn gain_write_access(

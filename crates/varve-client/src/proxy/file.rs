@@ -95,10 +95,9 @@ impl FileBackend for ProxiedFile {
         }
     }
 
-    async fn write_at(&self, mut offset: u64, data: &[u8]) -> Result<(), Error> {
-        for part in data.chunks(MAX_DATA_BYTES) {
+    async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        for (offset, part) in crate::file::split_write(offset, data, MAX_DATA_BYTES) {
             self.run_call(FileCall::Write { offset, data: Bytes::copy_from_slice(part) }).await?;
-            offset += part.len() as u64;
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ pub(super) async fn run_socket(id: ConnectionId, engine: Arc<Engine>, servers: A
     // Boxed, so that the handshake's state is freed when it ends.
     let cause = match Box::pin(connect_server(id, &engine, &servers)).await {
         Ok(connection) => {
+            servers.record_hold_term(connection.hold_term);
             let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
             engine.handle_connected(id, waker);
             let mut pump =
@@ -84,7 +85,7 @@ impl Pump<'_> {
 
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {
-            let Connection { stream, decoder } = &mut self.connection;
+            let Connection { stream, decoder, .. } = &mut self.connection;
             while let Some(frame) = decoder.pop_frame()? {
                 self.engine.handle_frame(self.id, frame).map_err(io::Error::other)?;
             }

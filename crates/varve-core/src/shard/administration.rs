@@ -2,7 +2,7 @@
 
 use varve_namespace::Action;
 use varve_proto::{
-    DataRepairStatus, DataSettings, InodeId, LogPosition, QueueReason, ReclaimBatch, ReclaimStep,
+    DataRepairStatus, DataSettings, HoldClock, InodeId, LogPosition, QueueReason, ReclaimBatch, ReclaimStep,
     SessionId, ShardCounters, ShardId, ShardSet, ShardStatus,
 };
 use varve_txn::coverage::record_mark;
@@ -150,6 +150,17 @@ impl ShardStateMachine {
         let status = attempt_repair(&mut self.context, action);
         self.run_ready_work();
         status
+    }
+
+    pub fn read_hold_clock(&self) -> HoldClock {
+        let holds = &self.context.database.namespace.holds;
+        HoldClock { serving_time: holds.get_serving_time(), term: holds.get_term() }
+    }
+
+    /// Returns the fewest failure domains of a stripe that has got two copies in one of them since
+    /// the last call.
+    pub fn take_min_domain_count(&mut self) -> Option<usize> {
+        self.context.database.namespace.min_domain_count.take()
     }
 
     /// The caller deletes no object before the log is durable.

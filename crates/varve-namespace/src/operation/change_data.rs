@@ -2,7 +2,7 @@
 
 use varve_proto::{
     Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataEpoch, DataLayout, DataState,
-    Errno, FileGeneration, FileHandle, FileIntent, FileKind, FileState, FileUse, InodeId,
+    Errno, FileGeneration, FileHandle, FileHold, FileIntent, FileKind, FileState, FileUse, InodeId,
     LayoutProposal, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, Node,
     PendingAppend, Sharing, Timestamp, WriteSummary,
 };
@@ -14,6 +14,7 @@ use super::commit_contents::commit_contents;
 use super::set_attributes::MODE_GROUP_EXECUTE;
 use crate::file_usage::FileUsage;
 use crate::planner::Planner;
+use crate::truncation_deferral::TruncationDeferrals;
 use crate::{Action, Inode, Namespace, OpenFileLeases, ReadError};
 
 impl Inode {
@@ -43,6 +44,36 @@ impl Namespace {
             self.holds.remove_expired_appends(id, &mut data.pending_appends);
         }
         Ok(state)
+    }
+
+    /// Answers `Query::HoldFile`.
+    pub fn hold_file(
+        &mut self,
+        id: InodeId,
+        holder: ClientId,
+        hold: FileHold,
+    ) -> Result<(), Errno> {
+        match hold {
+            FileHold::RenewAppend => {
+                self.holds.try_extend_append(id, holder).then_some(()).ok_or(Errno::ESTALE)
+            }
+            FileHold::DeferTruncations { duration, is_truncation } => {
+                let (exempt_client, now) = (is_truncation.then_some(holder), self.holds.get_time());
+                self.truncation_deferrals.defer_truncations(id, exempt_client, duration, now);
+                Ok(())
+            }
+        }
+    }
+
+    /// Tells the repair worker if stripes of `copy_count` copies from `proposal` share a domain.
+    pub(super) fn record_domain_count(&mut self, proposal: &LayoutProposal, copy_count: u8) {
+        let domains = proposal.servers.iter().map(|server| server.domain_index);
+        let is_first =
+            |(index, domain): &(usize, u8)| !domains.clone().take(*index).any(|it| it == *domain);
+        let count = domains.clone().enumerate().filter(is_first).count();
+        if count < proposal.servers.len().min(copy_count.into()) {
+            self.min_domain_count = Some(self.min_domain_count.map_or(count, |it| it.min(count)));
+        }
     }
 
     /// Answers `Query::UseFile`, without notifying the holder of an exclusive lease.
@@ -107,8 +138,14 @@ impl Planner<'_> {
             is_full: self.context.validation.is_full,
             open_leases: &mut self.namespace.holds,
             usage: &mut self.namespace.file_usage,
+            deferrals: &mut self.namespace.truncation_deferrals,
         };
         let output = update.apply_change(change)?;
+        if let DataChange::Initialize { layout } | DataChange::AddSegment { segment: layout, .. } =
+            change
+        {
+            self.namespace.record_domain_count(layout, data.layout.get_copy_count());
+        }
         assert!(data.barrier.is_none() || data.sharing.is_shared(), "{id} has a stray barrier");
         assert!(!data.is_inline() || !data.sharing.is_shared(), "{id} is inline and write-shared");
         inode.extension.get_or_insert_default().data = Some(data);
@@ -140,6 +177,7 @@ struct FileUpdate<'a> {
     is_full: bool,
     open_leases: &'a mut OpenFileLeases,
     usage: &'a mut FileUsage,
+    deferrals: &'a mut TruncationDeferrals,
 }
 
 impl FileUpdate<'_> {
@@ -204,11 +242,23 @@ impl FileUpdate<'_> {
                 self.commit_shared(writes)?;
             }
             DataChange::EndWriting { generation } => self.end_writing(generation)?,
-            DataChange::Truncate { holder, generation, eviction_count, size, acquires_lease } => {
-                if eviction_count != self.data.eviction_count {
+            DataChange::Truncate {
+                holder,
+                generation,
+                eviction_count,
+                max_write_time,
+                size,
+                acquires_lease,
+            } => {
+                if (generation, eviction_count) != (self.data.generation, self.data.eviction_count)
+                    || (self.data.sharing.is_shared() && self.get_time_floor() > max_write_time)
+                {
                     return Err(Errno::ESTALE);
                 } else if let Sharing::Exclusive(_) = self.data.sharing {
                     self.check_lease(holder, generation)?;
+                }
+                if !self.deferrals.admit_truncation(self.id, holder, self.open_leases.get_time()) {
+                    return Err(Errno::EAGAIN);
                 }
                 return self.truncate_file(size, acquires_lease.then_some(holder));
             }
@@ -216,6 +266,11 @@ impl FileUpdate<'_> {
                 // The end of sharing has raised it otherwise.
                 if self.data.sharing.is_shared() {
                     self.data.raise_epoch();
+                }
+            }
+            DataChange::RaiseBarrier => {
+                if self.data.sharing.is_shared() {
+                    self.data.raise_barrier(Barrier::KeepsWriteTimes);
                 }
             }
             DataChange::ConfirmEpoch { epoch, ref writes } => self.confirm_epoch(epoch, writes)?,
@@ -256,10 +311,12 @@ impl FileUpdate<'_> {
     }
 
     fn add_segment(&mut self, segment: &LayoutProposal, written_end: u64) -> Result<(), Errno> {
+        let object_end = self.data.get_object_end(self.inode.size);
+        let written_end = check_size(written_end)?.max(self.inode.size);
         let DataState { layout, sharing, generation, .. } = self.data;
         if sharing.is_shared() || layout.is_empty() || segment.is_empty() || !segment.is_valid() {
             return Err(Errno::EINVAL);
-        } else if !layout.add_segment(segment, self.inode.size, check_size(written_end)?) {
+        } else if !layout.add_segment(segment, object_end, written_end) {
             return Err(Errno::ENOSPC);
         }
         // Fails an `AcquireLease` whose sender has the old layout.
@@ -307,13 +364,29 @@ impl FileUpdate<'_> {
 
     fn commit_writes(&mut self, writes: &WriteSummary) -> Result<(), Errno> {
         self.inode.size = self.inode.size.max(check_size(writes.size)?);
+        let mut time = writes.time;
+        // The writer's clock may be behind that of an earlier write to another stripe.
+        if self.data.sharing.is_shared()
+            && self.data.time_floor.is_none()
+            && self.has_new_write(writes)
+        {
+            time = time.max(Timestamp(self.get_time_floor().0.saturating_add(1)));
+        }
         self.data.commit_versions(&writes.copy_versions);
-        if writes.time > self.get_time_floor() {
+        if time > self.get_time_floor() {
             self.data.time_floor = None;
-            self.inode.times.modify = writes.time;
-            self.inode.times.change = self.inode.times.change.max(writes.time);
+            self.inode.times.modify = time;
+            self.inode.times.change = self.inode.times.change.max(time);
         }
         Ok(())
+    }
+
+    /// Returns whether `writes` raise the disk version of a primary.
+    fn has_new_write(&self, writes: &WriteSummary) -> bool {
+        let mut primaries = self.data.layout.stripes.iter().map(|it| it.get_primary().get_id());
+        primaries.any(|id| {
+            writes.copy_versions.get_version(id) > self.data.copy_versions.get_version(id)
+        })
     }
 
     fn get_time_floor(&self) -> Timestamp {

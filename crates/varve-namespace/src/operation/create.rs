@@ -51,6 +51,8 @@ impl Planner<'_> {
                 } else if let NewFile::LeasedRegular { holder, .. } = file {
                     self.namespace.holds.renew_open_leases(*holder, &[]);
                 }
+                self.namespace
+                    .record_domain_count(layout, policy.get_copy_count(layout.default_copy_count));
                 create_data_extension()
             }
             NewFile::Symlink { target } => {

@@ -7,7 +7,7 @@ use futures::channel::oneshot;
 use varve_client::ShardAccess;
 use varve_core::{ShardStateMachine, scan_files, scan_queue};
 use varve_proto::{
-    DataRepairStatus, DataSettings, FilePage, FileState, InodeId, QueueReason, ReclaimBatch,
+    DataRepairStatus, DataSettings, FilePage, FileState, HoldClock, InodeId, QueueReason, ReclaimBatch,
     ReclaimStep, ShardId,
 };
 
@@ -77,6 +77,14 @@ impl ShardAccess for SimulatedShardAccess {
                 return Ok(());
             }
         }
+    }
+
+    async fn read_hold_clock(&self) -> io::Result<HoldClock> {
+        Ok(self.call_shard(|shard| shard.read_hold_clock()).await)
+    }
+
+    async fn take_min_domain_count(&self) -> io::Result<Option<usize>> {
+        Ok(self.call_shard(|shard| shard.take_min_domain_count()).await)
     }
 
     /// Each page has one file.

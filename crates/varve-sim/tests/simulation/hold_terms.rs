@@ -64,7 +64,9 @@ fn outage_of_the_home_does_not_count_towards_reclaiming_an_open_file() {
     let inode = files[0].get_handle().inode;
     cluster.run_task(0, async move |_| drop(files));
     run_with_workers(&mut cluster, &shard, 3 * DEFAULT_HOLD_TERM);
-    assert!(cluster.run_task(0, async move |client| client.get_file_state(inode, 0).await.is_err()));
+    assert!(
+        cluster.run_task(0, async move |client| client.get_file_state(inode, 0).await.is_err())
+    );
 }
 
 #[test]

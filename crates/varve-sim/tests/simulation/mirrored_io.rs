@@ -7,7 +7,7 @@ use std::rc::Rc;
 use varve_client::{File, ShardAccess, run_repair_worker};
 use varve_proto::{
     AttributeChanges, CopyChange, DataChange, DataRepairStatus, DataServerId, DataSettings,
-    DataState, Errno, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, STRIPE_UNIT_BYTES,
+    DataState, Errno, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep, STRIPE_UNIT_BYTES,
     ShardId, Sharing, TimeChange,
 };
 use varve_sim::{Cluster, DataFault, Fault, Machine, Task};
@@ -148,6 +148,14 @@ impl ShardAccess for SingleFileShard {
 
     async fn write_checkpoint(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    async fn read_hold_clock(&self) -> io::Result<HoldClock> {
+        Ok(HoldClock::default())
+    }
+
+    async fn take_min_domain_count(&self) -> io::Result<Option<usize>> {
+        Ok(None)
     }
 
     fn scan_files(&self, _: InodeId, _: usize) -> io::Result<FilePage> {

@@ -7,8 +7,7 @@ use varve_proto::{CopyChange, DataChange, STRIPE_UNIT_BYTES};
 use varve_sim::{Cluster, Fault, Machine, SimulatedShardAccess};
 
 use crate::file_support::{
-    change_data, create_config, open_shared_file, read_bytes,
-    read_data_state, run_with_workers,
+    change_data, create_config, open_shared_file, read_bytes, read_data_state, run_with_workers,
 };
 use crate::support::{MILLISECOND, SECOND};
 
@@ -44,7 +43,8 @@ fn dropped_truncation_does_not_erase_a_later_write() {
         let (mut cluster, files) = open_shared_file();
         start_sharing(&mut cluster, &files);
         let file = files[0].clone();
-        let (truncation, handle) = futures::future::abortable(async move { file.truncate(0).await });
+        let (truncation, handle) =
+            futures::future::abortable(async move { file.truncate(0).await });
         cluster.spawn_task(0, async move |_| truncation.await);
         cluster.run_for(MILLISECOND * delay_microseconds / 1000);
         cluster.run_task(0, async move |_| handle.abort());
@@ -131,9 +131,8 @@ fn append_succeeds_after_any_number_of_extending_truncations() {
 fn file_regains_its_copy_beside_a_loop_of_truncations() {
     const FILE_BYTES: u64 = 24 * STRIPE_UNIT_BYTES;
     let mut cluster = Cluster::start_cluster(create_config(1, 2, 2));
-    let file = cluster.run_task(0, async |client| {
-        Rc::new(client.create_and_open("/file", 0o666).await.unwrap())
-    });
+    let file = cluster
+        .run_task(0, async |client| Rc::new(client.create_and_open("/file", 0o666).await.unwrap()));
     let data = read_data_state(&mut cluster, &file);
     let copies = data.layout.stripes.iter().map(|stripe| stripe.copies[1].get_id());
     let changes = copies.map(CopyChange::Remove).collect();

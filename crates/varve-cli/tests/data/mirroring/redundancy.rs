@@ -1,6 +1,6 @@
 //! Copies that are listed but give no protection, and removed copies that are still needed.
 
-use varve_client::{Client, Connector, ClientOptions, OpenOptions};
+use varve_client::{Client, ClientOptions, Connector, OpenOptions};
 use varve_proto::DataState;
 
 use super::*;
@@ -90,7 +90,8 @@ async fn copies_on_a_hung_disk_are_rebuilt() {
     file.write_at(0, &generate_bytes(2, 3 * MIB)).await.unwrap();
     file.close().await.unwrap();
     for path in ["/idle", "/written"] {
-        wait_for_servers(&client, path, |servers| servers.len() == 2 && !servers.contains(&0)).await;
+        wait_for_servers(&client, path, |servers| servers.len() == 2 && !servers.contains(&0))
+            .await;
     }
 }
 

@@ -18,10 +18,13 @@ use crate::data_engine::{CopyError, CopyFailure};
 use crate::file::copies::{confirm_copy, list_incarnation_changes};
 use crate::file::home::{FileHome, get_data};
 use crate::file::reclaim::{delete_objects, list_object_ids};
+use crate::file::starvation::StarvationGuard;
 use crate::{Error, ObjectClient};
 
 /// A file whose epoch keeps changing is left for the next pass after this many steps.
 const MAX_STEP_COUNT: usize = 12;
+/// The same for the steps that truncations have interrupted. Each of these makes progress.
+const MAX_INTERRUPTED_STEP_COUNT: usize = 256;
 /// With the count of concurrent files, it bounds the rate of requests to the shard.
 const FILE_PAUSE: Duration = Duration::from_millis(25);
 
@@ -45,6 +48,10 @@ pub(super) struct FileRepair<'a> {
     failed_copies: Vec<CopyId>,
     /// The objects that the latest step may have created.
     used_copies: Vec<CopyId>,
+    /// The copies that this repair has read in full, without a remaining bad block.
+    intact_copies: Vec<CopyId>,
+    starvation_guard: StarvationGuard,
+    interrupted_step_count: usize,
 }
 
 impl<'a> FileRepair<'a> {
@@ -57,6 +64,9 @@ impl<'a> FileRepair<'a> {
             moved_copies: Vec::new(),
             failed_copies: Vec::new(),
             used_copies: Vec::new(),
+            intact_copies: Vec::new(),
+            starvation_guard: StarvationGuard::default(),
+            interrupted_step_count: 0,
         }
     }
 
@@ -81,7 +91,10 @@ impl<'a> FileRepair<'a> {
     }
 
     async fn repeat_steps(&mut self) -> Option<DataState> {
-        for _ in 0..MAX_STEP_COUNT {
+        for step_index in 0..MAX_STEP_COUNT + MAX_INTERRUPTED_STEP_COUNT {
+            if step_index >= MAX_STEP_COUNT + self.interrupted_step_count {
+                break;
+            }
             match self.run_step().await {
                 Ok(None) | Err(Error::Errno(Errno::ESTALE)) => {}
                 Ok(data) => return data,
@@ -112,6 +125,9 @@ impl<'a> FileRepair<'a> {
         let state = self.home.get_state().await?;
         let data = get_data(&state)?;
         self.used_copies = list_object_ids(data);
+        if self.starvation_guard.record_attempt(self.home, data).await {
+            self.interrupted_step_count += 1;
+        }
         // A file without links is not queued for a move, but may stay open for long.
         if state.link_count == 0 && self.scope == Scope::Reconfigure {
             self.scope = Scope::Synchronize;
@@ -132,10 +148,21 @@ impl<'a> FileRepair<'a> {
             Scope::Synchronize | Scope::RestoreBlocks => planner.list_extra_copies(),
         };
         let stripe_indexes = self.list_compared_stripes(data);
+        // The object of a stripe that lacks a copy may yet rejoin.
+        let is_obsolete = |copy: &&RemovedCopy| {
+            servers.get_status(copy.id.server).is_some()
+                && !servers.is_removed(copy.id.server)
+                && planner.count_confirmed_copies(copy.stripe_index.into())
+                    >= data.layout.get_copy_count().into()
+        };
+        let obsolete_copies = data.removed_copies.iter().filter(is_obsolete);
+        let obsolete_copies =
+            Vec::from_iter(obsolete_copies.map(|it| (it.stripe_index.into(), it.id)));
         // A writer could otherwise commit a disk version that a restarted server has lost.
         let has_writer = data.sharing != Sharing::None && data.layout.is_mirrored();
-        if has_writer || !extra_copies.is_empty() || !changes.is_empty() || stripe_indexes.is_some()
-        {
+        let verifies_copies = !extra_copies.is_empty()
+            || (self.scope != Scope::Reconfigure && !obsolete_copies.is_empty());
+        if has_writer || verifies_copies || !changes.is_empty() || stripe_indexes.is_some() {
             changes.extend(list_incarnation_changes(self.home, data));
         }
         if !changes.is_empty() {
@@ -146,8 +173,13 @@ impl<'a> FileRepair<'a> {
             self.change_copies(data, removals.collect()).await?;
         } else if let Some(stripe_indexes) = stripe_indexes {
             self.synchronize_copies(data, stripe_indexes).await?;
-        } else if self.scope == Scope::Reconfigure || !self.delete_copies(data, servers).await? {
+        } else if self.scope == Scope::Reconfigure {
             return Ok(Some(data.clone()));
+        } else {
+            self.verify_remaining_copies(data, findings, &obsolete_copies).await?;
+            if !self.delete_copies(data, servers, &obsolete_copies).await? {
+                return Ok(Some(data.clone()));
+            }
         }
         Ok(None)
     }
@@ -253,13 +285,26 @@ impl<'a> FileRepair<'a> {
         let mut indexes = BTreeSet::new();
         for &(stripe_index, extra_id) in extra_copies {
             for (copy_index, copy) in data.layout.stripes[stripe_index].copies.iter().enumerate() {
-                if copy.get_id() != extra_id && findings.confirmed_copies.contains(&copy.get_id()) {
+                let id = copy.get_id();
+                let is_known =
+                    self.intact_copies.contains(&id) && data.layout.find_copy(extra_id).is_none();
+                if id != extra_id && !is_known && findings.confirmed_copies.contains(&id) {
                     indexes.insert((stripe_index, copy_index));
                 }
             }
         }
-        let verify = |indexes| verify_copy(self.worker, self.home, data, indexes);
-        let Err(error) = try_join_all(indexes.into_iter().map(verify)).await else { return Ok(()) };
+        let Self { worker, home, .. } = *self;
+        let verify = |indexes @ (stripe_index, copy_index): (usize, usize)| async move {
+            let id = data.layout.stripes[stripe_index].copies[copy_index].get_id();
+            Ok::<_, CopyError>(verify_copy(worker, home, data, indexes).await?.then_some(id))
+        };
+        let error = match try_join_all(indexes.into_iter().map(verify)).await {
+            Ok(ids) => {
+                self.intact_copies.extend(ids.into_iter().flatten());
+                return Ok(());
+            }
+            Err(error) => error,
+        };
         match error.failure {
             // The removal of this copy would leave one that is not verified either.
             CopyFailure::NoSpace | CopyFailure::Failed(_) => Err(error.into_error()),
@@ -280,17 +325,24 @@ impl<'a> FileRepair<'a> {
         Ok(())
     }
 
-    /// Deletes the objects of removed copies. Returns whether there were any that it could delete.
-    async fn delete_copies(&self, data: &DataState, servers: &ServerView) -> Result<bool, Error> {
+    /// Deletes the objects of those `obsolete_copies` whose stripes have an intact copy, and forgets
+    /// the copies on removed servers. Returns whether there were any.
+    async fn delete_copies(
+        &self,
+        data: &DataState,
+        servers: &ServerView,
+        obsolete_copies: &[(usize, CopyId)],
+    ) -> Result<bool, Error> {
         let Self { home, .. } = *self;
         let delete_copy = |&RemovedCopy { stripe_index, id }| async move {
             let server = id.server;
             let stripe_index = usize::from(stripe_index);
-            let in_sync_count = data.layout.stripes[stripe_index].list_in_sync_copies().count();
+            let mut copies = data.layout.stripes[stripe_index].list_in_sync_copies();
             if servers.is_removed(server) {
                 return Some(id);
-            } else if in_sync_count < data.layout.get_copy_count().into() {
-                // The object may yet rejoin.
+            } else if !obsolete_copies.contains(&(stripe_index, id))
+                || !copies.any(|copy| self.intact_copies.contains(&copy.get_id()))
+            {
                 return None;
             }
             let incarnation = servers.get_status(server)?.incarnation;

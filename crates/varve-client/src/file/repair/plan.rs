@@ -76,7 +76,7 @@ impl Planner<'_> {
         !copy.is_joining && self.findings.confirmed_copies.contains(&copy.get_id())
     }
 
-    fn count_confirmed_copies(&self, stripe_index: usize) -> usize {
+    pub(super) fn count_confirmed_copies(&self, stripe_index: usize) -> usize {
         let copies = self.data.layout.stripes[stripe_index].copies.iter();
         copies.filter(|copy| self.is_confirmed(copy)).count()
     }
@@ -110,11 +110,16 @@ impl Planner<'_> {
         let mut staying_servers =
             Vec::from_iter(copies.iter().filter(is_staying).map(|it| it.server));
         let mut is_joining = copies.iter().any(|copy| copy.is_joining);
+        // A copy in another failure domain makes one of the present ones extra.
+        let can_move = copies.len() == copy_count
+            && self.servers.lacks_domain(staying_servers.iter().copied(), copy_count as u8);
         // The next plan knows whether the objects of the removed copies are reusable.
         while useless_copies.is_empty()
-            && staying_servers.len() < copy_count
+            && (staying_servers.len() < copy_count || (can_move && !is_joining))
             && let Some((server, status)) =
                 self.choose_target(stripe_index, &staying_servers, random)
+            && (staying_servers.len() < copy_count
+                || !staying_servers.iter().any(|other| self.shares_domain(&status, *other)))
         {
             let incarnation = status.incarnation;
             changes.push(CopyChange::Add { stripe_index: stripe_index as u8, server, incarnation });
@@ -153,13 +158,10 @@ impl Planner<'_> {
                 .filter(|it| usize::from(it.stripe_index) == stripe_index)
                 .map(|it| it.id),
         );
-        let is_eligible = |(server, status): &Candidate| {
-            self.servers.get_condition(*server) == Condition::Up
-                && !status.is_full()
-                && !staying_servers.contains(server)
-                && !self.findings.excluded_servers.contains(server)
+        let is_eligible = |(server, _): &Candidate| {
+            !staying_servers.contains(server) && !self.findings.excluded_servers.contains(server)
         };
-        let mut candidates = Vec::from_iter(self.servers.list_statuses().filter(is_eligible));
+        let mut candidates = Vec::from_iter(self.servers.list_targets().filter(is_eligible));
         let has_new_domain = |(_, status): &Candidate| {
             !staying_servers.iter().any(|server| self.shares_domain(status, *server))
         };

@@ -106,7 +106,11 @@ pub(super) async fn run_repairs(worker: &Worker<'_>, shard: &impl ShardAccess) -
             worker.counts.lock().queue != counts || worker.get_servers().has_changed_since(&servers)
         };
         worker.wait_until(delay, has_changed).await;
-        delay = if has_changed() { COUNT_PERIOD } else { worker.service.hold_term.min(2 * delay) };
+        delay = if has_changed() {
+            COUNT_PERIOD
+        } else {
+            worker.service.get_hold_term().min(2 * delay)
+        };
     }
 }
 

@@ -15,7 +15,7 @@ use varve_proto::{
 use super::file_repair::{FileRepair, Scope, find_new_default_count};
 use super::rebalance::rebalance_files;
 use super::servers::{Condition, ServerView};
-use super::{ShardAccess, Worker};
+use super::{POLL_PERIOD, ShardAccess, Worker};
 use crate::file::reclaim::list_object_ids;
 use crate::{Error, ObjectClient};
 
@@ -82,15 +82,38 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
         let delay = if !is_complete || counts.degraded_file_count + counts.moving_file_count > 0 {
             retry_delay
         } else if may_miss_files {
-            worker.service.hold_term
+            worker.service.get_hold_term()
         } else {
             Duration::MAX
         };
         let has_changed = || worker.get_servers().has_changed_since(&servers);
-        worker.wait_until(delay, has_changed).await;
-        is_repetition = !has_changed();
+        let has_misplaced_file = tokio::select! {
+            biased;
+            () = worker.wait_until(delay, has_changed) => false,
+            () = wait_for_misplaced_file(worker, shard) => true,
+        };
+        if has_misplaced_file {
+            // The counts omit that file until the next scan has ended.
+            worker.counts.lock().scan.server_digest = 0;
+            worker.count_requests.notify_one();
+        }
+        is_repetition = !has_changed() && !has_misplaced_file;
         retry_delay =
             if is_repetition { MAX_RETRY_DELAY.min(2 * retry_delay) } else { MIN_RETRY_DELAY };
+    }
+}
+
+/// Returns once a client has put two copies in one failure domain, although another is up.
+async fn wait_for_misplaced_file(worker: &Worker<'_>, shard: &impl ShardAccess) {
+    loop {
+        worker.service.engine.sleep(POLL_PERIOD).await;
+        let servers = worker.get_servers();
+        let domain_count = servers.count_domains(servers.list_targets().map(|(server, _)| server));
+        if let Ok(Some(count)) = shard.take_min_domain_count().await
+            && count < domain_count
+        {
+            return;
+        }
     }
 }
 
@@ -145,11 +168,11 @@ impl Scan<'_> {
     }
 
     fn count_file(&mut self, data: &DataState, servers: &ServerView) {
-        if matches!(
-            data.get_queue_reason(),
-            Some(QueueReason::MissingCopy | QueueReason::ExtraCopy)
-        ) {
-            return;
+        match data.get_queue_reason() {
+            Some(QueueReason::MissingCopy) => return,
+            _ if lacks_domain(data, servers) => return self.counts.degraded_file_count += 1,
+            Some(QueueReason::ExtraCopy) => return,
+            _ => {}
         }
         let versions = data.copy_versions.list_versions();
         let is_degraded = (data.layout.is_mirrored()
@@ -160,6 +183,13 @@ impl Scan<'_> {
         self.counts.degraded_file_count += u64::from(is_degraded);
         self.counts.moving_file_count += u64::from(is_moving && !is_degraded);
     }
+}
+
+fn lacks_domain(data: &DataState, servers: &ServerView) -> bool {
+    data.layout.stripes.iter().any(|stripe| {
+        let copies = stripe.list_in_sync_copies();
+        servers.lacks_domain(copies.map(|copy| copy.server), data.layout.get_copy_count())
+    })
 }
 
 fn needs_change(data: &DataState, servers: &ServerView) -> bool {
@@ -175,7 +205,9 @@ fn needs_change(data: &DataState, servers: &ServerView) -> bool {
                     .is_some_and(|it| it.incarnation != copy.incarnation)
         }
     };
-    find_new_default_count(data, servers).is_some() || data.layout.list_copies().any(is_affected)
+    find_new_default_count(data, servers).is_some()
+        || data.layout.list_copies().any(is_affected)
+        || lacks_domain(data, servers)
 }
 
 fn list_expected_objects(

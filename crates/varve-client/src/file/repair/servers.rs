@@ -1,5 +1,6 @@
 //! What a repair worker knows of the data servers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -18,7 +19,7 @@ const SETTINGS_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) enum Condition {
     Up,
     Draining,
-    /// It may be rebooting.
+    /// It may be rebooting, or its disk is stalled.
     Down,
     /// It is down, and is draining or has been down for the rebuild delay.
     Failed,
@@ -43,8 +44,9 @@ impl ServerView {
     pub(super) async fn refresh_view(&self, engine: &DataEngine) -> Self {
         let statuses = get_statuses(engine).await;
         let time = engine.get_time();
-        let create_state = |(index, status): (usize, Result<_, _>)| {
-            status.map_err(|_| self.states.get(index).and_then(|it| it.err()).unwrap_or(time))
+        let create_state = |(index, status): (usize, Result<DataServerStatus, _>)| {
+            let status = status.ok().filter(|status| !status.is_stalled);
+            status.ok_or_else(|| self.states.get(index).and_then(|it| it.err()).unwrap_or(time))
         };
         let states = statuses.into_iter().enumerate().map(create_state).collect();
         let settings = fetch_settings(engine, &self.settings).await;
@@ -80,6 +82,34 @@ impl ServerView {
             }
             None => Condition::Down,
         }
+    }
+
+    /// Counts the failure domains of `servers`. One that is down counts as a domain of its own.
+    pub(super) fn count_domains(&self, servers: impl Iterator<Item = DataServerId>) -> usize {
+        let get_domain =
+            |it| self.get_status(it).and_then(|status| status.failure_domain).ok_or(it);
+        BTreeSet::from_iter(servers.map(get_domain)).len()
+    }
+
+    /// Returns the servers that may take a new copy.
+    pub(super) fn list_targets(&self) -> impl Iterator<Item = Candidate> {
+        let is_target = |(server, status): &Candidate| {
+            self.get_condition(*server) == Condition::Up && !status.is_full()
+        };
+        self.list_statuses().filter(is_target)
+    }
+
+    /// Returns whether a stripe of `copy_count` copies on `servers` has two in one failure domain,
+    /// although another domain could take one.
+    pub(super) fn lacks_domain(
+        &self,
+        servers: impl Iterator<Item = DataServerId> + Clone,
+        copy_count: u8,
+    ) -> bool {
+        let count = self.count_domains(servers.clone());
+        let targets = self.list_targets().map(|(server, _)| server);
+        count < servers.clone().count().min(copy_count.into())
+            && count < self.count_domains(servers.chain(targets))
     }
 
     fn list_servers(&self) -> impl Iterator<Item = DataServerId> {

@@ -1,5 +1,7 @@
 //! Verifies the copies that a stripe keeps, before it gives up another.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use futures::{StreamExt, TryStreamExt};
 use varve_proto::{DataState, UnitSummary};
 
@@ -9,31 +11,35 @@ use crate::data_engine::{CopyError, StripeAccess};
 use crate::file::home::FileHome;
 
 /// Reads all units of an in-sync copy, and rewrites each bad block that another copy has intact.
+/// Returns whether no bad block remains.
 pub(super) async fn verify_copy(
     worker: &Worker<'_>,
     home: FileHome<'_>,
     data: &DataState,
     (stripe_index, copy_index): (usize, usize),
-) -> Result<(), CopyError> {
+) -> Result<bool, CopyError> {
     let (engine, inode) = (&*worker.service.engine, home.inode);
     let copy = data.layout.stripes[stripe_index].copies[copy_index];
     // Each request has its own deadline, because the source of a rewrite may be down.
     let access_stripe =
         || StripeAccess::new(engine, inode, data, stripe_index, home.client.compute_deadline());
+    let is_intact = &AtomicBool::new(true);
     let verify_unit = |UnitSummary { index: unit_index, stamp, .. }| async move {
         let unit = (copy.get_id(), unit_index);
         if worker.verified_units.contains_unit(inode, data, unit) {
             return Ok(());
         }
         let verification = async {
-            if let Err(error) = access_stripe().verify_unit(unit_index, copy_index).await? {
-                tracing::warn!(%inode, stripe_index, unit_index, ?error, "a block is bad on all copies");
+            match access_stripe().verify_unit(unit_index, copy_index).await? {
+                Ok(()) => worker.verified_units.insert_unit(inode, data, unit),
+                Err(error) => {
+                    tracing::warn!(%inode, stripe_index, unit_index, ?error, "a block is bad on all copies");
+                    is_intact.store(false, Relaxed);
+                }
             }
             Ok(())
         };
-        worker.throttle.run_transfer(engine, (copy.server, stamp.length), verification).await?;
-        worker.verified_units.insert_unit(inode, data, unit);
-        Ok(())
+        worker.throttle.run_transfer(engine, (copy.server, stamp.length), verification).await
     };
     let mut start = 0;
     while start < u64::MAX {
@@ -42,5 +48,5 @@ pub(super) async fn verify_copy(
         let units = futures::stream::iter(units).map(Ok);
         units.try_for_each_concurrent(SERVER_WINDOW_UNIT_COUNT, verify_unit).await?;
     }
-    Ok(())
+    Ok(is_intact.load(Relaxed))
 }

@@ -112,6 +112,10 @@ impl InodeCache {
         }
     }
 
+    pub(crate) fn get_latest_time(&self) -> Timestamp {
+        self.latest_time
+    }
+
     pub(crate) fn raise_latest_time(&mut self, time: Timestamp) {
         self.latest_time = self.latest_time.max(time);
     }

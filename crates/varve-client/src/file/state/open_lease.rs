@@ -19,6 +19,10 @@ impl OpenLease {
         self.expiry
     }
 
+    pub(crate) fn lower_expiry(&mut self, expiry: MonotonicTime) {
+        self.expiry = self.expiry.min(expiry);
+    }
+
     pub(crate) fn get_verified_eviction_count(&self) -> u64 {
         self.verified_eviction_count
     }
