@@ -15,8 +15,8 @@ use varve_client::{
 };
 use varve_core::{scan_files, scan_queue};
 use varve_proto::{
-    DataRepairStatus, DataSettings, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
-    ShardId,
+    DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId, QueueReason,
+    ReclaimBatch, ReclaimStep, ShardId,
 };
 
 use varve_host::HostError;
@@ -106,6 +106,10 @@ impl ShardAccess for LedShard {
 
     async fn write_checkpoint(&self) -> io::Result<()> {
         self.0.write_checkpoint().await.map_err(convert_call_error)
+    }
+
+    fn publish_down_servers(&self, servers: Vec<DataServerId>) {
+        self.0.submit_call(move |shard| shard.set_down_data_servers(servers));
     }
 
     async fn read_hold_clock(&self) -> io::Result<HoldClock> {

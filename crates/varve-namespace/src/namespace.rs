@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    ACCESS_EXECUTE, Credentials, DataRepairStatus, DataSettings, DirectoryHandle, Errno,
-    FileHandle, InodeId, Name, Node, Permissions, QueueReason, ShardId,
+    ACCESS_EXECUTE, Credentials, DataRepairStatus, DataServerId, DataSettings, DirectoryHandle,
+    Errno, FileHandle, InodeId, Name, Node, Permissions, QueueReason, ShardId,
 };
 
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
@@ -62,6 +62,8 @@ pub struct Namespace {
     /// The fewest failure domains of a new stripe that has two copies in one of them. The repair
     /// worker resets it.
     pub min_domain_count: Option<usize>,
+    /// Those that the repair worker cannot use.
+    pub down_data_servers: Vec<DataServerId>,
     pub(crate) lock_waits: LockWaits,
 }
 
@@ -79,6 +81,7 @@ impl Namespace {
             file_locks: FileLockTable::default(),
             truncation_deferrals: TruncationDeferrals::default(),
             min_domain_count: None,
+            down_data_servers: Vec::new(),
             lock_waits: LockWaits::default(),
         }
     }

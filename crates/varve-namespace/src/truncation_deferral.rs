@@ -13,8 +13,10 @@ const PAUSE_DIVISOR: u32 = 4;
 struct Deferral {
     start_time: MonotonicTime,
     end_time: MonotonicTime,
-    /// The client whose truncation the others are deferred for.
-    exempt_client: Option<ClientId>,
+    /// The first to ask for it.
+    client: ClientId,
+    /// The next truncation of `client` is accepted.
+    is_truncation: bool,
 }
 
 #[derive(Default)]
@@ -30,10 +32,11 @@ impl Deferral {
 }
 
 impl TruncationDeferrals {
+    /// Answers `FileHold::DeferTruncations` from `client`.
     pub(crate) fn defer_truncations(
         &mut self,
-        inode: InodeId,
-        exempt_client: Option<ClientId>,
+        (inode, client): (InodeId, ClientId),
+        is_truncation: bool,
         duration: Duration,
         now: MonotonicTime,
     ) {
@@ -43,14 +46,16 @@ impl TruncationDeferrals {
         }
         let end_time = now + duration.min(MAX_DURATION);
         match self.files.get_mut(&inode).filter(|deferral| !deferral.is_over(now)) {
-            None => drop(
-                self.files.insert(inode, Deferral { start_time: now, end_time, exempt_client }),
-            ),
+            None => {
+                let deferral = Deferral { start_time: now, end_time, client, is_truncation };
+                self.files.insert(inode, deferral);
+            }
             Some(deferral)
-                if now < deferral.end_time && exempt_client == deferral.exempt_client =>
+                if now < deferral.end_time && (!is_truncation || client == deferral.client) =>
             {
                 let max_time = deferral.start_time + MAX_DURATION;
                 deferral.end_time = end_time.clamp(deferral.end_time, max_time);
+                deferral.is_truncation |= is_truncation;
             }
             Some(_) => {}
         }
@@ -64,7 +69,7 @@ impl TruncationDeferrals {
         now: MonotonicTime,
     ) -> bool {
         let Some(deferral) = self.files.get_mut(&inode) else { return true };
-        if deferral.exempt_client == Some(client) {
+        if deferral.is_truncation && deferral.client == client {
             deferral.end_time = deferral.end_time.min(now);
         }
         now >= deferral.end_time

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttributeChanges, ClientId, CopyChange, CopyId, CopyVersions, DataCopy, DataEpoch, DataLayout,
-    DataStripe, FileGeneration, InlineContents, InodeId, LayoutProposal, LockRequest,
+    DataServerId, DataStripe, FileGeneration, InlineContents, InodeId, LayoutProposal, LockRequest,
     ObjectReference, RemovedCopy, Timestamp, Truncation, get_size_after_truncations,
 };
 
@@ -434,8 +434,9 @@ pub enum FileIntent {
 /// What a running call asks the file's home to wait for. The home does not store it durably.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileHold {
-    /// Extends the sender's pending append by one hold term. Gives `ESTALE` if it has expired.
-    RenewAppend,
+    /// Extends the sender's pending append, which waits for `server`, by one hold term. Gives
+    /// `ESTALE` if it has expired, or if only the sender cannot reach that server.
+    RenewAppend { server: DataServerId },
     /// Asks the home to refuse truncations for `duration`, because they keep restarting a call.
     /// With `is_truncation`, that call is the sender's own truncation, which is then accepted.
     DeferTruncations { duration: Duration, is_truncation: bool },

@@ -13,7 +13,7 @@ use varve_proto::{
 };
 
 use super::ledger::Ledger;
-use super::silence::Silence;
+use super::silence::{MAX_CHECK_GAP, Silence};
 use super::{DataConnectionId, DataDriver, DataEngineConfig};
 use crate::engine::Disconnection;
 use crate::{Cause, Error};
@@ -143,7 +143,15 @@ impl Link {
         driver.connect(self.id);
     }
 
+    /// Keeps a pause of this client, which shows as an overdue timer, from counting as an outage.
+    pub(super) fn discount_pause(&mut self, now: MonotonicTime) {
+        if now - self.get_next_deadline() >= MAX_CHECK_GAP {
+            self.disconnect_time = now;
+        }
+    }
+
     pub(super) fn handle_tick(&mut self, driver: &dyn DataDriver, now: MonotonicTime) {
+        self.discount_pause(now);
         if now < self.get_next_deadline() {
             return;
         }

@@ -13,7 +13,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const STALLED_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A longer gap between checks may be a pause of this client, whose replies are then unread.
-const MAX_CHECK_GAP: Duration = Duration::from_secs(1);
+pub(super) const MAX_CHECK_GAP: Duration = Duration::from_secs(1);
 
 /// The time for which requests have waited for a server without any message from it.
 #[derive(Clone, Copy)]
@@ -44,6 +44,7 @@ impl DataEngine {
         loop {
             let now = self.get_time();
             let deadline = self.update_link(server, |link| {
+                link.discount_pause(now);
                 let is_disconnected = link.get_status().is_err();
                 let silence = link.silence.filter(|it| now - it.check_time < MAX_CHECK_GAP);
                 let mut start_time = silence.map_or(now, |silence| silence.start_time);

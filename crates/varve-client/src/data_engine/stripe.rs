@@ -27,7 +27,7 @@ use super::{CopyError, CopyFailure, DataEngine, ObjectWrite, SpaceReservation};
 const COMPARISON_DELAYS: [Duration; 3] =
     [Duration::ZERO, Duration::from_millis(2), Duration::from_millis(10)];
 /// After this time, a read also goes to the next copy.
-const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(2500);
+const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(750);
 /// Whole units that one write transfers to one copy at a time.
 const MAX_CONCURRENT_UNIT_COUNT: usize = 4;
 

@@ -71,8 +71,8 @@ pub(crate) async fn fetch_uncommitted_writes(
     }
     let home = FileHome::new(client, attributes.node.get_inode())?;
     let state = match stat_file(home).await {
-        // The file has been removed and reclaimed since `attributes` were read.
-        Err(error) if error == Errno::ENOENT => return Ok(attributes),
+        // The file has been reclaimed since `attributes` were read, and their size may be too low.
+        Err(error) if error == Errno::ENOENT => return Err(Errno::ESTALE.into()),
         result => result?,
     };
     let contents = get_content_state(get_data(&state)?, home);

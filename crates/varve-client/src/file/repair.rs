@@ -22,8 +22,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
-    DataRepairStatus, DataSettings, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
-    ShardId,
+    DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId, QueueReason,
+    ReclaimBatch, ReclaimStep, ShardId,
 };
 
 use self::compare::{Throttle, VerifiedUnits};
@@ -44,6 +44,8 @@ pub trait ShardAccess {
     fn get_id(&self) -> ShardId;
     /// Returns once the store has every change that preceded the call.
     fn write_checkpoint(&self) -> impl Future<Output = io::Result<()>>;
+    /// Lets the appends that wait for `servers` keep their ranges.
+    fn publish_down_servers(&self, servers: Vec<DataServerId>);
     fn read_hold_clock(&self) -> impl Future<Output = io::Result<HoldClock>>;
     /// Returns the fewest failure domains of a stripe that has got two copies in one of them since
     /// the last call.
@@ -150,6 +152,9 @@ impl Worker<'_> {
             let servers = self.get_servers().refresh_view(&self.service.engine).await;
             if servers.settings != self.get_servers().settings {
                 shard.publish_settings(servers.settings.clone());
+            }
+            if servers.has_changed_since(&self.get_servers()) {
+                shard.publish_down_servers(servers.list_down_servers());
             }
             *self.servers.lock() = Arc::new(servers);
         }

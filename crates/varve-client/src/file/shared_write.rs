@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use varve_proto::{
-    ChangeOutput, DataChange, DataState, Errno, FileHold, MonotonicTime, ObjectRange, WriteSummary,
+    ChangeOutput, DataChange, DataCopy, DataState, Errno, FileHold, MonotonicTime, ObjectRange,
+    WriteSummary,
 };
 
 use super::open_file::OpenFile;
@@ -226,13 +227,23 @@ impl<'a> SharedWrite<'a> {
     }
 }
 
-/// Renews this client's pending append to `file`, and raises `expiry` with each renewal.
+/// Renews this client's pending append to `file` while a stripe has no usable server, and raises
+/// `expiry` with each renewal.
 async fn renew_append(file: &OpenFile, expiry: &AtomicU64) -> Infallible {
     loop {
         let term = file.service.get_hold_term();
         file.service.engine.sleep(term / 6).await;
+        let is_down = |copy: &DataCopy| {
+            !file.service.engine.get_status(copy.server).is_ok_and(|status| !status.is_stalled)
+        };
+        let data = file.get_data();
+        let mut stripes = data.layout.stripes.iter();
+        let Some(stripe) = stripes.find(|it| it.list_in_sync_copies().all(is_down)) else {
+            continue;
+        };
+        let hold = FileHold::RenewAppend { server: stripe.get_primary().server };
         let send_time = file.get_time();
-        let result = file.get_home(&file.client).hold_file(FileHold::RenewAppend).await;
+        let result = file.get_home(&file.client).hold_file(hold).await;
         // A restarted home also renews a reservation that had expired.
         if result.is_ok() && file.get_time().0 < expiry.load(Relaxed) {
             expiry.store((send_time + term).0, Relaxed);

@@ -1,23 +1,17 @@
 //! Keeps other clients' truncations from restarting one call without end.
 
-use std::time::Duration;
-
-use varve_proto::{DataEpoch, DataState, FileHold};
+use varve_proto::{DataEpoch, DataState, FileHold, MonotonicTime};
 
 use super::home::FileHome;
-
-/// The first deferral. Each further one is twice as long, up to the home's limit.
-const MIN_DEFERRAL: Duration = Duration::from_millis(20);
-const MAX_DOUBLING_COUNT: u32 = 8;
 
 /// Belongs to one retry loop.
 #[derive(Default)]
 pub(super) struct StarvationGuard {
     /// The loop is itself a truncation.
     is_truncation: bool,
-    /// That of the latest truncation in the previous attempt.
-    known_epoch: Option<DataEpoch>,
-    interruption_count: u32,
+    /// The time of the first attempt, and the epoch of the latest truncation in the previous one.
+    history: Option<(MonotonicTime, DataEpoch)>,
+    was_interrupted: bool,
 }
 
 impl StarvationGuard {
@@ -26,19 +20,20 @@ impl StarvationGuard {
     }
 
     /// Records an attempt on `data`, and returns whether a truncation has followed the previous one.
-    /// From the second such attempt on, the home defers truncations.
+    /// From the second such attempt on, the home defers truncations for twice the loop's age.
     pub(super) async fn record_attempt(&mut self, home: FileHome<'_>, data: &DataState) -> bool {
         let epoch = data.truncations.last().map(|it| it.epoch).unwrap_or_default();
-        if self.known_epoch.replace(epoch).is_none_or(|known_epoch| known_epoch == epoch) {
+        let get_time = || home.get_engine().get_time();
+        let (start_time, known_epoch) = self.history.get_or_insert_with(|| (get_time(), epoch));
+        if std::mem::replace(known_epoch, epoch) == epoch {
             return false;
         }
-        if let Some(doubling_count) = self.interruption_count.checked_sub(1) {
-            let duration = MIN_DEFERRAL * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
+        if std::mem::replace(&mut self.was_interrupted, true) {
+            let duration = 2 * (get_time() - *start_time);
             let hold = FileHold::DeferTruncations { duration, is_truncation: self.is_truncation };
             // After an error, the attempt merely has no protection.
             let _ = Box::pin(home.hold_file(hold)).await;
         }
-        self.interruption_count += 1;
         true
     }
 }

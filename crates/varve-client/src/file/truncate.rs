@@ -54,12 +54,12 @@ impl OpenFile {
         let mut write_tolerance = Duration::ZERO;
         let mut starvation_guard = StarvationGuard::for_truncation();
         let output = loop {
-            starvation_guard.record_attempt(home, &self.get_data()).await;
             match self.send_truncation(client, size, write_tolerance).await {
                 // The state is outdated, or another client has the exclusive lease.
                 Err(error) if error == Errno::ESTALE => {
                     // Continuous shared writes would refuse every attempt without a tolerance.
                     write_tolerance = 2 * (self.get_time() - start_time);
+                    starvation_guard.record_attempt(home, &self.get_data()).await;
                     self.gain_access(client, FileIntent::Write, deadline, |_, _| ()).await?;
                 }
                 Err(error) if error == Errno::EBUSY => {

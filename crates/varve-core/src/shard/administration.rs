@@ -2,8 +2,8 @@
 
 use varve_namespace::Action;
 use varve_proto::{
-    DataRepairStatus, DataSettings, HoldClock, InodeId, LogPosition, QueueReason, ReclaimBatch, ReclaimStep,
-    SessionId, ShardCounters, ShardId, ShardSet, ShardStatus,
+    DataRepairStatus, DataServerId, DataSettings, HoldClock, InodeId, LogPosition, QueueReason,
+    ReclaimBatch, ReclaimStep, SessionId, ShardCounters, ShardId, ShardSet, ShardStatus,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Effects, EngineRecord, Outcome, SettledRange};
@@ -150,6 +150,10 @@ impl ShardStateMachine {
         let status = attempt_repair(&mut self.context, action);
         self.run_ready_work();
         status
+    }
+
+    pub fn set_down_data_servers(&mut self, servers: Vec<DataServerId>) {
+        self.context.database.namespace.down_data_servers = servers;
     }
 
     pub fn read_hold_clock(&self) -> HoldClock {

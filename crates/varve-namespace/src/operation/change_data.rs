@@ -54,12 +54,19 @@ impl Namespace {
         hold: FileHold,
     ) -> Result<(), Errno> {
         match hold {
-            FileHold::RenewAppend => {
-                self.holds.try_extend_append(id, holder).then_some(()).ok_or(Errno::ESTALE)
+            FileHold::RenewAppend { server } => {
+                let is_renewed = self.down_data_servers.contains(&server)
+                    && self.holds.try_extend_append(id, holder);
+                is_renewed.then_some(()).ok_or(Errno::ESTALE)
             }
             FileHold::DeferTruncations { duration, is_truncation } => {
-                let (exempt_client, now) = (is_truncation.then_some(holder), self.holds.get_time());
-                self.truncation_deferrals.defer_truncations(id, exempt_client, duration, now);
+                let now = self.holds.get_time();
+                self.truncation_deferrals.defer_truncations(
+                    (id, holder),
+                    is_truncation,
+                    duration,
+                    now,
+                );
                 Ok(())
             }
         }

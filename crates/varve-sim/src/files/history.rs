@@ -22,8 +22,6 @@ pub(super) struct Handle {
 #[derive(Default)]
 pub(super) struct History {
     is_tracing: bool,
-    /// False if one stripe's time, from a faster clock, can hide a later write to another stripe.
-    has_ordered_times: bool,
     /// No node can lose writes or locks, because the others only read.
     has_sole_writer: bool,
     /// By client.
@@ -66,10 +64,8 @@ impl History {
     pub(super) fn new(config: &ClusterConfig, client_count: usize, has_sole_writer: bool) -> Self {
         let options = config.client_options[..client_count].iter();
         let has_unreachable_timeout = options.map(|it| it.unreachable_timeout.is_some()).collect();
-        let has_ordered_times = config.max_drift_ppm == 0 || config.data_server_count == 1;
         Self {
             is_tracing: config.is_tracing,
-            has_ordered_times,
             has_sole_writer,
             has_unreachable_timeout,
             ..Self::default()
@@ -183,12 +179,7 @@ impl History {
                 check_file_history(&calls).unwrap_or_else(|error| panic!("inode {inode}: {error}"));
             let modify_times = self.modify_times.borrow_mut().remove(&inode).unwrap_or_default();
 
-            check_modify_times(
-                inode,
-                &calls,
-                &Vec::from_iter(modify_times),
-                self.has_ordered_times,
-            );
+            check_modify_times(inode, &calls, &Vec::from_iter(modify_times));
             if report.eviction_count > 0 {
                 record_mark("lock_taken_from_silent_node");
             }
@@ -199,12 +190,7 @@ impl History {
 
 /// The time must differ between two stats that surround a change, and only then. That holds until
 /// the first failure or silence.
-fn check_modify_times(
-    inode: InodeId,
-    calls: &[FileCall],
-    stats: &[(usize, Timestamp)],
-    has_ordered_times: bool,
-) {
+fn check_modify_times(inode: InodeId, calls: &[FileCall], stats: &[(usize, Timestamp)]) {
     use FileOperation::{Append, Truncate, Write};
     let failures = calls.iter().filter(|call| !call.is_successful);
     let failure_time = failures.map(|call| call.start_time).min().unwrap_or(u64::MAX);
@@ -217,10 +203,9 @@ fn check_modify_times(
         let second = &calls[second_index];
         let end_time = first.end_time.max(second.end_time);
         let is_valid = if first_time == second_time {
-            !has_ordered_times
-                || !changes.iter().any(|change| {
-                    first.end_time < change.start_time && change.end_time < second.start_time
-                })
+            !changes.iter().any(|change| {
+                first.end_time < change.start_time && change.end_time < second.start_time
+            })
         } else {
             changes
                 .iter()

@@ -7,8 +7,8 @@ use futures::channel::oneshot;
 use varve_client::ShardAccess;
 use varve_core::{ShardStateMachine, scan_files, scan_queue};
 use varve_proto::{
-    DataRepairStatus, DataSettings, FilePage, FileState, HoldClock, InodeId, QueueReason, ReclaimBatch,
-    ReclaimStep, ShardId,
+    DataRepairStatus, DataServerId, DataSettings, FilePage, FileState, HoldClock, InodeId,
+    QueueReason, ReclaimBatch, ReclaimStep, ShardId,
 };
 
 use crate::cluster::Cluster;
@@ -77,6 +77,10 @@ impl ShardAccess for SimulatedShardAccess {
                 return Ok(());
             }
         }
+    }
+
+    fn publish_down_servers(&self, servers: Vec<DataServerId>) {
+        self.calls.borrow_mut().push(Box::new(move |shard| shard.set_down_data_servers(servers)));
     }
 
     async fn read_hold_clock(&self) -> io::Result<HoldClock> {

@@ -1,9 +1,8 @@
 //! Open files, locks and appends outlast every outage or silence that is shorter than the hold term.
 
 use std::rc::Rc;
-use std::time::Duration;
 
-use varve_client::{File, OpenOptions, run_reclaim_worker};
+use varve_client::{File, OpenOptions, run_reclaim_worker, run_repair_worker};
 use varve_proto::limits::{DEFAULT_HOLD_TERM, add_drift_margin};
 use varve_proto::{DataServerId, LockClass, LockMode, LockRequest};
 use varve_sim::{Cluster, ClusterConfig, DataFault, Fault, Machine, SimulatedShardAccess};
@@ -27,8 +26,8 @@ fn start_default_cluster() -> Cluster {
     cluster
 }
 
-/// Client 0 opens and unlinks `/file`. After `delay`, a reclaim worker starts on client 1.
-fn open_unlinked_file(delay: Duration) -> (Cluster, [Rc<File>; 1], Rc<SimulatedShardAccess>) {
+/// Client 0 opens and unlinks `/file`. Then a reclaim worker starts on client 1.
+fn open_unlinked_file() -> (Cluster, [Rc<File>; 1], Rc<SimulatedShardAccess>) {
     let mut cluster = start_default_cluster();
     let file = cluster.run_task(0, async |client| {
         let file = client.open("/file", OpenOptions::READ).await.unwrap();
@@ -37,19 +36,23 @@ fn open_unlinked_file(delay: Duration) -> (Cluster, [Rc<File>; 1], Rc<SimulatedS
     });
     let home = file.get_handle().inode.get_home();
     cluster.apply_fault(Fault::RequestCheckpoint(home.to_unreplicated_server()));
-    cluster.run_for(delay);
+    cluster.run_for(100 * MILLISECOND);
     let shard = Rc::new(SimulatedShardAccess::new(home));
     shard.serve_calls(&mut cluster);
     let worker_shard = shard.clone();
-    cluster.spawn_task(1, async move |client| run_reclaim_worker(&client, &*worker_shard).await);
+    cluster.spawn_task(1, async move |client| {
+        // Only the events of its client run the worker, and this starts the heartbeats.
+        client.get_data_server_statuses().await;
+        run_reclaim_worker(&client, &*worker_shard).await
+    });
     (cluster, [file], shard)
 }
 
 #[test]
 fn outage_of_the_home_does_not_count_towards_reclaiming_an_open_file() {
-    let (mut cluster, files, shard) = open_unlinked_file(SECOND);
+    let (mut cluster, files, shard) = open_unlinked_file();
     let home = files[0].get_handle().inode.get_home().to_unreplicated_server();
-    run_with_workers(&mut cluster, &shard, 100 * MILLISECOND);
+    run_with_workers(&mut cluster, &shard, 1500 * MILLISECOND);
     let (source, destination) = (Machine::Client(0), Machine::Server(home));
     let block_client = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
     cluster.apply_fault(block_client(true));
@@ -57,7 +60,7 @@ fn outage_of_the_home_does_not_count_towards_reclaiming_an_open_file() {
     cluster.run_for(2 * DEFAULT_HOLD_TERM);
     // The worker reaches the shard before the client does.
     cluster.apply_fault(Fault::ResumeServer(home));
-    run_with_workers(&mut cluster, &shard, 2 * SECOND);
+    run_with_workers(&mut cluster, &shard, 5 * SECOND);
     cluster.apply_fault(block_client(false));
     assert_eq!(read_bytes(&mut cluster, &files, 0), b"first");
 
@@ -72,7 +75,7 @@ fn outage_of_the_home_does_not_count_towards_reclaiming_an_open_file() {
 #[test]
 fn open_file_survives_a_pause_of_one_term_that_starts_at_any_time() {
     for delay_seconds in [0, 2, 10, 19] {
-        let (mut cluster, files, shard) = open_unlinked_file(SECOND);
+        let (mut cluster, files, shard) = open_unlinked_file();
         run_with_workers(&mut cluster, &shard, delay_seconds * SECOND);
         cluster.apply_fault(Fault::PauseClient(0));
         run_with_workers(&mut cluster, &shard, add_drift_margin(DEFAULT_HOLD_TERM) - SECOND);
@@ -114,11 +117,16 @@ fn shared_append_outlasts_a_long_outage_of_its_only_data_server() {
         let file = files[index].clone();
         cluster.run_task(index, async move |_| file.append(b"+").await.unwrap());
     }
+    let shard = Rc::new(SimulatedShardAccess::new(files[0].get_handle().inode.get_home()));
+    let worker_shard = shard.clone();
+    cluster.spawn_task(1, async move |client| {
+        run_repair_worker(&client, &*worker_shard, 600 * SECOND).await
+    });
     let crash = DataFault::Crash { loses_power: false, downtime: 5 * HOLD_TERM };
     cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
     let file = files[0].clone();
     let append = cluster.spawn_task(0, async move |_| file.append(b"!").await);
-    cluster.run_for(4 * HOLD_TERM);
+    run_with_workers(&mut cluster, &shard, 4 * HOLD_TERM);
     // This raises the generation, in which an expired reservation is void.
     let file = files[1].clone();
     let truncation = cluster.spawn_task(1, async move |_| file.truncate(20).await);

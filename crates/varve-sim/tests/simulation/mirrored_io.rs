@@ -7,8 +7,8 @@ use std::rc::Rc;
 use varve_client::{File, ShardAccess, run_repair_worker};
 use varve_proto::{
     AttributeChanges, CopyChange, DataChange, DataRepairStatus, DataServerId, DataSettings,
-    DataState, Errno, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep, STRIPE_UNIT_BYTES,
-    ShardId, Sharing, TimeChange,
+    DataState, Errno, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
+    STRIPE_UNIT_BYTES, ShardId, Sharing, TimeChange,
 };
 use varve_sim::{Cluster, DataFault, Fault, Machine, Task};
 
@@ -149,6 +149,8 @@ impl ShardAccess for SingleFileShard {
     async fn write_checkpoint(&self) -> io::Result<()> {
         Ok(())
     }
+
+    fn publish_down_servers(&self, _: Vec<DataServerId>) {}
 
     async fn read_hold_clock(&self) -> io::Result<HoldClock> {
         Ok(HoldClock::default())

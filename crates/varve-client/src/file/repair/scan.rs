@@ -58,6 +58,7 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
         let servers = worker.get_servers();
         // The scan finds the layouts from before these settings, and the shard refuses later ones.
         shard.publish_settings(servers.settings.clone());
+        shard.publish_down_servers(servers.list_down_servers());
         let mut scan = Scan { worker, counts: ScanCounts::default(), is_complete: true };
         let mut result =
             visit_files(worker, shard, async |files| scan.check_page(files).await).await;

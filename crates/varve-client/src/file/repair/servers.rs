@@ -116,6 +116,10 @@ impl ServerView {
         (0..self.states.len() as u16).map(DataServerId)
     }
 
+    pub(super) fn list_down_servers(&self) -> Vec<DataServerId> {
+        self.list_servers().filter(|server| self.get_status(*server).is_none()).collect()
+    }
+
     pub(super) fn list_conditions(&self) -> impl Iterator<Item = Condition> {
         self.list_servers().map(|server| self.get_condition(server))
     }
