@@ -87,7 +87,7 @@ impl<'a> Batch<'a> {
             copy_versions: CopyVersions::default(),
             layout_change: None,
             has_failed_stripe: false,
-            contents: state.plan_inline_commit(file.service.engine.get_config().inline_file_bytes),
+            contents: state.plan_inline_commit(file.service.get_inline_limit()),
             may_have_released: false,
         })
     }

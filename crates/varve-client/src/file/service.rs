@@ -94,6 +94,13 @@ impl DataService {
         super::placement::fetch_statuses(&self.engine).await
     }
 
+    /// Returns the largest size of an inline file. A cluster without data servers has none, since
+    /// such a file could never be write-shared or grow.
+    pub(super) fn get_inline_limit(&self) -> u64 {
+        let has_data_server = self.engine.get_driver().get_server_count() > 0;
+        if has_data_server { self.engine.get_config().inline_file_bytes } else { 0 }
+    }
+
     pub(super) fn get_hold_term(&self) -> Duration {
         self.engine.get_driver().get_hold_term()
     }

@@ -151,8 +151,7 @@ impl OpenFile {
     fn requires_layout(&self, data: &DataState, offset: Option<u64>, length: usize) -> bool {
         let size = self.state.lock().get_size();
         let end = size.max(offset.unwrap_or(size).saturating_add(length as u64));
-        data.layout.is_empty()
-            && (data.uses_objects(size) || end > self.service.engine.get_config().inline_file_bytes)
+        data.layout.is_empty() && (data.uses_objects(size) || end > self.service.get_inline_limit())
     }
 
     pub(super) async fn gain_write_access(
