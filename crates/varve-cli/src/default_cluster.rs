@@ -12,13 +12,20 @@ static OPERAND_MOUNTS: OnceLock<Vec<MountTableEntry>> = OnceLock::new();
 
 /// Finds the mounts of the operands among `arguments`. Commands that are built later have the default.
 pub(crate) fn record_operand_mounts(command: clap::Command, arguments: &[OsString]) {
-    let mounts = read_visible_mounts().unwrap_or_default();
-    if mounts.iter().all(|mount| mount.config_path.is_none()) {
+    let mut mounts = read_visible_mounts().unwrap_or_default();
+    if mounts.iter().all(|mount| mount.config_path.is_none() && !mount.is_automount) {
         return;
+    }
+    let operands = list_operands(command, arguments);
+    for operand in &operands {
+        if find_containing_mount(&mounts, operand).is_some_and(|mount| mount.is_automount) {
+            // Until it is mounted, the operand would be taken for a path from the cluster's root.
+            _ = operand.join(".").metadata();
+            mounts = read_visible_mounts().unwrap_or_default();
+        }
     }
     let find_mount =
         |path: &Path| find_containing_mount(&mounts, path).filter(|it| it.config_path.is_some());
-    let operands = list_operands(command, arguments);
     let mut found_mounts: Vec<_> = operands.iter().filter_map(|path| find_mount(path)).collect();
     if operands.is_empty() || found_mounts.len() < operands.len() {
         found_mounts.extend(std::env::current_dir().ok().and_then(|path| find_mount(&path)));

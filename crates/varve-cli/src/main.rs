@@ -6,6 +6,7 @@ mod copy;
 mod data_redundancy;
 mod data_replication;
 mod default_cluster;
+mod entry_access;
 mod file;
 mod fsck;
 mod growth;

@@ -3,19 +3,21 @@
 //! A relative path, and one that leads into a mount of the cluster, means what it means to the
 //! shell. Any other absolute path, and one with the prefix `varve:`, starts at the cluster's root.
 
+mod walk;
+
 use std::ffi::{OsStr, OsString};
 use std::fmt;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::Serialize;
 use varve_client::{Client, Error, Symlinks};
 use varve_cluster::{MountTableEntry, read_mount_table, read_visible_mounts};
-use varve_proto::limits::MAX_SYMLINK_DEPTH;
-use varve_proto::{DirectoryHandle, Errno, FileKind, Name, Node};
+use varve_proto::{Errno, FileKind, Node};
 
+use self::walk::{ARE_SYMLINKS_PROTECTED, Level, Walk};
+use crate::client::find_client_error;
 use crate::default_cluster::{find_containing_mount, is_same_cluster};
 use crate::text::VarvePath;
 
@@ -99,37 +101,32 @@ pub(crate) struct ResolvedOperand {
 }
 
 impl ResolvedOperand {
-    fn from_cluster_path(path: VarvePath) -> Self {
-        Self { path, local_path: None, is_mount_point: false }
+    /// Fails if this path from the cluster's root leads to nothing through an absolute symbolic
+    /// link. On a mount that link may well name a directory, so it must not be replaced.
+    pub(crate) async fn check_dangling_link(&self, client: &Client) -> anyhow::Result<()> {
+        if self.local_path.is_some() {
+            return Ok(());
+        }
+        let is_link = match client.resolve_path(&self.path, Symlinks::NoFollow).await {
+            Err(Error::Errno(_)) => false,
+            result => matches!(result?, Node::File(file) if file.kind == FileKind::Symlink),
+        };
+        let mut walk = Walk::from_cluster_root(client);
+        if is_link {
+            walk.follow_path(&self.path.0, Symlinks::Follow).await?;
+        }
+        ensure!(
+            !walk.has_followed_absolute_link,
+            "'{}' is an absolute symbolic link that leads to nothing from the cluster's root; use its path in a mount, or -T to replace it",
+            self.path
+        );
+        Ok(())
     }
 
     /// A mount point names its mount's root, and not that directory's entry in the cluster.
     pub(crate) fn get_entry_path(&self) -> VarvePath {
         if self.is_mount_point { self.path.join_name(b".") } else { self.path.clone() }
     }
-}
-
-/// One component of the local path that a walk has reached.
-#[derive(Default)]
-struct Level {
-    /// `None` outside the cluster.
-    cluster_path: Option<VarvePath>,
-    /// `None` if it is not known to be a directory of the cluster.
-    directory: Option<DirectoryHandle>,
-    is_read_only: bool,
-    /// `None` outside the cluster.
-    mount_id: Option<u64>,
-}
-
-struct Walk<'a> {
-    mounts: &'a [Mount],
-    client: &'a Client,
-    /// Without symbolic links.
-    local_path: PathBuf,
-    /// For `/` and each component of `local_path`.
-    levels: Vec<Level>,
-    has_entered_varve: bool,
-    symlink_count: usize,
 }
 
 impl OperandResolver {
@@ -259,28 +256,64 @@ impl OperandResolver {
         operand: &Operand,
         symlinks: Symlinks,
     ) -> anyhow::Result<ResolvedOperand> {
-        let text = match operand.0.0.strip_prefix(CLUSTER_PREFIX) {
-            Some([]) => return Ok(ResolvedOperand::from_cluster_path(VarvePath(b"/".into()))),
-            Some(text @ [b'/', ..]) => {
-                return Ok(ResolvedOperand::from_cluster_path(VarvePath(text.into())));
-            }
-            text => text.unwrap_or(&operand.0.0),
+        let Some(text) = operand.0.0.strip_prefix(CLUSTER_PREFIX) else {
+            return self.resolve_shell_path(client, &operand.0.0, symlinks).await;
         };
+        // A shell pattern such as `*` or `*/` gives these forms if a file has such a name.
+        if !text.starts_with(b"/") || text == b"/" && self.access == Access::Change {
+            ensure!(
+                !self.is_existing_shell_path(client, &operand.0.0).await?,
+                "the working directory has an entry '{operand}'; write './{operand}' for that entry, or a full path"
+            );
+        }
+        if !text.is_empty() && !text.starts_with(b"/") {
+            return self.resolve_shell_path(client, text, symlinks).await;
+        }
+        self.resolve_cluster_path(client, if text.is_empty() { b"/" } else { text }, symlinks).await
+    }
+
+    async fn is_existing_shell_path(&self, client: &Client, text: &[u8]) -> anyhow::Result<bool> {
+        let resolve_node = async {
+            let resolved = self
+                .with_read_access()
+                .resolve_shell_path(client, text, Symlinks::NoFollow)
+                .await?;
+            anyhow::Ok(client.resolve_path(resolved.path, Symlinks::NoFollow).await?)
+        };
+        match resolve_node.await {
+            Err(error) if find_client_error(&error).is_some_and(Error::is_retryable) => Err(error),
+            result => Ok(result.is_ok()),
+        }
+    }
+
+    async fn resolve_cluster_path(
+        &self,
+        client: &Client,
+        text: &[u8],
+        symlinks: Symlinks,
+    ) -> anyhow::Result<ResolvedOperand> {
+        if symlinks == Symlinks::Follow && *ARE_SYMLINKS_PROTECTED {
+            Walk::from_cluster_root(client).follow_path(text, symlinks).await?;
+        }
+        Ok(ResolvedOperand {
+            path: VarvePath(text.into()),
+            local_path: None,
+            is_mount_point: false,
+        })
+    }
+
+    async fn resolve_shell_path(
+        &self,
+        client: &Client,
+        text: &[u8],
+        symlinks: Symlinks,
+    ) -> anyhow::Result<ResolvedOperand> {
         let is_absolute = text.starts_with(b"/");
         if text.is_empty() || is_absolute && !self.mounts.iter().any(|mount| mount.is_varve) {
-            return self
-                .accept_bare_path(client, text)
-                .await
-                .map(ResolvedOperand::from_cluster_path);
+            self.check_bare_path(client, text).await?;
+            return self.resolve_cluster_path(client, text, symlinks).await;
         }
-        let mut walk = Walk {
-            mounts: &self.mounts,
-            client,
-            local_path: "/".into(),
-            levels: vec![Level::default()],
-            has_entered_varve: false,
-            symlink_count: 0,
-        };
+        let mut walk = Walk::from_local_root(client, &self.mounts);
         if !is_absolute {
             let directory = std::env::current_dir().context("the working directory has no path")?;
             walk.follow_path(directory.as_os_str().as_bytes(), Symlinks::Follow).await?;
@@ -289,10 +322,8 @@ impl OperandResolver {
         walk.follow_path(text, symlinks).await?;
         let Some(Level { cluster_path: Some(path), is_read_only, .. }) = walk.levels.pop() else {
             ensure!(is_absolute && !walk.has_entered_varve, OutsideCluster(walk.local_path));
-            return self
-                .accept_bare_path(client, text)
-                .await
-                .map(ResolvedOperand::from_cluster_path);
+            self.check_bare_path(client, text).await?;
+            return self.resolve_cluster_path(client, text, symlinks).await;
         };
         ensure!(!is_read_only || self.access == Access::Read, Error::from(Errno::EROFS));
         // These endings require a directory, and `.` and `..` name no entry.
@@ -305,144 +336,23 @@ impl OperandResolver {
         Ok(ResolvedOperand { path, local_path: Some(walk.local_path), is_mount_point })
     }
 
-    /// Takes an absolute path outside the mounts for one in the cluster, unless the user may mean
+    /// An absolute path outside the mounts is one in the cluster. This fails if the user may mean
     /// a local file. The root always exists in both places.
-    async fn accept_bare_path(&self, client: &Client, text: &[u8]) -> anyhow::Result<VarvePath> {
+    async fn check_bare_path(&self, client: &Client, text: &[u8]) -> anyhow::Result<()> {
         let (path, local_path) = (VarvePath(text.into()), Path::new(OsStr::from_bytes(text)));
         if self.access == Access::Read
             || local_path == Path::new("/")
             || local_path.symlink_metadata().is_err()
         {
-            return Ok(path);
+            return Ok(());
         }
         match client.resolve_path(&path, Symlinks::NoFollow).await {
             Ok(_) => bail!(
                 "'{path}' exists both on this machine and in the cluster; write 'varve:{path}' \
                  to change the one in the cluster"
             ),
-            Err(Error::Errno(_)) => Ok(path),
+            Err(Error::Errno(_)) => Ok(()),
             Err(error) => Err(error.into()),
         }
-    }
-}
-
-/// Appends the components of `path` to `stack`, so that the first is on top.
-fn push_components(path: &[u8], stack: &mut Vec<Vec<u8>>) {
-    let names = path.rsplit(|&byte| byte == b'/').filter(|name| !name.is_empty());
-    stack.extend(names.map(Vec::from));
-}
-
-impl Walk<'_> {
-    fn get_level(&self) -> &Level {
-        self.levels.last().expect("the root's level is never removed")
-    }
-
-    async fn follow_path(&mut self, path: &[u8], symlinks: Symlinks) -> anyhow::Result<()> {
-        let mut names = Vec::new();
-        push_components(path, &mut names);
-        while let Some(name) = names.pop() {
-            if name == b".." {
-                self.check_directory().await?;
-                self.leave_level();
-            } else if name != b"." {
-                let is_followed = !names.is_empty() || symlinks == Symlinks::Follow;
-                let Some(target) = self.enter_level(&name, is_followed).await? else { continue };
-                self.symlink_count += 1;
-                ensure!(self.symlink_count <= MAX_SYMLINK_DEPTH, Error::from(Errno::ELOOP));
-                self.leave_level();
-                while target.starts_with(b"/") && self.levels.len() > 1 {
-                    self.leave_level();
-                }
-                push_components(&target, &mut names);
-            }
-        }
-        Ok(())
-    }
-
-    fn leave_level(&mut self) {
-        if self.local_path.pop() {
-            self.levels.pop();
-        }
-    }
-
-    /// Returns the target if `name` is a symbolic link and `is_followed`. A name that cannot be
-    /// looked up stays in the path, so that the command creates it or reports the errno.
-    async fn enter_level(
-        &mut self,
-        name: &[u8],
-        is_followed: bool,
-    ) -> anyhow::Result<Option<Vec<u8>>> {
-        self.local_path.push(OsStr::from_bytes(name));
-        if let Some(mount) = self.mounts.iter().rfind(|mount| mount.mount_point == self.local_path)
-        {
-            self.enter_mount(mount).await?;
-            return Ok(None);
-        }
-        let parent = self.get_level().directory.filter(|_| is_followed);
-        let cluster_path = self.get_level().cluster_path.as_ref().map(|path| path.join_name(name));
-        let mut level = Level { cluster_path, directory: None, ..*self.get_level() };
-        let mut target = None;
-        if let Some(parent) = parent {
-            match self.client.lookup_at(parent, Name::new(name).map_err(Error::from)?).await {
-                Ok(Node::Directory(directory)) => level.directory = Some(directory),
-                Ok(Node::File(link)) if link.kind == FileKind::Symlink => {
-                    target = match self.client.readlink_of(link).await {
-                        // It was replaced after the lookup, which is therefore repeated.
-                        Err(Error::Errno(Errno::ENOENT)) => Some(name.into()),
-                        result => Some(result?),
-                    };
-                }
-                Ok(Node::File(_)) | Err(Error::Errno(_)) => {}
-                Err(error) => bail!(error),
-            }
-        } else if is_followed && level.cluster_path.is_none() {
-            target = self.local_path.read_link().ok().map(|path| path.into_os_string().into_vec());
-        }
-        self.levels.push(level);
-        Ok(target)
-    }
-
-    async fn enter_mount(&mut self, mount: &Mount) -> anyhow::Result<()> {
-        self.has_entered_varve |= mount.is_varve;
-        let Some(root) = &mount.cluster_root else {
-            self.levels.push(Level::default());
-            return Ok(());
-        };
-        let path = VarvePath(root.as_os_str().as_bytes().into());
-        let directory = Some(self.client.resolve_directory(&path).await?);
-        self.levels.push(Level {
-            cluster_path: Some(path),
-            directory,
-            is_read_only: mount.is_read_only,
-            mount_id: Some(mount.id),
-        });
-        self.check_same_directory(&mount.mount_point)
-    }
-
-    /// Fails as the kernel would at a `..` that follows a file or a missing name.
-    async fn check_directory(&self) -> Result<(), Error> {
-        if let Level { cluster_path: Some(path), directory: None, .. } = self.get_level() {
-            self.client.resolve_directory(path).await?;
-        }
-        Ok(())
-    }
-
-    /// The kernel keeps the old path of a working directory or a bind mount that another node has
-    /// moved or a mount has covered, and that path may now name another directory.
-    fn check_same_directory(&self, local_path: &Path) -> anyhow::Result<()> {
-        let Level { directory, mount_id: Some(mount_id), .. } = *self.get_level() else {
-            return Ok(());
-        };
-        let status =
-            statx(CWD, local_path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::MNT_ID)?;
-        let is_same = |directory: DirectoryHandle| {
-            directory == self.client.get_root() || directory.inode.0 == status.stx_ino
-        };
-        ensure!(
-            status.stx_mnt_id == mount_id && directory.is_some_and(is_same),
-            "the directory {:?} has been moved, or cannot be reached by that path",
-            self.local_path
-        );
-        Ok(())
     }
 }

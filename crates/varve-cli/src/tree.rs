@@ -30,6 +30,7 @@ use self::spool::ListingSpool;
 use self::visitor::Origin;
 pub(crate) use self::visitor::{Entry, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
+use crate::entry_access::is_searchable;
 use crate::operand::{Access, Operand, OperandResolver};
 use crate::text::VarvePath;
 
@@ -218,7 +219,7 @@ impl<V: Visitor> TreeWalker<V> {
     ) -> anyhow::Result<Vec<Arc<Directory>>> {
         let client = &self.workers[worker_index].client;
         let mut subdirectories = Vec::new();
-        match self.open_directory(client, directory.handle).await? {
+        match self.open_directory(client, &directory).await? {
             Ok(Listing::Small(entries)) => {
                 let _permit = self.entry_permits.acquire_many(entries.len() as u32).await?;
                 subdirectories = self.visit_entries(client, &directory, entries).await?;
@@ -242,10 +243,35 @@ impl<V: Visitor> TreeWalker<V> {
     async fn open_directory(
         &self,
         client: &Client,
-        handle: DirectoryHandle,
+        directory: &Directory,
     ) -> anyhow::Result<Result<Listing<'_>, Error>> {
-        let reader = match client.read_directory_of(handle).await {
+        let handle = directory.handle;
+        let open_reader = async {
+            if directory
+                .parent
+                .as_ref()
+                .is_some_and(|(parent, _)| !parent.is_searchable.load(Ordering::Relaxed))
+            {
+                return Err(Error::from(Errno::EACCES));
+            }
+            let reader = client.read_directory_of(handle).await?;
+            let is_searchable =
+                is_searchable(client, handle, reader.get_attributes().permissions).await?;
+            directory.is_searchable.store(is_searchable, Ordering::Relaxed);
+            Ok(reader)
+        };
+        let reader = match open_reader.await {
             Ok(reader) => reader,
+            // As with rm(1), an empty directory need not be readable.
+            Err(Error::Errno(Errno::EACCES))
+                if V::REMOVES_DIRECTORIES
+                    && client
+                        .get_attributes_of(Node::Directory(handle))
+                        .await
+                        .is_ok_and(|it| it.size == 0) =>
+            {
+                return Ok(Ok(Listing::Small(Vec::new())));
+            }
             Err(error) => return Ok(Err(error)),
         };
         if reader.get_attributes().size <= BATCH_ENTRY_COUNT as u64 {

@@ -100,6 +100,8 @@ pub(crate) struct Shared {
     pub(crate) engine: Arc<Engine>,
     /// Set by [`Client::attach_data_engine`].
     pub(crate) data_service: OnceLock<Arc<crate::file::DataService>>,
+    /// Set by a [`crate::Connector`] that can read the client credentials.
+    pub(crate) request_authority: OnceLock<crate::proxy::RequestAuthority>,
     pub(crate) backend: Box<dyn Backend>,
 }
 
@@ -140,6 +142,7 @@ impl Client {
         Self::from_shared(Arc::new(Shared {
             engine,
             data_service: OnceLock::new(),
+            request_authority: OnceLock::new(),
             backend: Box::new(backend),
         }))
     }

@@ -29,6 +29,7 @@ use crate::{Changed, Client, Error};
 pub struct Request {
     pub cluster_id: u64,
     pub id: RequestId,
+    /// The last groups may be a signature, which a submission removes.
     pub credentials: Credentials,
     pub change: Change,
 }
@@ -36,7 +37,11 @@ pub struct Request {
 impl Client {
     /// Reserves a request ID for `change` on its coordinator. Does not send the change.
     pub async fn prepare_request(&self, change: Change) -> Result<Request, Error> {
-        self.shared.backend.prepare_request(self, change).await
+        let request = self.shared.backend.prepare_request(self, change).await?;
+        Ok(match self.shared.request_authority.get() {
+            Some(authority) => authority.sign_request(request),
+            None => request,
+        })
     }
 
     pub(crate) fn create_request(&self, id: RequestId, change: Change) -> Request {
@@ -48,13 +53,16 @@ impl Client {
     /// shard had applied no submission when it refused this one.
     pub async fn submit_request(&self, request: &Request) -> Result<Changed, Error> {
         self.check_cluster(request)?;
+        let verified_request =
+            self.shared.request_authority.get().and_then(|it| it.verify_request(request));
+        let request = verified_request.as_ref().unwrap_or(request);
         if let Change::SetAttributes { node, .. } = request.change
             && let Ok(service) = self.get_data_service()
         {
             // A later commit of this client's writes would overwrite the time or the mode.
             Box::pin(service.sync_file(self, node.get_inode()))
                 .await
-                .map_err(Error::into_not_applied)?;
+                .map_err(Error::into_outcome_unknown)?;
         }
         let call = CallRequest::Submit { change: request.change.clone(), id: request.id };
         let client = self.with_credentials(request.credentials.clone());

@@ -17,6 +17,7 @@ use varve_proto::{Credentials, MetadataServerId, MonotonicTime, ShardSet};
 use self::socket::run_socket;
 use crate::data_transport::create_data_engine;
 use crate::engine::{Clock, DriverEvent, Engine, EngineConfig};
+use crate::proxy::RequestAuthority;
 use crate::{Client, ClientOptions};
 
 const ADDRESS_SEARCH_COUNT: u32 = 40;
@@ -38,6 +39,7 @@ impl Clock for BootClock {
 /// A cluster file with its client credentials loaded. It creates any number of independent clients.
 #[derive(Debug, Clone)]
 pub struct Connector {
+    request_authority: Option<RequestAuthority>,
     servers: Arc<ServerTable>,
     pub(crate) data_runtime: Option<tokio::runtime::Handle>,
 }
@@ -57,7 +59,12 @@ impl Connector {
     /// Presents the credentials of `role`. A server's machine may have only its own.
     pub fn with_role(config: ClusterConfig, role: Role) -> Result<Self, ClusterFileError> {
         let credentials = config.load_credentials(role)?;
-        Ok(Self { servers: ServerTable::new(config, credentials), data_runtime: None })
+        let request_authority = RequestAuthority::load_key(&config).ok();
+        Ok(Self {
+            request_authority,
+            servers: ServerTable::new(config, credentials),
+            data_runtime: None,
+        })
     }
 
     pub fn from_cluster_file(path: impl AsRef<Path>) -> Result<Self, ClusterFileError> {
@@ -104,6 +111,9 @@ impl Connector {
         let engine = Engine::new(config, BootClock);
         tokio::spawn(self.clone().drive_engine(engine.clone()));
         let client = Client::from_engine(engine).with_credentials(get_process_credentials());
+        if let Some(authority) = &self.request_authority {
+            client.shared.request_authority.get_or_init(|| authority.clone());
+        }
         client.attach_data_engine(create_data_engine(self, client.get_client_id(), options));
         client
     }

@@ -31,6 +31,8 @@ pub struct MountTableEntry {
     pub root: PathBuf,
     pub mount_point: PathBuf,
     pub is_read_only: bool,
+    /// A lookup below it may mount another file system.
+    pub is_automount: bool,
 }
 
 /// Returns the caller's mounts, also those that others cover.
@@ -85,10 +87,21 @@ fn parse_mount_line(line: &[u8]) -> Option<MountTableEntry> {
     let mount_point = unescape_field(fields.next()?);
     let mount_options = fields.next()?;
     fields.find(|field| field == b"-")?;
-    let is_varve = fields.next()? == b"fuse.varve";
+    let file_system_type = fields.next()?;
+    let (is_varve, is_automount) =
+        (file_system_type == b"fuse.varve", file_system_type == b"autofs");
     let config_path = fields.next().filter(|_| is_varve).map(unescape_field);
     let is_read_only = [mount_options, fields.next()?].iter().any(|it| it.starts_with(b"ro"));
-    Some(MountTableEntry { id, parent_id, device, config_path, root, mount_point, is_read_only })
+    Some(MountTableEntry {
+        id,
+        parent_id,
+        device,
+        config_path,
+        root,
+        mount_point,
+        is_read_only,
+        is_automount,
+    })
 }
 
 /// The kernel writes separators and backslashes as a backslash and three octal digits.
@@ -182,6 +195,7 @@ mod tests {
             root: "/project".into(),
             mount_point: "/m\\1".into(),
             is_read_only: true,
+            is_automount: false,
         };
         let line =
             br"31 20 0:40 /project /m\1341 ro,nodev shared:7 - fuse.varve /a\040b/cluster.toml rw";

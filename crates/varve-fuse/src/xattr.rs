@@ -75,8 +75,10 @@ pub(crate) async fn list_xattrs(
         let client = client.with_credentials(caller.read_primary_credentials()?);
         names = client.list_xattrs_of(node).await?;
     }
-    // A client of the library may have stored it, but `get_xattr` never returns it.
-    names.retain(|name| name != CAPABILITY_NAME);
+    // `get_xattr` never returns the first. An archiver must neither copy nor remove the others.
+    let unlisted_names =
+        [CAPABILITY_NAME, varve_proto::COPY_COUNT_XATTR, varve_proto::STRIPE_COUNT_XATTR];
+    names.retain(|name| !unlisted_names.contains(&name.as_slice()));
     Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
 }
 

@@ -1,18 +1,12 @@
-//! HMACs that make handles and saved requests unforgeable, without memory in the mount.
+//! HMACs that make handles unforgeable, without memory in the mount.
 //!
-//! Inode numbers can be guessed, and a handle bypasses the search permission of its ancestors. A
-//! guessed request ID could read or discard another user's result.
+//! Inode numbers can be guessed, and a handle bypasses the search permission of its ancestors.
 
 use ring::hmac::{self, HMAC_SHA256};
 use ring::rand::SystemRandom;
-use varve_client::Request;
 use varve_client::proxy::{Proof, ProxyCall};
 use varve_proto::codec::encode_value;
-use varve_proto::{DirectoryHandle, Errno, Node};
-
-/// A signature's length in the `u32` elements of `Credentials::groups`. It is appended to them so
-/// that `Request` keeps its stored format.
-const SIGNATURE_WORD_COUNT: usize = 8;
+use varve_proto::{DirectoryHandle, Node};
 
 /// Has a key per connection. A wrong proof ends the connection, so each key allows one guess.
 pub(crate) struct HandleAuthority {
@@ -40,31 +34,6 @@ impl HandleAuthority {
     pub(crate) fn create_proof(&self, node: &Node) -> Proof {
         let tag = hmac::sign(&self.key, &encode_value(node));
         *tag.as_ref().first_chunk().expect("a tag has 32 bytes")
-    }
-}
-
-/// Has the same key on all nodes, so a request can be submitted through any mount.
-pub(crate) struct RequestAuthority(hmac::Key);
-
-impl RequestAuthority {
-    pub(crate) fn new(cluster_secret: &[u8]) -> Self {
-        Self(hmac::Key::new(HMAC_SHA256, cluster_secret))
-    }
-
-    pub(crate) fn sign_request(&self, mut request: Request) -> Request {
-        let tag = hmac::sign(&self.0, &encode_value(&request));
-        let words = tag.as_ref().as_chunks().0.iter().copied().map(u32::from_le_bytes);
-        request.credentials.groups.extend(words);
-        request
-    }
-
-    /// Returns `request` without its signature. Fails with `EPERM` unless the user `uid` prepared it.
-    pub(crate) fn verify_request(&self, mut request: Request, uid: u32) -> Result<Request, Errno> {
-        let groups = &mut request.credentials.groups;
-        let group_count = groups.len().checked_sub(SIGNATURE_WORD_COUNT).ok_or(Errno::EPERM)?;
-        let tag: Vec<u8> = groups.drain(group_count..).flat_map(u32::to_le_bytes).collect();
-        hmac::verify(&self.0, &encode_value(&request), &tag).map_err(|_| Errno::EPERM)?;
-        if request.credentials.uid == uid { Ok(request) } else { Err(Errno::EPERM) }
     }
 }
 

@@ -6,7 +6,7 @@ use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 use varve_client::proxy::{ProxyCall, ProxyOutput, ProxyReply};
-use varve_client::{Client, Error, OpenOptions};
+use varve_client::{Client, Error, OpenOptions, Request};
 use varve_proto::{
     ACCESS_EXECUTE, Change, DataState, DirectoryHandle, Errno, ListingId, Name, Node, Query,
     QueryOutput, ShardSet,
@@ -83,6 +83,10 @@ impl<'a> Executor<'a> {
         let ProxyServer { connector, request_authority, .. } = self.server;
         let credentials = client.get_credentials();
         let timeout = client.get_timeout();
+        let verify_request = |request: &Request| {
+            let request = request_authority.verify_request(request);
+            request.filter(|request| request.credentials.uid == credentials.uid).ok_or(Errno::EPERM)
+        };
         Ok(match call {
             ProxyCall::Change(change) => {
                 if let Change::SetAttributes { node, .. } = &change {
@@ -151,14 +155,14 @@ impl<'a> Executor<'a> {
             ProxyCall::Prepare(change) => {
                 let request =
                     self.limits.prepare_request(connector, credentials.clone(), timeout, change);
-                ProxyOutput::Prepared(request_authority.sign_request(Box::pin(request).await?))
+                ProxyOutput::Prepared(Box::pin(request).await?)
             }
             ProxyCall::Submit(request) => {
-                let request = request_authority.verify_request(request, credentials.uid)?;
+                let request = verify_request(&request)?;
                 Box::pin(client.submit_request(&request)).await?.into()
             }
             ProxyCall::Acknowledge(request) => {
-                let request = request_authority.verify_request(request, credentials.uid)?;
+                let request = verify_request(&request)?;
                 Box::pin(self.limits.acknowledge_request(connector, timeout, &request)).await?;
                 ProxyOutput::Acknowledged
             }

@@ -14,14 +14,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use varve_client::proxy::{
     ClusterDescription, ConnectionRequest, MAX_REQUEST_BYTES, ProxyReply, ProxyRequest,
-    append_message,
+    RequestAuthority, append_message,
 };
 use varve_client::{Client, Connector, Error};
-use varve_net::{FrameDecoder, Role};
+use varve_net::FrameDecoder;
 use varve_proto::codec::decode_value;
 use varve_proto::{Credentials, Errno, InodeId};
 
-use crate::authority::RequestAuthority;
 use crate::executor::Executor;
 use crate::scope::Scope;
 use crate::user_limits::UserLimits;
@@ -57,9 +56,7 @@ impl ProxyServer {
         connector: Connector,
         write_listener: WriteListener,
     ) -> io::Result<Arc<Self>> {
-        let secret =
-            std::fs::read(connector.get_cluster_config().get_credentials_path(Role::Client))?;
-        let request_authority = RequestAuthority::new(&secret);
+        let request_authority = RequestAuthority::load_key(connector.get_cluster_config())?;
         let users = Mutex::default();
         Ok(Arc::new(Self { client, connector, request_authority, write_listener, users }))
     }

@@ -61,9 +61,12 @@ pub(super) fn import_trees(
         let resolved = resolver.resolve_inode(client, target, Symlinks::Follow).await;
         let resolved = resolved.with_context(|| target.to_string())?;
         let (mount_paths, target_path) =
-            (resolver.list_inner_mount_points(&resolved), resolved.path);
+            (resolver.list_inner_mount_points(&resolved), resolved.path.clone());
         let target_node = find_node(client, &target_path, Symlinks::Follow).await;
         let target_directory = match target_node.with_context(|| target.to_string())? {
+            None if !options.no_target_directory => {
+                resolved.check_dangling_link(client).await.map(|()| None)?
+            }
             Some(Node::Directory(directory)) => Some(directory),
             _ => None,
         };
@@ -109,7 +112,7 @@ pub(super) fn import_trees(
                 }
             }
         }
-        let importer = Importer::new(clients, options, descriptor_limit);
+        let importer = Importer::new(clients, resolver.clone(), options, descriptor_limit);
         for (&source, path) in sources.iter().zip(paths) {
             let result =
                 copy_operand(&importer, client, source, &path, path == target_path, options).await;

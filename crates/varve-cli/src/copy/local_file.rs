@@ -15,26 +15,30 @@ use rustix::fs::{
     CWD, FileType, Mode, OFlags, SeekFrom, getxattr, listxattr, openat, readlinkat, seek,
 };
 use rustix::io::Errno;
-use varve_proto::{NewFile, STRIPE_UNIT_BYTES};
+use varve_proto::{COPY_COUNT_XATTR, NewFile, STRIPE_COUNT_XATTR, STRIPE_UNIT_BYTES};
 
 /// Linux's limit on a value, and on the list of names.
 const MAX_XATTR_BYTES: usize = 64 << 10;
-/// Attributes that describe the source file system's own placement of a file.
-const PLACEMENT_XATTR_PREFIXES: [&[u8]; 8] = [
-    b"lustre.",
+/// Attributes that describe the source file system's own placement of a file, or an import.
+const PLACEMENT_XATTR_NAMES: [&[u8]; 9] = [
     b"trusted.link",
     b"trusted.lma",
     b"trusted.lmv",
     b"trusted.lov",
     b"trusted.som",
-    b"trusted.varve.",
-    b"user.varve.",
+    ADMINISTRATOR_MARKER_XATTR,
+    USER_MARKER_XATTR,
+    COPY_COUNT_XATTR,
+    STRIPE_COUNT_XATTR,
 ];
+const LUSTRE_XATTR_PREFIX: &[u8] = b"lustre.";
+pub(super) const ADMINISTRATOR_MARKER_XATTR: &[u8] = b"trusted.varve.import_source";
+pub(super) const USER_MARKER_XATTR: &[u8] = b"user.varve.import_source";
 
 pub(super) type Xattrs = Vec<(Vec<u8>, Vec<u8>)>;
 
 pub(super) fn is_placement_xattr(name: &[u8]) -> bool {
-    PLACEMENT_XATTR_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+    PLACEMENT_XATTR_NAMES.contains(&name) || name.starts_with(LUSTRE_XATTR_PREFIX)
 }
 
 /// Distinguishes an inode from all others, also from a later one with its number.

@@ -7,12 +7,15 @@ use clap::error::ErrorKind;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use varve_client::{Client, Error, Symlinks};
-use varve_proto::{Attributes, Errno, FileKind, MetadataServerId, Node, Timestamp};
+use varve_proto::{
+    Attributes, DirectoryHandle, Errno, FileKind, MetadataServerId, Name, Node, Timestamp,
+};
 
 use super::follow_operand;
 use super::layout::list_servers;
 use super::mode::format_mode;
 use crate::client::{ClientArgs, Failures, Worker};
+use crate::entry_access::{is_searchable, read_listed_attributes};
 use crate::operand::{Access, Operand, OperandResolver, apply_default_operand};
 use crate::text::{
     VarvePath, align_columns, append_record, describe_type, escape_bytes, format_time, write_stdout,
@@ -107,9 +110,8 @@ pub(super) fn run_ls(mut args: LsArgs) -> anyhow::Result<ExitCode> {
         "list",
         &args.paths,
         async |workers, resolver, path| {
-            let (entries, is_directory) =
-                list_path(&workers[0].client, resolver, &args, path).await?;
-            let has_heading = is_directory && args.paths.len() > 1 && !args.zero;
+            let (entries, directory) = list_path(&workers[0].client, resolver, &args, path).await?;
+            let has_heading = directory.is_some() && args.paths.len() > 1 && !args.zero;
             let mut output = Vec::new();
             if previous_has_heading
                 .replace(has_heading)
@@ -121,7 +123,21 @@ pub(super) fn run_ls(mut args: LsArgs) -> anyhow::Result<ExitCode> {
                 output.extend(format!("{path}:\n").bytes());
             }
             if args.long {
-                output.extend(format_long_listing(workers, entries).await?.bytes());
+                output.extend(
+                    match directory {
+                        Some(directory) => format_long_listing(workers, directory, entries).await?,
+                        None => {
+                            let client = &workers[0].client;
+                            let cluster_path =
+                                resolver.resolve_path(client, path, Symlinks::NoFollow).await?;
+                            align_columns(&format_row(
+                                &path.0.0,
+                                read_details(client, || client.lstat(&cluster_path)).await?,
+                            ))
+                        }
+                    }
+                    .bytes(),
+                );
             } else {
                 entries.iter().for_each(|(name, _)| append_record(name, args.zero, &mut output));
             }
@@ -132,13 +148,13 @@ pub(super) fn run_ls(mut args: LsArgs) -> anyhow::Result<ExitCode> {
 
 type NamedNode = (Vec<u8>, Node);
 
-/// Returns the sorted entries to show for `path`, and whether they are a directory's contents.
+/// Returns the sorted entries to show for `path`, and the directory if they are its contents.
 async fn list_path(
     client: &Client,
     resolver: &OperandResolver,
     args: &LsArgs,
     operand: &Operand,
-) -> anyhow::Result<(Vec<NamedNode>, bool)> {
+) -> anyhow::Result<(Vec<NamedNode>, Option<DirectoryHandle>)> {
     let path = resolver.resolve_path(client, operand, Symlinks::NoFollow).await?;
     let node = client.resolve_path(path, Symlinks::NoFollow).await?;
     let directory = match node {
@@ -152,9 +168,14 @@ async fn list_path(
         }
         Node::File(_) => None,
     };
-    let Some(directory) = directory else { return Ok((vec![(operand.0.0.clone(), node)], false)) };
+    let Some(directory) = directory else { return Ok((vec![(operand.0.0.clone(), node)], None)) };
 
-    let entries = client.read_directory_of(directory).await?.collect_entries().await?;
+    let reader = client.read_directory_of(directory).await?;
+    let permissions = reader.get_attributes().permissions;
+    let entries = reader.collect_entries().await?;
+    if args.long && !entries.is_empty() && !is_searchable(client, directory, permissions).await? {
+        bail!(Error::from(Errno::EACCES));
+    }
     let mut entries: Vec<_> = (entries.into_iter())
         .filter(|entry| args.all || args.almost_all || !entry.name.as_bytes().starts_with(b"."))
         .map(|entry| (entry.name.as_bytes().to_vec(), entry.node))
@@ -165,48 +186,73 @@ async fn list_path(
         entries.extend([(b".".into(), Node::Directory(directory)), (b"..".into(), parent)]);
     }
     entries.sort_unstable();
-    Ok((entries, true))
+    Ok((entries, Some(directory)))
 }
 
 async fn format_long_listing(
     workers: &[Worker],
+    directory: DirectoryHandle,
     entries: Vec<NamedNode>,
 ) -> anyhow::Result<String> {
     let batches = entries.chunks(BATCH_ENTRY_COUNT).zip(workers.iter().cycle());
     let tasks = stream::iter(batches).map(async |(batch, worker)| {
-        let task = worker.runtime.spawn(format_rows(worker.client.clone(), batch.to_vec()));
+        let task =
+            worker.runtime.spawn(format_rows(worker.client.clone(), directory, batch.to_vec()));
         anyhow::Ok(task.await??)
     });
     let rows: String = tasks.buffered(workers.len() * BATCHES_PER_WORKER).try_collect().await?;
     Ok(align_columns(&rows))
 }
 
-async fn format_rows(client: Client, entries: Vec<NamedNode>) -> Result<String, Error> {
-    let format_row = async |(name, node): NamedNode| {
-        let (attributes, target) = match read_details(&client, node).await {
-            // The file was removed after the listing's instant.
-            Err(Error::Errno(Errno::ENOENT)) => return Ok(String::new()),
-            result => result?,
+async fn format_rows(
+    client: Client,
+    directory: DirectoryHandle,
+    entries: Vec<NamedNode>,
+) -> Result<String, Error> {
+    let client = &client;
+    let read_row = |(name, node): NamedNode| async move {
+        let stat_name = || async {
+            // The errno is for `.` and `..`.
+            client.stat_at(directory, Name::new(&name).map_err(|_| Errno::ENOENT)?).await
         };
-        let Attributes { link_count, permissions, size, modify_time, .. } = attributes;
-        Ok::<_, Error>(format!(
-            "{}\t{link_count}\t{}\t{}\t{size}\t{}\t{}{}\n",
-            format_mode(&attributes),
-            permissions.uid,
-            permissions.gid,
-            format_time(modify_time),
-            escape_bytes(&name),
-            target.map_or(String::new(), |target| format!(" -> {target}"))
-        ))
+        match read_details(client, || read_listed_attributes(client, node, stat_name)).await {
+            // The name was removed after the listing's instant.
+            Err(Error::Errno(Errno::ENOENT)) => Ok(String::new()),
+            result => result.map(|details| format_row(&name, details)),
+        }
     };
-    Ok(try_join_all(entries.into_iter().map(format_row)).await?.concat())
+    Ok(try_join_all(entries.into_iter().map(read_row)).await?.concat())
 }
 
-async fn read_details(
+fn format_row(name: &[u8], (attributes, target): (Attributes, Option<VarvePath>)) -> String {
+    let Attributes { link_count, permissions, size, modify_time, .. } = attributes;
+    format!(
+        "{}\t{link_count}\t{}\t{}\t{size}\t{}\t{}{}\n",
+        format_mode(&attributes),
+        permissions.uid,
+        permissions.gid,
+        format_time(modify_time),
+        escape_bytes(name),
+        target.map_or(String::new(), |target| format!(" -> {target}"))
+    )
+}
+
+/// Returns the result of `stat_name`, and the contents of that inode if it is a symbolic link.
+async fn read_details<F: Future<Output = Result<Attributes, Error>>>(
     client: &Client,
-    node: Node,
+    stat_name: impl Fn() -> F,
 ) -> Result<(Attributes, Option<VarvePath>), Error> {
-    futures::try_join!(client.get_attributes_of(node), read_target(client, node))
+    let mut missing_node = None;
+    loop {
+        let attributes = stat_name().await?;
+        match read_target(client, attributes.node).await {
+            // A rename may have replaced the link.
+            Err(Error::Errno(Errno::ENOENT)) if missing_node != Some(attributes.node) => {
+                missing_node = Some(attributes.node)
+            }
+            result => return Ok((attributes, result?)),
+        }
+    }
 }
 
 async fn read_target(client: &Client, node: Node) -> Result<Option<VarvePath>, Error> {
@@ -226,15 +272,14 @@ pub(super) fn run_stat(args: StatArgs) -> anyhow::Result<ExitCode> {
         let client = &workers[0].client;
         let symlinks = if args.dereference { Symlinks::Follow } else { Symlinks::NoFollow };
         let cluster_path = resolver.resolve_path(client, path, symlinks).await?;
-        let attributes = if args.dereference {
-            client.stat(cluster_path).await?
-        } else {
-            client.lstat(cluster_path).await?
+        let stat_path = async || match args.dereference {
+            true => client.stat(&cluster_path).await,
+            false => client.lstat(&cluster_path).await,
         };
         let text = match &args.format {
-            Some(format) => expand_format(format, path, &attributes)?,
+            Some(format) => expand_format(format, path, &stat_path().await?)?,
             None => {
-                let target = read_target(client, attributes.node).await?;
+                let (attributes, target) = read_details(client, stat_path).await?;
                 let format_details = if args.json { format_json } else { format_text };
                 let home = attributes.node.get_inode().get_home();
                 format_details(

@@ -69,7 +69,7 @@ impl Operands {
             ensure!(self.sources.len() == 1, "-T takes one source");
             return resolver.resolve_entry(client, &self.destination).await;
         }
-        let destination = match resolver.resolve_path(client, &self.destination, symlinks).await {
+        let destination = match resolver.resolve_inode(client, &self.destination, symlinks).await {
             // A link to a file of another file system is replaced like any other link.
             Err(error)
                 if error.downcast_ref().is_some_and(|OutsideCluster(path)| !path.is_dir()) =>
@@ -77,8 +77,12 @@ impl Operands {
                 None
             }
             result => {
-                let path = result?;
-                find_node(client, &path, symlinks).await?.map(|node| (path, node))
+                let resolved = result?;
+                let node = find_node(client, &resolved.path, symlinks).await?;
+                if node.is_none() && symlinks == Symlinks::Follow {
+                    resolved.check_dangling_link(client).await?;
+                }
+                node.map(|node| (resolved.path, node))
             }
         };
         match destination {
@@ -173,25 +177,24 @@ async fn plan_link(
 ) -> anyhow::Result<Option<Change>> {
     let symlinks = if args.no_dereference { Symlinks::NoFollow } else { Symlinks::Follow };
     let target = args.operands.resolve_target(client, resolver, source, symlinks).await?;
-    let (change, source) = if args.symbolic {
-        let Operand(source) = source;
+    let (change, source_path) = if args.symbolic {
+        let contents = &source.0.0;
         ensure!(
-            !source.0.starts_with(CLUSTER_PREFIX),
+            !contents.starts_with(CLUSTER_PREFIX),
             "with -s, SOURCE is the link's contents, in which 'varve:' has no meaning"
         );
-        let file = NewFile::Symlink { target: source.0.clone() };
-        let create = PathChange::Create { path: &target.0, file, mode: 0o777 };
-        let mut linked_path = target.resolve_link_target(&source.0);
-        if args.force && source.0.starts_with(b"/") {
-            let result =
-                resolver.with_read_access().resolve_entry(client, &Operand(source.clone())).await;
-            linked_path = ignore_unresolvable(result)?.unwrap_or(linked_path);
-        }
-        (client.resolve_change(create).await?, linked_path)
+        let create = PathChange::Create {
+            path: &target.0,
+            file: NewFile::Symlink { target: contents.clone() },
+            mode: 0o777,
+        };
+        (client.resolve_change(create).await?, target.resolve_link_target(contents))
     } else {
-        let source = resolver.resolve_entry(client, source).await?;
-        let link = PathChange::Link { source: &source.0, target: &target.0 };
-        (client.resolve_change(link).await?, source)
+        let path = resolver.resolve_entry(client, source).await?;
+        (
+            client.resolve_change(PathChange::Link { source: &path.0, target: &target.0 }).await?,
+            path,
+        )
     };
     let (parent, name, link) = match change {
         Change::Link { file, parent, name } if args.force => (parent, name, NewLink::Hard(file)),
@@ -200,11 +203,25 @@ async fn plan_link(
         }
         change => return Ok(Some(change)),
     };
-    let source_entry =
-        ignore_unresolvable(client.resolve_parent(&source).await.map_err(Into::into))?;
-    let is_same = source_entry == Some((parent, name.clone()))
-        || args.symbolic && is_last_name(client, &target, &source).await?;
-    ensure!(!is_same, "they are the same file");
+    let mut source_paths = vec![source_path];
+    if args.symbolic {
+        // ln(1) also refuses what SOURCE leads to from the working directory.
+        let result =
+            resolver.with_read_access().resolve_path(client, source, Symlinks::Follow).await;
+        source_paths.extend(ignore_unresolvable(result)?);
+        if source.0.0.starts_with(b"/") {
+            source_paths.extend(ignore_unresolvable(
+                resolver.with_read_access().resolve_entry(client, source).await,
+            )?);
+        }
+    }
+    for path in source_paths {
+        let source_entry =
+            ignore_unresolvable(client.resolve_parent(&path).await.map_err(Into::into))?;
+        let is_same = source_entry == Some((parent, name.clone()))
+            || args.symbolic && is_last_name(client, &target, &path).await?;
+        ensure!(!is_same, "they are the same file");
+    }
     Ok(Some(Change::ReplaceWithLink { parent, name, link }))
 }
 

@@ -38,6 +38,8 @@ pub(crate) struct Directory {
     /// Unfinished subdirectories, plus one until this directory's own entries are visited.
     pub(super) pending_count: AtomicUsize,
     pub(super) has_failure: AtomicBool,
+    /// Without that permission, the handles in its listing must not be used.
+    pub(super) is_searchable: AtomicBool,
 }
 
 impl Directory {
@@ -71,6 +73,7 @@ impl Directory {
             tree,
             pending_count,
             has_failure,
+            is_searchable: true.into(),
         }
     }
 
@@ -120,7 +123,7 @@ impl Directory {
     }
 
     /// Paths are not stored, because their total size is quadratic in the depth.
-    pub(super) fn create_path(&self) -> VarvePath {
+    pub(crate) fn create_path(&self) -> VarvePath {
         let entries = self.iterate_ancestors().filter_map(|directory| directory.parent.as_ref());
         let mut names: Vec<_> = entries.map(|(_, name)| name.as_bytes()).collect();
         names.reverse();

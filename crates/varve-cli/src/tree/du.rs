@@ -65,6 +65,7 @@ struct Totals {
 struct UsageCounter(Mutex<Totals>);
 
 struct FileUsage {
+    inode: InodeId,
     size: u64,
     link_count: u32,
 }
@@ -82,18 +83,22 @@ impl Visitor for UsageCounter {
         if entry.node.is_directory() {
             return Ok(None);
         }
-        let attributes = client.get_attributes_of(entry.node).await?;
-        Ok(Some(FileUsage { size: attributes.size, link_count: attributes.link_count }))
+        let attributes = entry.read_attributes(client).await?;
+        Ok(Some(FileUsage {
+            inode: attributes.node.get_inode(),
+            size: attributes.size,
+            link_count: attributes.link_count,
+        }))
     }
 
     fn finish_batch(&self, outputs: Vec<(Entry<'_>, Self::Output)>) -> anyhow::Result<()> {
         let Totals { usage, linked_files } = &mut *self.0.lock();
-        for (entry, output) in outputs {
-            let Some(FileUsage { size, link_count }) = output else {
+        for (_, output) in outputs {
+            let Some(FileUsage { inode, size, link_count }) = output else {
                 usage.directory_count += 1;
                 continue;
             };
-            if link_count < 2 || linked_files.insert(entry.node.get_inode()) {
+            if link_count < 2 || linked_files.insert(inode) {
                 usage.file_count += 1;
                 usage.bytes = usage.bytes.saturating_add(size);
             }

@@ -192,16 +192,17 @@ impl Visitor for Finder {
             return Ok(None);
         }
         let shows_link_count = tsv && describe_type(entry.node).0 == 'f';
-        let mut link_count = None;
+        let (mut node, mut link_count) = (entry.node, None);
         if shows_link_count || filters.needs_attributes() {
-            let attributes = client.get_attributes_of(entry.node).await?;
+            let attributes = entry.read_attributes(client).await?;
             if !filters.matches_attributes(&attributes, self.now) {
                 return Ok(None);
             }
+            node = attributes.node;
             link_count = shows_link_count.then_some(attributes.link_count);
         }
         if delete {
-            Box::pin(entry.remove_name(client, Some(entry.node))).await?;
+            Box::pin(entry.remove_name(client, Some(node))).await?;
             // At once, because an error or a signal may end the batch. `finish_batch` reports a
             // closed stdout.
             _ = self.print_matches(vec![(entry, Some(Match { link_count }))]);

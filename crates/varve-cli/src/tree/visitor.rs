@@ -1,11 +1,14 @@
 //! The interface between the tree walker and the commands.
 
+use std::sync::atomic::Ordering;
+
 use varve_client::{Client, Error};
-use varve_proto::{Change, Errno, Name, Node};
+use varve_proto::{Attributes, Change, Errno, Name, Node};
 
 use super::directory::Directory;
+use crate::entry_access::read_listed_attributes;
 use crate::operand::Operand;
-use crate::text::VarvePath;
+use crate::text::{VarvePath, describe_type};
 
 /// What a visitor is called for.
 #[derive(Clone, Copy)]
@@ -49,6 +52,25 @@ impl Entry<'_> {
                 parent_path.get_or_insert_with(|| parent.create_path()).join_name(name.as_bytes())
             }
         }
+    }
+
+    /// Reads the inode that has the name now. If that is of another type, gives `ENOENT`.
+    pub(crate) async fn read_attributes(&self, client: &Client) -> Result<Attributes, Error> {
+        if let Origin::Listing(parent, _) = self.origin
+            && !parent.is_searchable.load(Ordering::Relaxed)
+        {
+            return Err(Errno::EACCES.into());
+        }
+        let origin = self.origin;
+        let stat_name = move || async move {
+            match origin {
+                Origin::Operand(_, path) => client.lstat(path).await,
+                Origin::Listing(parent, name) => client.stat_at(parent.handle, name.clone()).await,
+            }
+        };
+        let attributes = read_listed_attributes(client, self.node, stat_name).await?;
+        let has_same_type = describe_type(attributes.node) == describe_type(self.node);
+        if has_same_type { Ok(attributes) } else { Err(Errno::ENOENT.into()) }
     }
 
     /// Removes the entry if it names `expected_node`, or with `None` any file. Otherwise gives `ENOENT`.

@@ -7,6 +7,7 @@ mod file_commands;
 mod formats;
 mod import;
 mod import_races;
+mod links;
 mod main_job;
 mod monitoring;
 mod mount_table;

@@ -11,7 +11,11 @@ use crate::support::PROGRAM;
 const INITIAL_TREE: &str = "/ /output /output/keep /project /project/output /project/output/result";
 
 /// Runs `script` in `directory`, in a mount namespace of its own. `$0` is the program.
-fn run_in_namespace(cluster: &TestCluster, directory: &Path, script: &str) -> CommandOutput {
+pub(crate) fn run_in_namespace(
+    cluster: &TestCluster,
+    directory: &Path,
+    script: &str,
+) -> CommandOutput {
     let mut command = Command::new("unshare");
     command.args(["--mount", "sh", "-ec", script, PROGRAM]).current_dir(directory);
     CommandOutput::capture(command.env("VARVE_CONFIG", cluster.get_config_path()))
@@ -82,5 +86,16 @@ fn root_of_a_bind_mount_is_neither_moved_nor_removed() {
     assert_eq!(
         run_in_namespace(&cluster, mount.parent().unwrap(), script).stdout,
         "bound\noutput\nproject\n"
+    );
+}
+
+#[test]
+fn bind_mount_of_a_file_is_read() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    let script =
+        "echo data > mount/input; touch bound; mount --bind mount/input bound; $0 cat bound";
+    assert_eq!(
+        run_in_namespace(&cluster, mount.parent().unwrap(), script).expect_success(),
+        "data\n"
     );
 }

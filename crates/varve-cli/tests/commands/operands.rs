@@ -25,7 +25,11 @@ pub(crate) fn start_mounted_cluster() -> Option<(TestCluster, PathBuf)> {
     })
 }
 
-fn run_in_directory(cluster: &TestCluster, directory: &Path, line: &str) -> CommandOutput {
+pub(crate) fn run_in_directory(
+    cluster: &TestCluster,
+    directory: &Path,
+    line: &str,
+) -> CommandOutput {
     CommandOutput::capture(cluster.create_command().args(line.split(' ')).current_dir(directory))
 }
 

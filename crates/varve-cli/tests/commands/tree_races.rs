@@ -162,3 +162,31 @@ fn find_waits_for_its_reader_for_longer_than_its_timeout() {
     std::thread::sleep(Duration::from_secs(12));
     assert_eq!(find.wait_for_output().expect_success().lines().count(), 600 * 30);
 }
+
+#[test]
+fn name_that_a_job_keeps_replacing_is_always_shown_with_a_link() {
+    let cluster = start_cluster();
+    run_lines(&cluster, &["mkdir /run", "ln -s a /run/latest"]);
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            for _ in 0..25 {
+                for line in ["ls -l /run", "find /run --max-size 1", "stat /run/latest"] {
+                    let output = run_line(&cluster, line).expect_success();
+                    assert!(
+                        output.contains("latest") && !output.contains("rwx  0"),
+                        "{line}: {output}"
+                    );
+                }
+            }
+        });
+        run_with_client(&cluster, async |client| {
+            while !reader.is_finished() {
+                let replace_link = async |index| {
+                    client.symlink("a", format!("/run/.{index}")).await?;
+                    client.rename(format!("/run/.{index}"), "/run/latest").await
+                };
+                try_join_all((0..4).map(replace_link)).await.unwrap();
+            }
+        });
+    });
+}

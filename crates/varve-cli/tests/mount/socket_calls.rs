@@ -5,13 +5,14 @@ use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
-use varve_client::{Client, ClientOptions, Connector, OpenOptions, Symlinks};
+use varve_client::{Client, ClientOptions, Connector, Error, OpenOptions, PathChange, Symlinks};
 use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{TestCluster, wait_until};
-use varve_proto::{AttributeChanges, Credentials, Errno, TimeChange, Timestamp};
+use varve_proto::{AttributeChanges, Credentials, Errno, MetadataServerId, TimeChange, Timestamp};
 
 use crate::fixture::MountedCluster;
 use crate::local_access::{run_with_client, start_accessible_mounts};
+use crate::permissions::{NON_MEMBER, expect_denial};
 use crate::watches::run_as_user;
 
 fn create_runtime() -> tokio::runtime::Runtime {
@@ -124,4 +125,61 @@ fn process_that_reads_no_replies_blocks_no_file() {
         wait_until("another process appends to the file", || writer.is_finished());
         writer.join().unwrap().unwrap();
     }
+}
+
+#[test]
+fn saved_request_gives_its_result_on_the_other_route() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_script("touch a b");
+    run_with_client(&mounts.first, async |proxied| {
+        let direct = Client::from_cluster_file(mounts.cluster.get_config_path()).unwrap();
+        for (path, first, second) in [(b"/a", &proxied, &direct), (b"/b", &direct, &proxied)] {
+            let change = first.resolve_change(PathChange::Unlink { path }).await.unwrap();
+            let request = first.prepare_request(change).await.unwrap();
+            let changed = first.submit_request(&request).await.unwrap();
+            assert_eq!(second.submit_request(&request).await, Ok(changed));
+        }
+        direct.close().await;
+    });
+}
+
+#[test]
+fn saved_request_that_waits_for_its_users_share_has_an_unknown_outcome() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.cluster.run_successfully(["mkdir", "--servers", "3", "varve:/dead"]);
+    mounts.run_script("touch dead/file");
+    run_with_client(&mounts.first, async |client| {
+        let change =
+            client.resolve_change(PathChange::Unlink { path: b"/dead/file" }).await.unwrap();
+        let request = client.prepare_request(change.clone()).await.unwrap();
+        client.submit_request(&request).await.unwrap();
+        mounts.cluster.kill_server(MetadataServerId(3)).unwrap();
+        let (waiting_client, hurried_client) =
+            (client.with_timeout(None), client.with_timeout(Duration::from_secs(1)));
+        let calls =
+            (0..varve_client::proxy::MAX_CALL_COUNT).map(|_| waiting_client.change(change.clone()));
+        let submission = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            hurried_client.submit_request(&request).await
+        };
+        tokio::select! {
+            _ = futures::future::join_all(calls) => panic!("calls to the dead server ended"),
+            result = submission => assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}"),
+        }
+    });
+}
+
+#[test]
+fn commands_with_credentials_need_search_permission_as_those_on_the_socket_do() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script(&format!(
+        r#"install {} "$LOCAL"; chmod 644 {:?}/client.pem; mkdir -m 744 closed; mkdir -m 777 closed/run
+        touch closed/run/result closed/file; install -d -o 1002 own; install -d -o 1002 -m 0 own/empty"#,
+        env!("CARGO_BIN_EXE_varve"),
+        mounts.cluster.get_directory()
+    ));
+    for line in ["find closed --delete", "find closed", "du closed", "ls -l closed"] {
+        expect_denial(&mounts, NON_MEMBER, &format!("$LOCAL/varve {line}"), "Permission denied");
+    }
+    mounts.run_script(&format!("test -e closed/run/result; {NON_MEMBER} $LOCAL/varve rm -r own"));
 }

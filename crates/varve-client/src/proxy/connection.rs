@@ -169,7 +169,13 @@ impl ProxyConnection {
         }
         let shard = call.get_shard();
         let server = client.get_engine().get_leader(shard);
-        let create_refusal = || Error::NotApplied { server, shard, cause: Cause::Unavailable };
+        let create_refusal = || match call {
+            // An earlier submission may have been applied.
+            ProxyCall::Submit(_) => {
+                Error::OutcomeUnknown { server, shard, cause: Cause::Unavailable }
+            }
+            _ => Error::NotApplied { server, shard, cause: Cause::Unavailable },
+        };
         let acquisition =
             tokio::time::timeout(deadline - BootClock.get_time(), self.acquire_permit(&call));
         let _permit = acquisition.await.map_err(|_| create_refusal())?;

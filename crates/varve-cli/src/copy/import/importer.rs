@@ -15,7 +15,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinSet;
 use varve_client::{Client, Error};
-use varve_proto::{Attributes, Change, DirectoryHandle, Errno, FileHandle, InodeId, NewLink, Node};
+use varve_proto::{
+    Attributes, Change, DirectoryHandle, Errno, FileHandle, InodeId, NewFile, NewLink, Node,
+};
 
 use super::ImportOptions;
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
@@ -24,6 +26,7 @@ use super::target::{TEMPORARY_PREFIX, Target};
 use crate::client::{Failures, Worker, find_client_error};
 use crate::copy::local_file::InodeIdentity;
 use crate::file::remove::Remover;
+use crate::operand::OperandResolver;
 use crate::tree::{Directory, TreeWalker, create_progress_bar};
 
 /// Files in progress. Each holds up to two descriptors, as does a directory.
@@ -36,6 +39,7 @@ type LinkedCopy = (InodeVersion, Arc<OnceCell<FileHandle>>);
 
 pub(super) struct Importer {
     clients: Vec<Client>,
+    resolver: OperandResolver,
     options: ImportOptions,
     task_count: AtomicUsize,
     file_permits: Arc<Semaphore>,
@@ -52,6 +56,7 @@ pub(super) struct Importer {
 impl Importer {
     pub(super) fn new(
         clients: &[Client],
+        resolver: OperandResolver,
         options: ImportOptions,
         descriptor_limit: usize,
     ) -> Arc<Self> {
@@ -61,6 +66,7 @@ impl Importer {
         let workers: Vec<_> = clients.iter().map(create_worker).collect();
         Arc::new(Self {
             clients: clients.into(),
+            resolver,
             options,
             task_count: AtomicUsize::new(0),
             file_permits: Arc::new(Semaphore::new((descriptor_limit / 8).clamp(1, MAX_FILE_COUNT))),
@@ -121,6 +127,13 @@ impl Importer {
             )
             .await?;
             return self.finish_directory(source, directory, has_old_directory).await;
+        }
+        if let (Some(NewFile::Symlink { target: contents }), Some(_)) =
+            (&source.special_file, target.old_node)
+        {
+            let is_same =
+                target.is_reached_by_link(client, &self.resolver, &source.path, contents).await?;
+            ensure!(!is_same, "it is a symbolic link to its own copy, which it would replace");
         }
         if has_old_directory {
             self.remove_entry(&target).await?;

@@ -13,6 +13,7 @@ use varve_proto::{
 };
 
 use super::target::create_temporary_name;
+use crate::copy::local_file::{ADMINISTRATOR_MARKER_XATTR, USER_MARKER_XATTR};
 use crate::text::print_diagnostic;
 
 const OWNER_WRITE_BIT: u16 = 0o200;
@@ -24,11 +25,7 @@ fn is_administrator(client: &Client) -> bool {
 
 /// Root gives the copy to the source's owner, who can set any `user.` attribute.
 fn get_xattr_name(client: &Client) -> &'static [u8] {
-    if is_administrator(client) {
-        b"trusted.varve.import_source"
-    } else {
-        b"user.varve.import_source"
-    }
+    if is_administrator(client) { ADMINISTRATOR_MARKER_XATTR } else { USER_MARKER_XATTR }
 }
 
 /// Returns the marker of a command with `--delete` if `has_delete`.

@@ -1,15 +1,18 @@
 //! One name in the cluster that is to become a copy.
 
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
-use varve_client::{Client, Error};
+use varve_client::{Client, Error, Symlinks};
 use varve_proto::{
-    AttributeChanges, Attributes, DirectoryHandle, Errno, FileHandle, LayoutRequest, Name, Node,
-    Permissions,
+    AttributeChanges, Attributes, DirectoryHandle, Errno, FileHandle, FileKind, LayoutRequest,
+    Name, Node, Permissions,
 };
 
+use super::is_within;
 use crate::client::find_client_error;
+use crate::operand::OperandResolver;
 use crate::tree::Directory;
 
 /// Starts the name of a file that is being written, and will then replace an outdated copy.
@@ -36,6 +39,32 @@ impl Target {
             result => Some(result?),
         };
         Ok(())
+    }
+
+    /// Returns whether the local symbolic link `path` with `contents` leads to the old node, or into it.
+    pub(super) async fn is_reached_by_link(
+        &self,
+        client: &Client,
+        resolver: &OperandResolver,
+        path: &Path,
+        contents: &[u8],
+    ) -> anyhow::Result<bool> {
+        if matches!(self.old_node, Some(Node::File(file)) if file.kind == FileKind::Symlink) {
+            return Ok(false);
+        }
+        let own_path = self.parent.create_path().join_name(self.name.as_bytes());
+        if !path.exists() {
+            // This machine may lack the mount that the link leads into.
+            return Ok(contents.starts_with(b"/") && contents.ends_with(&own_path.0));
+        }
+        for linked_path in resolver.list_mounted_paths(client, path).await? {
+            if Some(client.resolve_path(&linked_path, Symlinks::NoFollow).await?) == self.old_node
+                || is_within(client, &linked_path, &own_path).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Leaves the name alone if it has been given to another inode.

@@ -1,0 +1,122 @@
+//! Symbolic links and special names of files and attributes, which must not redirect a command.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use varve_cluster::testing::require_root;
+
+use crate::import::run_script;
+use crate::mount_table::run_in_namespace;
+use crate::operands::{assert_tree, run_in_directory, start_mounted_cluster};
+use crate::support::{run_line, run_lines};
+
+#[test]
+fn forced_symbolic_link_never_replaces_the_file_that_its_source_names() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    symlink("../output/keep", mount.join("project/keep")).unwrap();
+    symlink(mount.join("output/keep"), mount.join("keep")).unwrap();
+    for source in ["output/keep", "~/project/keep", "~/keep"] {
+        let line = format!("ln -sf {} output/", source.replace('~', mount.to_str().unwrap()));
+        run_in_directory(&cluster, &mount, &line).expect_failure(1, &["same file"]);
+    }
+    assert!(!mount.join("output/keep").is_symlink());
+}
+
+#[test]
+fn absolute_link_that_dangles_from_the_clusters_root_is_replaced_only_on_request() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    symlink(mount.join("project"), mount.join("absolute")).unwrap();
+    run_lines(&cluster, &["ln -s absolute/output /indirect", "ln -s purged /relative"]);
+    for line in ["mv /output/keep", "ln -f /output/keep", "ln -sf run", "cp -a /dev/null"] {
+        for destination in ["varve:/absolute", "varve:/indirect"] {
+            run_line(&cluster, &format!("{line} {destination}"))
+                .expect_failure(1, &["absolute symbolic link"]);
+        }
+    }
+    run_lines(
+        &cluster,
+        &[
+            "ln -sf run varve:/relative",
+            "ln -sfn run varve:/indirect",
+            "mv -T /output/keep varve:/absolute",
+        ],
+    );
+}
+
+#[test]
+fn import_keeps_a_copy_that_its_source_has_become_a_link_to() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    let directory = mount.parent().unwrap();
+    run_script(
+        directory,
+        "mkdir -p tree/run; for name in file remote other run/file; do echo data > tree/$name; done",
+    );
+    let run_import = || run_in_directory(&cluster, directory, "cp -aT --delete tree varve:/copy");
+    run_import().expect_success();
+    run_script(
+        directory,
+        "cd tree; rm -r *; ln -s ../mount/copy/file ../mount/copy/run .
+        ln -s /not-mounted-here/copy/remote .; ln -s file other",
+    );
+    run_import().expect_failure(1, &["tree/file", "tree/run", "tree/remote", "its own copy"]);
+    assert_eq!(
+        run_line(&cluster, "cat /copy/file /copy/remote /copy/run/file").expect_success(),
+        "data\n".repeat(3)
+    );
+}
+
+#[test]
+fn import_keeps_attributes_whose_names_only_start_like_those_of_layouts() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    let directory = mount.parent().unwrap();
+    run_script(
+        directory,
+        "touch file; for name in trusted.link trusted.link_target user.varve.depth; do setfattr -n $name -v 1 file; done",
+    );
+    run_in_directory(&cluster, directory, "cp -a file varve:/").expect_success();
+    assert_eq!(
+        run_script(&mount, "getfattr -m - file"),
+        "# file: file\ntrusted.link_target\nuser.varve.depth\n\n"
+    );
+}
+
+#[test]
+fn names_that_start_with_the_cluster_prefix_select_no_other_path() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    let directory = mount.join("output");
+    fs::create_dir(directory.join("varve:")).unwrap();
+    fs::write(directory.join("varve:keep"), "").unwrap();
+    for line in ["find varve: --delete", "find varve:/ --delete", "rm varve:keep"] {
+        run_in_directory(&cluster, &directory, line).expect_failure(1, &["write './varve:"]);
+    }
+    run_in_directory(&cluster, &directory, "rm -r ./varve: ./varve:keep").expect_success();
+    assert_tree(&cluster, "/ /output /output/keep /project /project/output /project/output/result");
+}
+
+#[test]
+fn another_users_link_in_a_shared_directory_is_not_followed_if_the_kernel_would_refuse() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    run_script(
+        &mount,
+        "ln -s output/keep own; ln -s output/keep foreign; chown -h 1234 foreign; echo 1 > ../setting",
+    );
+    // Only this namespace sees the setting.
+    let run_command = |line: &str| {
+        let script = format!("mount --bind ../setting /proc/sys/fs/protected_symlinks; $0 {line}");
+        run_in_namespace(&cluster, &mount, &script)
+    };
+    for line in ["chown 1234 foreign", "chmod 666 varve:/foreign", "cp /dev/null varve:/foreign"] {
+        run_command(line).expect_failure(1, &["EACCES"]);
+    }
+    run_command("chmod 600 own varve:/own").expect_success();
+    run_command("rm foreign").expect_success();
+}
+
+#[test]
+fn archiver_does_not_see_the_data_layout_of_a_directory() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    run_lines(&cluster, &["layout /output --set-data-replicas 1 --set-data-stripe-count 1"]);
+    let script =
+        "getfattr -m - output; getfattr --only-values -n user.varve.data_replica_count output";
+    assert_eq!(run_script(&mount, script), "1");
+}
