@@ -29,6 +29,11 @@ pub(crate) enum CallHandle {
 /// without a comment implement the method of [`Client`] with that name.
 #[async_trait]
 pub(crate) trait Backend: Send + Sync {
+    /// Returns whether a mount's process runs the calls.
+    fn is_proxied(&self) -> bool {
+        false
+    }
+
     /// Starts a change or a query.
     fn start_call(
         &self,

@@ -5,6 +5,7 @@ use varve_proto::{Change, Credentials, RequestId};
 
 use crate::engine::{CallRequest, CallResponse};
 use crate::file::finish_attribute_change;
+use crate::proxy::request_authority::remove_signature;
 use crate::{Changed, Client, Error};
 
 /// A change with its request ID. Any process can submit it any number of times: it is applied at
@@ -53,9 +54,6 @@ impl Client {
     /// shard had applied no submission when it refused this one.
     pub async fn submit_request(&self, request: &Request) -> Result<Changed, Error> {
         self.check_cluster(request)?;
-        let verified_request =
-            self.shared.request_authority.get().and_then(|it| it.verify_request(request));
-        let request = verified_request.as_ref().unwrap_or(request);
         if let Change::SetAttributes { node, .. } = request.change
             && let Ok(service) = self.get_data_service()
         {
@@ -65,7 +63,11 @@ impl Client {
                 .map_err(Error::into_outcome_unknown)?;
         }
         let call = CallRequest::Submit { change: request.change.clone(), id: request.id };
-        let client = self.with_credentials(request.credentials.clone());
+        // A mount verifies the signature and then removes it.
+        let client = self.with_credentials(match self.shared.backend.is_proxied() {
+            true => request.credentials.clone(),
+            false => remove_signature(&request.credentials),
+        });
         let changed = client
             .run_change_call(call, self.compute_deadline(), CallResponse::into_changed)
             .await?;

@@ -26,6 +26,10 @@ impl Drop for Proxied {
 
 #[async_trait]
 impl Backend for Proxied {
+    fn is_proxied(&self) -> bool {
+        true
+    }
+
     fn start_call(
         &self,
         client: &Client,

@@ -8,7 +8,7 @@ mod connection;
 pub(crate) mod connector;
 mod file;
 mod message;
-mod request_authority;
+pub(crate) mod request_authority;
 
 pub use message::*;
 pub use request_authority::RequestAuthority;
