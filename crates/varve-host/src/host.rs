@@ -197,8 +197,9 @@ impl Host {
                 durable_prefixes.push(durable);
             }
             led.update_progress(position, context.logs.get_lease(shard));
-            let awaited = context.logs.replicator.iterate_awaited(to_group(shard), led.epoch);
-            led.set_early_sending(awaited.count() > 1);
+            let (replicator, group) = (&context.logs.replicator, to_group(shard));
+            let has_follower = replicator.iterate_awaited(group, led.epoch).count() > 1;
+            led.set_early_sending(has_follower && !replicator.awaits_watermarks(group));
         }
         for durable in durable_prefixes {
             peers.handle_durable_prefix(durable, shards);

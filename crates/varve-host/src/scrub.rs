@@ -43,11 +43,19 @@ impl ScrubRead {
     }
 }
 
-/// A read of a whole store, for the `GroupEntry::pending_verification` with `version`.
+/// A read of a whole store.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Verification {
     pub(crate) store: StoreId,
-    pub(crate) version: u64,
+    pub(crate) cause: VerificationCause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum VerificationCause {
+    /// With the version of the `GroupEntry::pending_verification`.
+    Entry(u64),
+    /// With the ID of the `ReplicationRequest::VerifyStore`.
+    Request(u64),
 }
 
 pub(crate) struct Scrubber {

@@ -10,7 +10,7 @@ use varve_replica::{StorageReport, StoreCondition};
 
 use crate::context::Context;
 use crate::led_shards::LedShards;
-use crate::scrub::{Scrubber, Verification};
+use crate::scrub::{Scrubber, Verification, VerificationCause};
 use crate::shard::Input;
 use crate::shard_logs::to_group;
 use crate::space::{SpaceReclaimer, measure_shard_space};
@@ -80,9 +80,10 @@ impl StorageMonitor {
         stores.start_due_repairs(|shard| shards.0.contains_key(&shard), context);
         let readable_stores = (stores.iterate_stores())
             .filter(|store| store.health.get_condition() != StoreCondition::Damaged);
-        let verifications = Vec::from_iter(
+        let requested = stores.iterate_stores().filter_map(|it| find_due_request(it, context));
+        let verifications = Vec::from_iter(requested.chain(
             readable_stores.clone().filter_map(|store| find_due_verification(store, context)),
-        );
+        ));
         self.scrubber.start_due_read(
             readable_stores.clone().map(Store::get_id),
             &verifications,
@@ -97,6 +98,7 @@ impl StorageMonitor {
             is_full: context.is_disk_full(),
             is_exhausted: context.is_disk_exhausted(),
             suspended_groups: self.suspensions.list_groups(context.now),
+            outdated_groups: self.suspensions.list_outdated_groups(context),
             ..StorageReport::default()
         };
         for store in stores.iterate_stores() {
@@ -108,6 +110,11 @@ impl StorageMonitor {
                 && condition != StoreCondition::Damaged
             {
                 report.verified_versions.insert(group, version);
+            }
+            if let Some(id) = context.logs.replicator.find_verification_request(group)
+                && find_due_request(store, context).is_none()
+            {
+                report.verification_results.insert(group, (id, !store.health.lacks_keys()));
             }
             if store.is_stalled(context) {
                 report.stalled_groups.insert(group);
@@ -170,5 +177,12 @@ fn find_due_verification(store: &Store, context: &Context) -> Option<Verificatio
     let version = entry.pending_verification?;
     let is_due = entry.targets.contains(&context.config.server)
         && store.health.verified_version != Some(version);
-    is_due.then_some(Verification { store: store.get_id(), version })
+    is_due
+        .then_some(Verification { store: store.get_id(), cause: VerificationCause::Entry(version) })
+}
+
+fn find_due_request(store: &Store, context: &Context) -> Option<Verification> {
+    let id = context.logs.replicator.find_verification_request(to_group(store.get_id().shard))?;
+    let is_due = !store.health.lacks_keys() && store.health.verified_request != Some(id);
+    is_due.then_some(Verification { store: store.get_id(), cause: VerificationCause::Request(id) })
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use varve_proto::{MonotonicTime, ShardId};
+use varve_proto::{LeaderEpoch, MonotonicTime, ShardId};
 use varve_replica::GroupId;
 
 use crate::backoff::Backoff;
@@ -24,6 +24,8 @@ struct Suspension {
     backoff: Backoff,
     /// When the replicator stops leading the shard.
     stop_time: Option<MonotonicTime>,
+    /// The epoch in which the log proved to be old. Leading again cannot succeed before a recovery.
+    outdated_epoch: Option<LeaderEpoch>,
 }
 
 #[derive(Default)]
@@ -38,9 +40,22 @@ impl Suspensions {
         suspension.backoff.record_failure(context.now, MIN_SUSPENSION, MAX_SUSPENSION)
     }
 
+    pub(crate) fn mark_outdated(&mut self, shard: ShardId, context: &Context) {
+        self.0.entry(shard).or_default().outdated_epoch =
+            context.find_entry(shard).map(|it| it.epoch);
+    }
+
+    pub(crate) fn list_outdated_groups(&self, context: &Context) -> BTreeSet<GroupId> {
+        let outdated = self.0.iter().filter(|&(&shard, suspension)| {
+            suspension.outdated_epoch >= context.find_entry(shard).map(|it| it.recovery_epoch)
+        });
+        outdated.map(|(&shard, _)| to_group(shard)).collect()
+    }
+
     /// A new store may remove the cause of the failure.
     pub(crate) fn end_suspension(&mut self, shard: ShardId, now: MonotonicTime) {
-        if let Some(Suspension { backoff, .. }) = self.0.get_mut(&shard) {
+        if let Some(Suspension { backoff, outdated_epoch, .. }) = self.0.get_mut(&shard) {
+            *outdated_epoch = None;
             backoff.retry_time = backoff.retry_time.min(now);
         }
     }

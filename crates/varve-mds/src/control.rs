@@ -6,6 +6,7 @@ mod exporter;
 mod maintenance;
 mod peers;
 mod shard;
+mod store_probe;
 
 use std::io;
 use std::net::ToSocketAddrs;
@@ -27,6 +28,8 @@ use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use self::peers::PeerLink;
 pub use self::shard::ShardHandle;
+pub(crate) use self::store_probe::PROBE_FILE_NAME;
+use self::store_probe::probe_store_volume;
 use crate::directory::{ClosureMarker, ServerDirectory, get_server_address};
 use crate::event_loop::TlsSocket;
 use crate::inbox::{Event, Inbox};
@@ -105,6 +108,8 @@ impl ControlThreads {
         tokio::spawn(control.clone().start_peer_tasks());
         tokio::spawn(control.servers.clone().announce_server(options.server.into()));
         tokio::spawn(control.clone().accept_connections(listener, Control::dispatch_connection));
+        let lease_term = options.settings.lease_term;
+        tokio::spawn(probe_store_volume(volumes.clone(), lease_term, control.inbox.clone()));
         tokio::spawn(poll_disk_space(volumes, control.inbox.clone()));
         tokio::spawn(control.clone().restore_reserve());
         Ok(Self { _runtimes: [runtime, handshake_runtime], control })

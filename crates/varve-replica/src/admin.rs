@@ -27,6 +27,11 @@ pub enum ReplicationRequest {
         /// The server first replaces its replica with an empty one.
         starts_empty: bool,
     },
+    /// Has the receiving server read its whole store of the group. `id` is a random number.
+    VerifyStore {
+        group: GroupId,
+        id: u64,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

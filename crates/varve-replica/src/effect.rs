@@ -52,10 +52,12 @@ pub(crate) enum StateKey {
     /// Written only to measure the disk's latency.
     Probe,
     Replica(GroupId),
+    Watermark(GroupId),
 }
 
 impl StateKey {
     const FIRST_REPLICA_KEY: u32 = 1 << 16;
+    const FIRST_WATERMARK_KEY: u32 = 2 << 16;
 
     pub(crate) fn to_number(self) -> u32 {
         match self {
@@ -64,10 +66,15 @@ impl StateKey {
             Self::Acceptor => 3,
             Self::Map => 4,
             Self::Replica(group) => Self::FIRST_REPLICA_KEY + u32::from(group.0),
+            Self::Watermark(group) => Self::FIRST_WATERMARK_KEY + u32::from(group.0),
         }
     }
 
-    pub(crate) fn parse_group(number: u32) -> Option<GroupId> {
-        number.checked_sub(Self::FIRST_REPLICA_KEY)?.try_into().ok().map(GroupId)
+    /// Returns `None` unless the key belongs to a group.
+    pub(crate) fn parse_group_key(number: u32) -> Option<Self> {
+        let group = GroupId(number as u16);
+        [Self::Replica(group), Self::Watermark(group)]
+            .into_iter()
+            .find(|it| it.to_number() == number)
     }
 }

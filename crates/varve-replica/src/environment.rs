@@ -61,6 +61,16 @@ impl Environment {
         self.start_write(Write::State { key: key.to_number(), bytes: encode_value(value).into() })
     }
 
+    /// Returns whether a quorum of the voters is connected, was heard recently and is not stopping.
+    pub(crate) fn can_change_map(&self) -> bool {
+        let Self { health, .. } = self;
+        self.connectivity.hears_quorum(&self.map)
+            && self.map.has_quorum(|voter| {
+                voter == self.server
+                    || (health.is_connected(voter) && !health.is_server_stopping(voter))
+            })
+    }
+
     /// Returns the time since `start` during which this server could have noticed progress.
     pub(crate) fn measure_wait(&self, start: MonotonicTime) -> Duration {
         self.now - start.max(self.health.get_observation_start())

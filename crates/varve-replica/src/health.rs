@@ -47,6 +47,8 @@ pub(crate) struct Health {
     /// One recent write was slow.
     is_disk_suspect: bool,
     is_disk_hung: bool,
+    /// The volume of the stores hangs, which the log's writes do not show if it is another one.
+    is_store_hung: bool,
 }
 
 impl Health {
@@ -59,6 +61,7 @@ impl Health {
             slow_deadline: now,
             is_disk_suspect: false,
             is_disk_hung: false,
+            is_store_hung: false,
         }
     }
 
@@ -78,6 +81,15 @@ impl Health {
 
     pub(crate) fn restart_observation(&mut self, now: MonotonicTime) {
         self.observation_start = now;
+    }
+
+    pub(crate) fn set_store_hung(&mut self, is_hung: bool) {
+        self.is_store_hung = is_hung;
+    }
+
+    /// Returns whether `server` has last reported that it hears a quorum of the voters.
+    pub(crate) fn has_quorum(&self, server: MetadataServerId) -> bool {
+        self.servers.get(&server).is_some_and(|health| health.report.has_quorum)
     }
 
     pub(crate) fn begin_shutdown(&mut self) {
@@ -110,7 +122,7 @@ impl Health {
         self.is_disk_suspect = disk.get_peak_latency(now) >= slow_latency;
         self.is_disk_hung =
             disk.get_stall_time(now) >= settings.hung_disk_latency.max(outlier_latency);
-        if self.is_disk_hung || disk.get_sustained_latency() >= slow_latency {
+        if self.is_disk_hung || self.is_store_hung || disk.get_sustained_latency() >= slow_latency {
             self.slow_deadline = now + settings.stabilization_delay;
         }
         let report = HealthReport {

@@ -16,7 +16,8 @@ use self::voter_lease::VoterLease;
 use crate::environment::Environment;
 use crate::log::ReplicaLog;
 use crate::message::{FollowerMessage, LeaderMessage};
-use crate::{Effect, GroupEntry, GroupId, Member, Settings};
+use crate::watermark::{Watermark, WatermarkSender, needs_watermark};
+use crate::{Effect, GroupEntry, GroupId, LogPoint, Member, Settings};
 
 pub(crate) struct Leader {
     group: GroupId,
@@ -32,6 +33,8 @@ pub(crate) struct Leader {
     in_sync_set: InSyncSet,
     /// `Some` while the group has fewer members than the replica count.
     voter_lease: Option<VoterLease>,
+    /// `Some` from the time at which the entry first needs watermarks, until its version changes.
+    watermarks: Option<WatermarkSender>,
     /// A follower that has reached this position, the log's end at the previous tick, may join.
     join_position: LogPosition,
     tick_end_position: LogPosition,
@@ -57,6 +60,7 @@ impl Leader {
             streams: BTreeMap::new(),
             in_sync_set: InSyncSet::new(group, settings.lease_term),
             voter_lease: None,
+            watermarks: None,
             join_position: log.get_end().position,
             tick_end_position: log.get_end().position,
             grant_limit: None,
@@ -84,6 +88,7 @@ impl Leader {
         environment: &mut Environment,
     ) {
         self.update_voter_lease(entry, log, environment);
+        self.update_watermark_sender(entry, log, environment);
         self.in_sync_set.apply_entry(entry, environment);
         self.streams.retain(|server, _| entry.involves_server(*server));
         for server in entry.iterate_servers() {
@@ -96,7 +101,38 @@ impl Leader {
         for (&server, stream) in &mut self.streams {
             stream.set_member(entry.members.iter().any(|member| member.server == server));
         }
-        self.update_durable_position(log);
+        self.update_durable_position(log, environment);
+    }
+
+    pub(crate) fn update_watermark_sender(
+        &mut self,
+        entry: &GroupEntry,
+        log: &ReplicaLog,
+        environment: &Environment,
+    ) {
+        self.watermarks.take_if(|sender| sender.get_version() != entry.version);
+        if self.watermarks.is_none() && needs_watermark(entry, &environment.map) {
+            let log_end = log.get_end().position;
+            self.watermarks =
+                Some(WatermarkSender::new(self.group, entry, log_end, &environment.map));
+        }
+    }
+
+    pub(crate) fn awaits_watermarks(&self) -> bool {
+        self.watermarks.is_some()
+    }
+
+    pub(crate) fn record_watermark(
+        &mut self,
+        recorder: MetadataServerId,
+        watermark: Watermark,
+        log: &mut ReplicaLog,
+        environment: &mut Environment,
+    ) {
+        if let Some(sender) = &mut self.watermarks {
+            sender.handle_response(recorder, watermark, environment);
+            self.update_durable_position(log, environment);
+        }
     }
 
     /// Starts or ends the lease from the voters. The in-sync set must not have shrunk yet.
@@ -137,10 +173,19 @@ impl Leader {
         self.start_record_end.is_some_and(|end| position >= end)
     }
 
-    pub(crate) fn update_durable_position(&self, log: &mut ReplicaLog) {
+    pub(crate) fn update_durable_position(
+        &mut self,
+        log: &mut ReplicaLog,
+        environment: &mut Environment,
+    ) {
         let common_position = self.in_sync_set.get_common_position(log);
         if self.covers_start_record(common_position) {
-            log.raise_durable_position(common_position);
+            let mut position = common_position;
+            if let Some(sender) = &mut self.watermarks {
+                sender.raise_watermark(LogPoint { epoch: self.epoch, position }, environment);
+                position = position.min(sender.get_recorded_position());
+            }
+            log.raise_durable_position(position);
         }
     }
 
@@ -173,6 +218,9 @@ impl Leader {
         log: &ReplicaLog,
         environment: &mut Environment,
     ) {
+        if let Some(sender) = &mut self.watermarks {
+            sender.handle_connection(peer);
+        }
         if let Some(stream) = self.streams.get_mut(&peer) {
             stream.restart_probing();
             stream.send_heartbeat(log, environment);
@@ -228,7 +276,7 @@ impl Leader {
         }
         let is_ready =
             self.in_sync_set.record_acknowledgement(sender, position, send_time, environment.now);
-        self.update_durable_position(log);
+        self.update_durable_position(log, environment);
         is_ready
     }
 
@@ -236,16 +284,19 @@ impl Leader {
         for stream in self.streams.values() {
             stream.send_heartbeat(log, environment);
         }
+        if let Some(sender) = &self.watermarks {
+            sender.send_to_outdated_recorders(environment);
+        }
         if self.voter_lease.is_some() {
             VoterLease::send_requests(self.group, self.epoch, environment);
         }
     }
 
-    pub(crate) fn check_followers(&mut self, log: &mut ReplicaLog, environment: &Environment) {
+    pub(crate) fn check_followers(&mut self, log: &mut ReplicaLog, environment: &mut Environment) {
         self.join_position = self.tick_end_position.min(log.get_synced_position());
         self.tick_end_position = log.get_end().position;
         self.in_sync_set.check_followers(log, self.start_record_end.is_some(), environment);
-        self.update_durable_position(log);
+        self.update_durable_position(log, environment);
     }
 
     /// `is_listed` states that this disk would not count as empty after a crash.
@@ -284,8 +335,13 @@ impl Leader {
         entry: &GroupEntry,
         environment: &Environment,
     ) -> Option<MetadataServerId> {
+        // The successor must change the map, and a leader that has stopped cannot resume.
+        if !environment.can_change_map() {
+            return None;
+        }
         entry
             .iterate_servers()
+            .filter(|server| environment.health.has_quorum(*server))
             .filter(|server| self.in_sync_set.get_membership_time(*server, environment).is_some())
             .filter(|server| !environment.storage.is_suspended(*server, self.group))
             .min_by_key(|server| environment.storage.get_leader_penalty(*server, self.group))

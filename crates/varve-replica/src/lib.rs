@@ -29,6 +29,7 @@ mod settings;
 mod storage;
 mod surplus;
 mod takeover;
+mod watermark;
 
 pub use admin::*;
 pub use effect::{Effect, Write};

@@ -13,6 +13,7 @@ use crate::log::LogSummary;
 use crate::map::MapChange;
 use crate::register::RegisterMessage;
 use crate::takeover::LogReport;
+use crate::watermark::Watermark;
 use crate::{ClusterMap, GroupId, LogPoint};
 
 /// A message between two servers. The driver only encodes and delivers it.
@@ -23,7 +24,10 @@ impl Message {
     /// Returns the connection that carries it. Only messages on the same connection keep their order.
     pub fn get_traffic(&self) -> PeerTraffic {
         match self.0 {
-            Body::FromLeader { .. } | Body::FromFollower { .. } => PeerTraffic::Commit,
+            Body::FromLeader { .. }
+            | Body::FromFollower { .. }
+            | Body::WatermarkRequest { .. }
+            | Body::WatermarkResponse { .. } => PeerTraffic::Commit,
             _ => PeerTraffic::Control,
         }
     }
@@ -83,6 +87,15 @@ pub(crate) enum Body {
         version: u64,
         incarnation: u64,
         report: LogReport,
+    },
+    /// From a leader, or with `is_sealed` from a restarted member.
+    WatermarkRequest {
+        group: GroupId,
+        watermark: Watermark,
+    },
+    WatermarkResponse {
+        group: GroupId,
+        watermark: Watermark,
     },
 }
 

@@ -14,6 +14,7 @@ use self::distribution::Distribution;
 use self::verification::{is_verification_complete, plan_verification};
 use crate::environment::Environment;
 use crate::map::MapChange;
+use crate::watermark::needs_watermark;
 use crate::{ClusterMap, GroupEntry, GroupId, ServerState};
 
 #[derive(Default)]
@@ -55,6 +56,12 @@ impl Placement {
         }
         self.changes.extend(voters::plan_voters(map, environment));
         for ((group, entry), targets) in map.iterate_groups().zip(plan.targets) {
+            // A new version would void the watermarks with which the other member takes over.
+            if needs_watermark(entry, map)
+                && !entry.members.iter().all(|it| environment.health.is_reachable(it.server))
+            {
+                continue;
+            }
             let pending_verification = plan_verification(group, entry, &targets, environment);
             if targets != entry.targets || pending_verification != entry.pending_verification {
                 let entry =

@@ -22,16 +22,19 @@ impl GroupEntry {
         group: GroupId,
         statuses: impl Iterator<Item = &'a ReplicationStatus>,
     ) -> Option<RecoverySource> {
-        let copies = Vec::from_iter(statuses.filter_map(|status| {
+        let statuses = Vec::from_iter(statuses);
+        let is_outdated = statuses.iter().any(|it| it.storage.outdated_groups.contains(&group));
+        let copies = Vec::from_iter(statuses.iter().filter_map(|status| {
             let server = status.server;
             let replica = status.replicas.iter().find(|replica| replica.group == group)?;
             let log_end = replica.log_end.filter(|end| end.position > LogPosition(0))?;
             let is_usable = replica.role != ReplicaRole::Damaged;
-            let is_complete = is_usable && replica.is_listed && self.has_member(server);
+            let is_complete =
+                is_usable && replica.is_listed && self.has_member(server) && !is_outdated;
             Some((
                 RecoverySource { server, log_end, is_complete },
                 is_usable,
-                status.storage.conditions.get(&group),
+                (status.storage.is_store_unreadable(group), status.storage.conditions.get(&group)),
             ))
         }));
         let has_member = copies.iter().any(|(source, ..)| source.is_complete);

@@ -15,6 +15,7 @@ use crate::recovery::RejectedCopy;
 use crate::storage::StoreCondition;
 use crate::surplus::SurplusCheck;
 use crate::takeover::{Candidate, LogReport, Takeover};
+use crate::watermark::Watermark;
 use crate::{
     Batch, Effect, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, Write,
 };
@@ -235,8 +236,8 @@ impl Replica {
         if let Some(log) = &mut self.log
             && log.update_synced_position(&environment.disk)
         {
-            match &self.leader {
-                Some(leader) => leader.update_durable_position(log),
+            match &mut self.leader {
+                Some(leader) => leader.update_durable_position(log, environment),
                 None => self.follower.send_acknowledgement(self.member, log, environment),
             }
         }
@@ -245,6 +246,24 @@ impl Replica {
     pub(crate) fn iterate_awaited(&self, epoch: LeaderEpoch) -> impl Iterator<Item = Member> {
         let leader = self.leader.iter().filter(move |leader| leader.get_epoch() == epoch);
         leader.flat_map(|leader| leader.iterate_awaited_followers().chain([self.member]))
+    }
+
+    pub(crate) fn awaits_watermarks(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::awaits_watermarks)
+    }
+
+    pub(crate) fn record_watermark(
+        &mut self,
+        recorder: MetadataServerId,
+        watermark: Watermark,
+        environment: &mut Environment,
+    ) {
+        match (&mut self.leader, &mut self.log) {
+            (Some(leader), Some(log)) => {
+                leader.record_watermark(recorder, watermark, log, environment)
+            }
+            _ => self.takeover.record_watermark(recorder, watermark),
+        }
     }
 
     pub(crate) fn create_sync_report(&self) -> Option<SyncReport> {
@@ -447,6 +466,7 @@ impl Replica {
     /// `retained_bytes` is this replica's share of the memory for absent replicas' logs.
     pub(crate) fn handle_tick(&mut self, retained_bytes: u64, environment: &mut Environment) {
         if let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log) {
+            leader.update_watermark_sender(&self.entry, log, environment);
             leader.check_followers(log, environment);
             leader.update_voter_lease(&self.entry, log, environment);
             if let Some((successor, cause)) = leader.advance_handover(&self.entry, environment) {
@@ -515,7 +535,8 @@ impl Replica {
             let is_listed = environment.disk.is_durable(self.disk_state_write);
             return leader.create_proposal(&self.entry, is_listed, log, environment);
         }
-        let is_suspended = environment.storage.is_suspended(self.member.server, self.group);
+        let is_suspended = environment.storage.is_suspended(self.member.server, self.group)
+            && !self.takeover.is_forced();
         let candidate = self.create_candidate().filter(|_| self.copy.is_none() && !is_suspended)?;
         self.takeover.create_proposal(&self.entry, &candidate, environment)
     }

@@ -22,6 +22,7 @@ use crate::register::{Acceptor, Proposals, Proposer, RegisterMessage};
 use crate::replica::{DiskState, Replica};
 use crate::server_list::ServerList;
 use crate::storage::{StorageReport, StorageReports};
+use crate::watermark::WatermarkRecorder;
 use crate::{
     BALLOT_TIMEOUT, Batch, ClusterMap, Config, Effect, GroupId, LogPoint, Member, Message,
     ReplicationRequest, ReplicationStatus, migration,
@@ -36,12 +37,15 @@ pub struct Replicator {
     disk_states: BTreeMap<GroupId, DiskState>,
     /// The restored logs of such groups.
     unlisted_logs: BTreeMap<GroupId, ReplicaLog>,
+    watermarks: WatermarkRecorder,
     acceptor: Acceptor,
     proposer: Proposer,
     proposals: Proposals,
     server_list: ServerList,
     /// With the time at which it is withdrawn.
     operator_change: Option<(MapChange, MonotonicTime)>,
+    /// The ID of the latest [`ReplicationRequest::VerifyStore`] for each group.
+    verification_requests: BTreeMap<GroupId, u64>,
     placement: Placement,
     next_tick_time: MonotonicTime,
     is_heartbeat_due: bool,
@@ -58,9 +62,16 @@ impl Replicator {
         let map = decode_stored_map(&mut states)?;
         let map = map.unwrap_or_else(|| ClusterMap::create_initial(&config));
         let mut disk_states = BTreeMap::new();
+        let mut watermarks = WatermarkRecorder::default();
         for (key, bytes) in &states {
-            if let Some(group) = StateKey::parse_group(*key) {
-                disk_states.insert(group, decode_value(bytes)?);
+            match StateKey::parse_group_key(*key) {
+                Some(StateKey::Replica(group)) => {
+                    disk_states.insert(group, decode_value(bytes)?);
+                }
+                Some(StateKey::Watermark(group)) => {
+                    watermarks.restore_watermark(group, decode_value(bytes)?)
+                }
+                _ => {}
             }
         }
         let Config { server, incarnation, settings, .. } = config;
@@ -81,11 +92,13 @@ impl Replicator {
             replicas: Vec::new(),
             disk_states,
             unlisted_logs: BTreeMap::new(),
+            watermarks,
             acceptor: decode_state(&states, StateKey::Acceptor)?.unwrap_or_default(),
             proposer: Proposer::new(incarnation, now),
             proposals: Proposals::default(),
             server_list: ServerList::new(config.server_count),
             operator_change: None,
+            verification_requests: BTreeMap::new(),
             placement: Placement::default(),
             next_tick_time: now,
             is_heartbeat_due: true,
@@ -325,6 +338,14 @@ impl Replicator {
                 });
                 affects_proposals = true;
             }
+            Body::WatermarkRequest { group, watermark } => {
+                self.watermarks.handle_request(peer, group, watermark, &mut self.environment);
+            }
+            Body::WatermarkResponse { group, watermark } => {
+                self.update_replica(group, |replica, environment| {
+                    replica.record_watermark(peer, watermark, environment);
+                });
+            }
         }
         if affects_proposals {
             self.update_proposals();
@@ -418,6 +439,7 @@ impl Replicator {
         let environment = &mut self.environment;
         environment.disk.complete_writes(write_count, sync_duration);
         self.acceptor.send_durable_responses(environment);
+        self.watermarks.send_durable_responses(environment);
         for replica in &mut self.replicas {
             replica.handle_writes_durable(environment);
         }
@@ -445,6 +467,12 @@ impl Replicator {
         epoch: LeaderEpoch,
     ) -> impl Iterator<Item = Member> {
         self.get_replica(group).into_iter().flat_map(move |replica| replica.iterate_awaited(epoch))
+    }
+
+    /// Returns whether the group's log is durable only once a server outside its set has recorded
+    /// that, so that the replicas' own reports prove nothing.
+    pub fn awaits_watermarks(&self, group: GroupId) -> bool {
+        self.get_replica(group).is_some_and(Replica::awaits_watermarks)
     }
 
     /// Returns `None` unless this server leads the group, or its log is matched with a leader's.
@@ -513,9 +541,19 @@ impl Replicator {
         self.update_replica(group, Replica::invalidate_store);
     }
 
+    /// Reports whether the volume of the stores hangs. The server gives up its roles while it does.
+    pub fn set_store_hung(&mut self, is_hung: bool) {
+        self.environment.health.set_store_hung(is_hung);
+    }
+
     /// Replaces the report of `server`, which may be this one.
     pub fn set_storage_report(&mut self, server: MetadataServerId, report: StorageReport) {
         self.environment.storage.set_report(server, report);
+    }
+
+    /// Returns the ID of the latest [`ReplicationRequest::VerifyStore`] for `group`.
+    pub fn find_verification_request(&self, group: GroupId) -> Option<u64> {
+        self.verification_requests.get(&group).copied()
     }
 
     pub fn get_storage_reports(&self) -> &StorageReports {
@@ -594,6 +632,10 @@ impl Replicator {
             ReplicationRequest::SetGroupCount(count) if count == map.groups.len() => return Ok(()),
             ReplicationRequest::SetGroupCount(count) => {
                 map.plan_group_count(count, |server| self.environment.health.is_reachable(server))?
+            }
+            ReplicationRequest::VerifyStore { group, id } => {
+                self.verification_requests.insert(group, id);
+                return Ok(());
             }
             ReplicationRequest::ForceRecovery { group, version, starts_empty } => {
                 let replica = self.replicas.get_mut(usize::from(group.0));

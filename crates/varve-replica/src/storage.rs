@@ -37,6 +37,18 @@ pub struct StorageReport {
     pub stalled_groups: BTreeSet<GroupId>,
     /// The server does not lead these for now, because their state machines have failed on it.
     pub suspended_groups: BTreeSet<GroupId>,
+    /// Other groups have seen records that these logs lack. Only a forced recovery restarts them.
+    pub outdated_groups: BTreeSet<GroupId>,
+    /// For each store, the ID of the latest [`crate::ReplicationRequest::VerifyStore`] that has
+    /// ended, and whether all keys were readable.
+    pub verification_results: BTreeMap<GroupId, (u64, bool)>,
+}
+
+impl StorageReport {
+    /// Returns whether the latest requested verification has found keys that the store cannot read.
+    pub fn is_store_unreadable(&self, group: GroupId) -> bool {
+        matches!(self.verification_results.get(&group), Some((_, false)))
+    }
 }
 
 /// The latest report of each server, including this one.
@@ -80,7 +92,9 @@ impl StorageReports {
     }
 
     pub(crate) fn is_suspended(&self, server: MetadataServerId, group: GroupId) -> bool {
-        self.find_report(server).is_some_and(|report| report.suspended_groups.contains(&group))
+        self.find_report(server).is_some_and(|report| {
+            report.suspended_groups.contains(&group) || report.outdated_groups.contains(&group)
+        })
     }
 
     /// Returns a value that is lowest for the servers that should lead `group`.

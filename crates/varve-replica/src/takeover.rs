@@ -8,6 +8,7 @@ use varve_proto::{MetadataServerId, MonotonicTime};
 
 use crate::environment::Environment;
 use crate::message::Body;
+use crate::watermark::{Watermark, list_recorders, needs_watermark};
 use crate::{GroupEntry, GroupId, LogPoint, Member};
 
 #[derive(Default)]
@@ -18,10 +19,12 @@ pub(crate) struct Takeover {
     epoch_time: MonotonicTime,
     /// The leader has named this replica as its successor.
     is_successor: bool,
-    /// The version of the entry that `reports` and `is_forced` apply to.
+    /// The version of the entry that `reports`, `watermarks` and `is_forced` apply to.
     version: u64,
     /// The responses of restarted members.
     reports: BTreeMap<MetadataServerId, LogReport>,
+    /// The sealed watermark of each recorder that has responded.
+    watermarks: BTreeMap<MetadataServerId, Option<LogPoint>>,
     /// An operator has accepted the loss of what this replica lacks.
     is_forced: bool,
 }
@@ -93,6 +96,10 @@ impl Takeover {
         self.is_forced = true;
     }
 
+    pub(crate) fn is_forced(&self) -> bool {
+        self.is_forced
+    }
+
     pub(crate) fn is_leader_silent(&self, environment: &Environment) -> bool {
         environment.now - self.contact_time >= environment.settings.failure_timeout
     }
@@ -101,6 +108,7 @@ impl Takeover {
         if version != self.version {
             self.version = version;
             self.reports.clear();
+            self.watermarks.clear();
             self.is_forced = false;
         }
     }
@@ -119,6 +127,12 @@ impl Takeover {
         }
     }
 
+    pub(crate) fn record_watermark(&mut self, recorder: MetadataServerId, watermark: Watermark) {
+        if watermark.version == self.version && watermark.is_sealed {
+            self.watermarks.insert(recorder, watermark.point);
+        }
+    }
+
     pub(crate) fn request_comparisons(
         &self,
         entry: &GroupEntry,
@@ -134,6 +148,16 @@ impl Takeover {
             let request = Body::CompareRequest { group: candidate.group, version: entry.version };
             environment.send_message(member.server, request);
         }
+        if needs_watermark(entry, &environment.map) {
+            let watermark = Watermark { version: entry.version, is_sealed: true, point: None };
+            let recorders = list_recorders(entry, &environment.map);
+            for server in recorders.into_iter().filter(|it| !self.watermarks.contains_key(it)) {
+                environment.send_message(
+                    server,
+                    Body::WatermarkRequest { group: candidate.group, watermark },
+                );
+            }
+        }
     }
 
     pub(crate) fn create_proposal(
@@ -144,7 +168,8 @@ impl Takeover {
     ) -> Option<GroupEntry> {
         let is_permitted = self.is_forced
             || (self.is_due(entry, candidate, environment)
-                && self.holds_durable_log(entry, candidate));
+                && (self.holds_durable_log(entry, candidate)
+                    || self.reaches_watermarks(entry, candidate, environment)));
         if !is_permitted {
             return None;
         }
@@ -194,6 +219,20 @@ impl Takeover {
     fn measure_leader_silence(&self, entry: &GroupEntry, environment: &Environment) -> Duration {
         let mutual_time = environment.connectivity.get_mutual_time(entry.leader);
         environment.measure_wait(self.contact_time.min(mutual_time.max(self.epoch_time)))
+    }
+
+    /// Like [`Self::holds_durable_log`], for a set of two whose other member is absent.
+    fn reaches_watermarks(
+        &self,
+        entry: &GroupEntry,
+        candidate: &Candidate,
+        environment: &Environment,
+    ) -> bool {
+        let Some(&highest @ Some(_)) = self.watermarks.values().max() else { return false };
+        let recorders = list_recorders(entry, &environment.map);
+        candidate.is_synced
+            && candidate.report.end >= highest
+            && recorders.iter().all(|server| self.watermarks.contains_key(server))
     }
 
     /// Returns whether the candidate has every durable batch, given at most one old disk.

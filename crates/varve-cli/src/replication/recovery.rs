@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use varve_cluster::Redundancy;
 use varve_core::Replacement;
 use varve_fsck::retire_disk;
-use varve_net::{AdminConnection, AdminRequest, ClusterConfig};
+use varve_net::{AdminConnection, AdminRequest, ClusterConfig, ClusterId};
 use varve_proto::codec::encode_value;
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{MetadataServerId, MetadataServerSet, ShardId, ShardSet};
@@ -34,6 +34,10 @@ pub(crate) struct RecoveryOptions {
     #[arg(long, value_delimiter = ',', value_name = "SHARD")]
     #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SHARD_COUNT as i64))]
     restart_empty: Vec<u8>,
+    /// Restart these shards even from a copy that cannot read some of its keys
+    #[arg(long, value_delimiter = ',', value_name = "SHARD")]
+    #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SHARD_COUNT as i64))]
+    accept_damage: Vec<u8>,
 }
 
 /// The recovery of one shard.
@@ -57,14 +61,22 @@ pub(super) async fn recover_shards(
     if lost_shards.is_empty() {
         return write_stdout("Every shard has a leader, so there is nothing to recover.\n");
     }
+    let redundancy = verify_copies(operator, redundancy, lost_shards).await?;
     let mut recoveries = Vec::new();
-    let mut unplanned_shards = Vec::new();
+    let (mut unplanned_shards, mut damaged_shards) = (Vec::new(), Vec::new());
     for shard in lost_shards.iter() {
         let (group, entry) = (GroupId(shard.0.into()), &redundancy.map.groups[shard.to_index()]);
         let source = entry.choose_recovery_source(group, redundancy.statuses.iter().flatten());
         write_stdout(describe_copies(&redundancy, group, entry, source))?;
         let server = match source {
-            Some(source) => source.server,
+            Some(RecoverySource { server, .. }) => {
+                if is_unreadable(&redundancy, server, group)
+                    && !options.accept_damage.contains(&shard.0)
+                {
+                    damaged_shards.push(shard);
+                }
+                server
+            }
             None if options.restart_empty.contains(&shard.0) => {
                 choose_empty_server(&redundancy, group)?
             }
@@ -76,33 +88,94 @@ pub(super) async fn recover_shards(
         recoveries.push(Recovery { shard, server, version: entry.version, source });
     }
     check_members_are_stopped(&operator.config, &redundancy, &recoveries, options).await?;
+    ensure!(
+        damaged_shards.is_empty(),
+        "nothing was changed: the best copies of some shards are damaged. Start their other servers, \
+         or give up the unreadable keys with --accept-data-loss --accept-damage {}",
+        format_option_value(
+            options.accept_damage.iter().chain(damaged_shards.iter().map(|it| &it.0))
+        )
+    );
     ensure!(options.accept_data_loss, "nothing was changed; to recover, add --accept-data-loss");
 
     // The complete copies come first, because they help to decide the others' transactions.
     let (complete, incomplete): (Vec<_>, Vec<_>) =
         recoveries.iter().partition(|it| it.source.is_some_and(|source| source.is_complete));
     force_recoveries(operator, &complete).await?;
+    // A rollback fences every shard that is down, whose intact copies would then be refused.
+    ensure!(
+        unplanned_shards.is_empty(),
+        "recovered {} shards, and none whose copy lacks changes, because some shards have no copy \
+         to recover from: start their servers, or give up their contents with --restart-empty {}",
+        complete.len(),
+        format_option_value(
+            options.restart_empty.iter().chain(unplanned_shards.iter().map(|it| &it.0))
+        )
+    );
     let down_shards = lost_shards - complete.iter().map(|recovery| recovery.shard).collect();
     prepare_rollbacks(operator, redundancy.map.groups.len(), &incomplete, down_shards).await?;
     force_recoveries(operator, &incomplete).await?;
-    if !recoveries.is_empty() {
-        eprintln!(
-            "Recovered {} shards. Run `varve fsck --repair`. Each server saves its rejected copies \
-             in the subdirectory `rejected` of its directory.",
-            recoveries.len()
-        );
-    }
-    ensure!(
-        unplanned_shards.is_empty(),
-        "some shards have no copy to recover from: start their servers, or give up their contents \
-         with --restart-empty {}",
-        format_option_value(unplanned_shards)
+    eprintln!(
+        "Recovered {} shards. Run `varve fsck --repair`. Each server saves its rejected copies in \
+         the subdirectory `rejected` of its directory.",
+        recoveries.len()
     );
     Ok(())
 }
 
 fn format_option_value(indexes: impl IntoIterator<Item = impl ToString>) -> String {
     Vec::from_iter(indexes.into_iter().map(|index| index.to_string())).join(",")
+}
+
+fn is_outdated(redundancy: &Redundancy, group: GroupId) -> bool {
+    redundancy.statuses.iter().flatten().any(|it| it.storage.outdated_groups.contains(&group))
+}
+
+fn is_unreadable(redundancy: &Redundancy, server: MetadataServerId, group: GroupId) -> bool {
+    redundancy.find_status(server).is_some_and(|it| it.storage.is_store_unreadable(group))
+}
+
+/// Has the running servers read their whole stores of `shards`, and returns their reports after that.
+async fn verify_copies(
+    operator: &Operator,
+    mut redundancy: Redundancy,
+    shards: ShardSet,
+) -> anyhow::Result<Redundancy> {
+    let id = ClusterId::generate_random().0;
+    let list_epochs = |redundancy: &Redundancy| {
+        Vec::from_iter(
+            shards
+                .iter()
+                .map(|shard| redundancy.map.groups.get(shard.to_index()).map(|it| it.epoch)),
+        )
+    };
+    let epochs = list_epochs(&redundancy);
+    eprintln!("Verifying the copies of {} shards.", shards.len());
+    loop {
+        let mut is_complete = true;
+        for group in shards.iter().map(|shard| GroupId(shard.0.into())) {
+            for status in redundancy.statuses.iter().flatten() {
+                let has_store =
+                    status.replicas.iter().any(|it| it.group == group && it.log_end.is_some());
+                let result = status.storage.verification_results.get(&group);
+                if has_store && result.is_none_or(|(result_id, _)| *result_id != id) {
+                    is_complete = false;
+                    // It is repeated, so a failure or a restart only delays the result.
+                    let request = ReplicationRequest::VerifyStore { group, id };
+                    let _ = operator.send_request(status.server, &request).await?;
+                }
+            }
+        }
+        if is_complete {
+            return Ok(redundancy);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+        redundancy = operator.fetch_redundancy().await?;
+        ensure!(
+            list_epochs(&redundancy) == epochs,
+            "nothing was changed: a shard has got a new leader meanwhile. Run the command again"
+        );
+    }
 }
 
 fn is_leading(replica: &ReplicaStatus) -> bool {
@@ -118,8 +191,8 @@ async fn find_lost_shards(operator: &Operator) -> anyhow::Result<(Redundancy, Sh
     loop {
         for status in redundancy.statuses.iter().flatten() {
             for replica in &status.replicas {
-                if replica.role == ReplicaRole::Leader || (is_leading(replica) && status.has_quorum)
-                {
+                let may_serve = status.has_quorum && !is_outdated(&redundancy, replica.group);
+                if replica.role == ReplicaRole::Leader || (is_leading(replica) && may_serve) {
                     shards.remove(ShardId(replica.group.0 as u8));
                 }
             }
@@ -143,6 +216,10 @@ fn describe_copies(
     let members = join_servers(&Vec::from_iter(members.iter()));
     let verdict = match source {
         None => "No server that is up has a copy, so all of its contents would be lost.".into(),
+        Some(RecoverySource { server, .. }) if is_unreadable(redundancy, server, group) => format!(
+            "The latest log is on server {server}, whose store is damaged. The keys that it cannot \
+             read are lost, and so are any changes that it lacks."
+        ),
         Some(RecoverySource { server, is_complete: true, .. }) => format!(
             "Of the latest intact copies, the longest log is on server {server}. Nothing is lost, \
              unless its disk was replaced with an older copy."
@@ -156,6 +233,8 @@ fn describe_copies(
     for (server, replica) in redundancy.iterate_replicas(group) {
         let kind = match replica.role {
             ReplicaRole::Damaged => "unusable",
+            _ if is_unreadable(redundancy, server, group) => "damaged",
+            _ if is_outdated(redundancy, group) => "old copy",
             _ if replica.is_listed && entry.has_member(server) => "intact member",
             _ => "not in sync",
         };

@@ -46,13 +46,13 @@ fn list_files(directory: &Path, name_part: &str) -> Vec<PathBuf> {
 }
 
 /// Returns the table with the entries of `/files`.
-fn find_table(cluster: &TestCluster, server: MetadataServerId) -> Option<PathBuf> {
+pub(crate) fn find_table(cluster: &TestCluster, server: MetadataServerId) -> Option<PathBuf> {
     let tables = list_files(&cluster.get_server_directory(server).join("store"), ".sst");
     tables.into_iter().find(|path| path.metadata().is_ok_and(|it| it.len() >= MIN_TABLE_BYTES))
 }
 
 /// `get_offset` gets the size of the file.
-fn flip_bit(path: &Path, get_offset: impl Fn(u64) -> u64) {
+pub(crate) fn flip_bit(path: &Path, get_offset: impl Fn(u64) -> u64) {
     let file = File::options().read(true).write(true).open(path).unwrap();
     let (offset, mut byte) = (get_offset(file.metadata().unwrap().len()), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();

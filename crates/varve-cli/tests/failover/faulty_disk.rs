@@ -1,4 +1,4 @@
-//! An ext4 volume on a device that flips a written bit, or fails reads.
+//! An ext4 volume on a device that flips a written bit, fails reads, or hangs.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -108,6 +108,14 @@ impl Filesystem for Device {
     }
 }
 
+pub(crate) struct FrozenVolume<'a>(&'a Path);
+
+impl Drop for FrozenVolume<'_> {
+    fn drop(&mut self) {
+        let _ = Command::new("fsfreeze").arg("--unfreeze").arg(self.0).status();
+    }
+}
+
 /// Drop it after the processes that use it have ended.
 pub(crate) struct FaultyDisk {
     faults: Arc<Mutex<DiskFaults>>,
@@ -149,6 +157,13 @@ impl FaultyDisk {
         let target = self.mount_point.join(directory.file_name().unwrap());
         CommandOutput::capture(Command::new("mv").args([directory, &target])).expect_success();
         std::os::unix::fs::symlink(target, directory).unwrap();
+    }
+
+    /// Blocks all changes to the volume until the result is dropped.
+    pub(crate) fn freeze_volume(&self) -> FrozenVolume<'_> {
+        CommandOutput::capture(Command::new("fsfreeze").arg("--freeze").arg(&self.mount_point))
+            .expect_success();
+        FrozenVolume(&self.mount_point)
     }
 
     pub(crate) fn lock_faults(&self) -> MutexGuard<'_, DiskFaults> {

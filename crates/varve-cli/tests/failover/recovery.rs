@@ -1,8 +1,10 @@
-//! `varve recover`: silent members and rejected copies.
+//! `varve recover`: silent members, and rejected, damaged or old copies.
 
-use varve_cluster::Signal;
-use varve_cluster::testing::wait_until;
+use varve_cluster::testing::{TestCluster, wait_until};
+use varve_cluster::{ClusterSpecification, Redundancy, Signal};
+use varve_proto::MetadataServerSet;
 
+use crate::damaged_stores::{assert_files_exist, create_files, find_table, flip_bit};
 use crate::support::*;
 
 #[test]
@@ -33,7 +35,7 @@ fn silent_member_needs_a_confirmation_and_its_rejected_copy_stays_usable() {
     let records = cluster.run_successfully(["log".as_ref(), "dump".as_ref(), saved.as_os_str()]);
     assert!(records.contains("rejected"), "{records}");
     cluster.start_all().unwrap();
-    wait_for_redundancy(&cluster, "all have rejoined", varve_cluster::Redundancy::is_settled);
+    wait_for_redundancy(&cluster, "all have rejoined", Redundancy::is_settled);
 
     // A server can start on the saved directory, and then offers it for a recovery.
     let mut servers = get_first_targets(&cluster).to_vec();
@@ -51,4 +53,86 @@ fn silent_member_needs_a_confirmation_and_its_rejected_copy_stays_usable() {
         report.contains(&format!("server {silent}: not in sync, epoch {}", epoch.0 - 1)),
         "{report}"
     );
+}
+
+fn start_settled_cluster(metadata_server_count: usize) -> TestCluster {
+    let specification =
+        ClusterSpecification { metadata_server_count, replica_count: 3, ..Default::default() };
+    let cluster = start_specified_cluster(specification);
+    wait_for_redundancy(&cluster, "all copies exist", Redundancy::is_settled);
+    cluster
+}
+
+/// Repeats `recover --accept-data-loss` with `options` until its stderr has `expected_text`.
+#[track_caller]
+fn run_recovery_until(cluster: &TestCluster, options: &[&str], expected_text: &str) {
+    wait_until(&format!("`recover` reports {expected_text:?}"), || {
+        let output = cluster.run_command([&["recover", "--accept-data-loss"], options].concat());
+        println!("{output:?}");
+        output.stderr.contains(expected_text)
+    });
+}
+
+#[test]
+fn copy_with_an_unread_bad_block_is_not_recovered_without_consent() {
+    let cluster = start_settled_cluster(6);
+    let members @ [first, second, survivor] = get_first_targets(&cluster);
+    create_files(&cluster, &members);
+    let all_servers = cluster.list_metadata_servers().unwrap();
+    cluster.kill_running_servers(all_servers).unwrap();
+    flip_bit(&find_table(&cluster, survivor).unwrap(), |size| size / 4);
+    cluster.start_metadata_servers(all_servers - first.into() - second.into()).unwrap();
+    let output = cluster.run_command(["recover", "--accept-data-loss"]);
+    assert_ne!(output.exit_code, Some(0), "{output:?}");
+    run_recovery_until(&cluster, &[], "--accept-damage 0\n");
+    cluster.start_all().unwrap();
+    assert_files_exist(&cluster);
+}
+
+#[test]
+fn shard_without_a_running_copy_is_not_fenced() {
+    let cluster = start_settled_cluster(8);
+    let groups = fetch_redundancy(&cluster).map.groups.clone();
+    let sets =
+        Vec::from_iter(groups.iter().map(|it| MetadataServerSet::from_iter(it.targets.clone())));
+    let pairs =
+        sets.iter().flat_map(|&first| sets.iter().map(move |&second| (first, second - first)));
+    let (absent, outdated) = pairs.into_iter().find(|(_, rest)| rest.len() == 1).unwrap();
+    let outdated = outdated.get_first().unwrap();
+    cluster.kill_server(outdated).unwrap();
+    wait_for_redundancy(&cluster, "the server has left its sets", |redundancy| {
+        redundancy.is_serving() && redundancy.map.groups.iter().all(|it| !it.has_member(outdated))
+    });
+    // Together, so that no member takes over alone or gets a substitute.
+    let all_servers = cluster.list_metadata_servers().unwrap();
+    cluster.kill_running_servers(all_servers - outdated.into()).unwrap();
+    cluster.start_metadata_servers(all_servers - absent).unwrap();
+    run_recovery_until(&cluster, &[], "--restart-empty");
+    cluster.start_all().unwrap();
+    wait_for_redundancy(&cluster, "all shards serve", Redundancy::is_serving);
+    cluster.run_successfully(["mkdir", "--stripe-count=-1", "/directory"]);
+}
+
+#[test]
+fn old_copy_with_followers_on_new_disks_is_recovered() {
+    let cluster = start_settled_cluster(6);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    let [first, second, survivor] = get_first_targets(&cluster);
+    cluster.save_disk(survivor).unwrap();
+    cluster.start_server(survivor).unwrap();
+    // The other shards remember the incarnation that begins with this takeover.
+    cluster.stop_server(first).unwrap();
+    cluster.run_successfully(["mkdir", "--stripe-count=-1", "/directory/later"]);
+    cluster.start_server(first).unwrap();
+    wait_for_redundancy(&cluster, "all have rejoined", Redundancy::has_all_copies);
+    cluster.kill_running_servers([first, second, survivor].into_iter().collect()).unwrap();
+    cluster.restore_disk(survivor).unwrap();
+    [first, second].into_iter().for_each(|server| cluster.erase_disk(server).unwrap());
+    cluster.start_servers(&[first, second, survivor].map(Into::into)).unwrap();
+    wait_until("a recovery has restarted all shards", || {
+        println!("{:?}", cluster.run_command(["recover", "--accept-data-loss"]));
+        let redundancy = fetch_redundancy(&cluster);
+        redundancy.map.groups[0].recovery_epoch.0 > 0 && redundancy.is_serving()
+    });
+    cluster.run_successfully(["touch", "/directory/file"]);
 }

@@ -12,6 +12,7 @@ use varve_net::{AdminRequest, ClusterConfig, Faults};
 use varve_proto::{MetadataServerId, ShardSet};
 
 use crate::damaged_stores::{assert_files_exist, count_log_lines, create_files};
+use crate::faulty_disk::FaultyDisk;
 use crate::support::*;
 
 #[test]
@@ -68,6 +69,24 @@ fn shard_refuses_growth_and_accepts_removals_while_a_follower_is_full() {
     cluster.run_successfully(["rm", "/directory/old"]);
     cluster.set_faults(follower, Faults::default()).unwrap();
     wait_until("the shard has space", || create_file().is_empty());
+}
+
+#[test]
+fn server_whose_store_volume_hangs_beside_a_working_log_gives_up_its_shards() {
+    let Some(disk) = FaultyDisk::create_volume() else { return };
+    let specification =
+        ClusterSpecification { metadata_server_count: 4, replica_count: 3, ..Default::default() };
+    let (cluster, server) = (TestCluster::create(PROGRAM, specification), MetadataServerId(0));
+    disk.move_directory(&cluster.get_server_directory(server).join("store"));
+    cluster.start_all().unwrap();
+    wait_for_redundancy(&cluster, "all copies exist", Redundancy::is_settled);
+    let frozen_volume = disk.freeze_volume();
+    wait_for_redundancy(&cluster, "the server has no role", |redundancy| {
+        redundancy.is_serving() && redundancy.map.groups.iter().all(|it| !it.has_member(server))
+    });
+    cluster.run_successfully(["mkdir", "--stripe-count=-1", "/directory"]);
+    drop(frozen_volume);
+    wait_for_redundancy(&cluster, "the server has rejoined", Redundancy::has_all_copies);
 }
 
 #[test]

@@ -59,9 +59,10 @@ fn run_line(cluster: &LocalCluster, arguments: &str) -> anyhow::Result<()> {
 }
 
 /// Kills all servers, and restarts them with only one member of some shard. That member was in sync,
-/// so `varve recover` must lose nothing. Then the others return.
+/// so `varve recover` must lose nothing, or refuse if it `may_have_damage`. Then the others return.
 pub(super) fn recover_after_power_loss(
     cluster: &LocalCluster,
+    may_have_damage: bool,
     random: &mut fastrand::Rng,
 ) -> anyhow::Result<()> {
     let servers = cluster.list_metadata_servers()?;
@@ -78,8 +79,10 @@ pub(super) fn recover_after_power_loss(
         random.choice(candidates).context("the voters tolerate too few failures")?;
     cluster.kill_running_servers(servers)?;
     cluster.start_metadata_servers(started_servers)?;
-    run_line(cluster, "recover --accept-data-loss")?;
-    check_progress(cluster)?;
+    match run_line(cluster, "recover --accept-data-loss") {
+        Err(error) if may_have_damage && format!("{error:#}").contains("--accept-damage") => {}
+        result => result.and_then(|()| check_progress(cluster))?,
+    }
     cluster.start_metadata_servers(servers)
 }
 
@@ -125,18 +128,6 @@ pub(super) fn wait_for_copies(
         "copies are missing or misplaced {PROGRESS_TIMEOUT:?} after the last fault: {:?}",
         cluster.fetch_redundancy()?.map(|redundancy| redundancy.list_shards())
     );
-    Ok(())
-}
-
-/// Waits until the servers have repaired all damage that they have found.
-pub(super) fn wait_for_intact_stores(cluster: &LocalCluster) -> anyhow::Result<()> {
-    let is_repaired = wait_until(|| {
-        Ok(cluster.fetch_redundancy()?.is_none_or(|redundancy| {
-            redundancy.is_settled()
-                && redundancy.statuses.iter().flatten().all(|it| it.storage.conditions.is_empty())
-        }))
-    })?;
-    ensure!(is_repaired, "a damaged store was not repaired within {PROGRESS_TIMEOUT:?}");
     Ok(())
 }
 

@@ -14,20 +14,6 @@ use crate::local_cluster::{ignore_not_found, run_command};
 
 const MAX_DAMAGED_TABLE_COUNT: usize = 4;
 
-/// One bit of a table, which the server may have renamed or deleted since.
-pub(super) struct TableBit {
-    table: File,
-    offset: u64,
-    original_byte: u8,
-}
-
-impl TableBit {
-    /// Changes nothing if the server has already restored the table.
-    pub(super) fn restore_byte(&self) -> std::io::Result<()> {
-        self.table.write_all_at(&[self.original_byte], self.offset)
-    }
-}
-
 fn remove_contents(directory: &Path) -> anyhow::Result<()> {
     run_command(Command::new("find").arg(directory).args(["-mindepth", "1", "-delete"]))
 }
@@ -72,27 +58,21 @@ impl LocalCluster {
     }
 
     /// Inverts one bit in each of some tables, which may belong to any of the server's shards.
-    pub(super) fn damage_tables(
-        &self,
-        server: MetadataServerId,
-        seed: u64,
-    ) -> anyhow::Result<Vec<TableBit>> {
+    pub(super) fn damage_tables(&self, server: MetadataServerId, seed: u64) -> anyhow::Result<()> {
         self.kill_server(server)?;
         let entries = self.get_server_directory(server).join("store").read_dir()?;
         let mut paths =
             entries.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "sst"));
         let mut random = fastrand::Rng::with_seed(seed);
-        let mut bits = Vec::new();
         for path in random.choose_multiple(paths, MAX_DAMAGED_TABLE_COUNT) {
             let table = File::options().read(true).write(true).open(path)?;
             if let size @ 1.. = table.metadata()?.len() {
                 let (offset, mut byte) = (random.u64(..size), [0]);
                 table.read_exact_at(&mut byte, offset)?;
                 table.write_all_at(&[byte[0] ^ 1 << random.u8(..8)], offset)?;
-                bits.push(TableBit { table, offset, original_byte: byte[0] });
             }
         }
-        Ok(bits)
+        Ok(())
     }
 }

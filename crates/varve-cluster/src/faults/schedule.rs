@@ -12,7 +12,6 @@ use varve_net::AdminRequest;
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::administration::{self, Administration};
-use super::disks::TableBit;
 use super::{Fault, Machines};
 use crate::LocalCluster;
 
@@ -97,8 +96,6 @@ pub struct FaultSchedule<'a> {
     pending_kinds: Vec<FaultKind>,
     /// The server whose disk was replaced, until the cluster has repaired that.
     unrepaired_server: Option<MetadataServerId>,
-    /// The damage that the servers may not have read yet.
-    inverted_bits: Vec<TableBit>,
     pub fault_counts: BTreeMap<FaultKind, u64>,
     /// Transactions without an outcome in the logs of restarted servers.
     pub in_doubt_count: u64,
@@ -112,7 +109,6 @@ impl<'a> FaultSchedule<'a> {
             random: Rng::with_seed(seed),
             pending_kinds: Vec::new(),
             unrepaired_server: None,
-            inverted_bits: Vec::new(),
             fault_counts: BTreeMap::new(),
             in_doubt_count: 0,
         }
@@ -182,9 +178,13 @@ impl<'a> FaultSchedule<'a> {
                 self.run_beside_faults(Administration::CancelDrain(server))
             }
             FaultKind::Recover => {
-                self.remove_damage()?;
                 self.record_fault(kind, ())?;
-                administration::recover_after_power_loss(cluster, &mut self.random)?;
+                let may_have_damage = self.fault_counts.contains_key(&FaultKind::BadBlocks);
+                administration::recover_after_power_loss(
+                    cluster,
+                    may_have_damage,
+                    &mut self.random,
+                )?;
                 self.run_usual_faults()
             }
             FaultKind::FullDisk => {
@@ -201,7 +201,7 @@ impl<'a> FaultSchedule<'a> {
                 self.record_fault(kind, servers)?;
                 cluster.send_admin_request(servers, &AdminRequest::WriteCheckpoint)?;
                 for server in servers.iter() {
-                    self.inverted_bits.extend(cluster.damage_tables(server, self.random.u64(..))?);
+                    cluster.damage_tables(server, self.random.u64(..))?;
                 }
                 self.restart_servers(servers)?;
                 self.run_usual_faults()
@@ -215,12 +215,6 @@ impl<'a> FaultSchedule<'a> {
             }
             _ => anyhow::bail!("{kind:?} is not a kind of administration"),
         }
-    }
-
-    /// Must precede a round in which all copies of a shard but one are down.
-    fn remove_damage(&mut self) -> anyhow::Result<()> {
-        self.inverted_bits.drain(..).try_for_each(|bit| bit.restore_byte())?;
-        administration::wait_for_intact_stores(self.cluster)
     }
 
     /// The faults may make the command fail. Repeating it afterwards must succeed.

@@ -45,14 +45,15 @@ impl HeldFrames {
     fn is_durable(&self, stamp: &Stamp) -> bool {
         let LogPrefix { epoch, position, .. } = stamp.prefix;
         self.announced_prefix.is_some_and(|it| it.epoch == epoch && it.position >= position)
-            || stamp.members.iter().all(|member| {
-                self.reports.iter().any(|(server, report)| {
-                    *server == member.server
-                        && report.incarnation == member.incarnation
-                        && report.epoch == epoch
-                        && report.position >= position
+            || !stamp.members.is_empty()
+                && stamp.members.iter().all(|member| {
+                    self.reports.iter().any(|(server, report)| {
+                        *server == member.server
+                            && report.incarnation == member.incarnation
+                            && report.epoch == epoch
+                            && report.position >= position
+                    })
                 })
-            })
     }
 
     /// Removes the oldest frame if its batch is durable, and returns it with its destination.

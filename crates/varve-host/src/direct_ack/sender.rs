@@ -35,10 +35,14 @@ pub(crate) fn send_early_frame(
     }
     let Some(receiver) = peers.find_server(link) else { return };
     let awaited = context.logs.replicator.iterate_awaited(to_group(prefix.shard), prefix.epoch);
-    let members = SmallVec::from_iter(awaited);
+    let mut members = SmallVec::from_iter(awaited);
     // The replica has stopped leading, so the link is about to end.
     if members.is_empty() {
         return;
+    }
+    // The shard is about to stop sending early. Until then, only the announcement counts.
+    if context.logs.replicator.awaits_watermarks(to_group(prefix.shard)) {
+        members.clear();
     }
     led.early_sender.receivers.insert(receiver);
     peers.send_stamped_frame(Stamp { prefix, members }, link, frame, shards, &mut context.queues);

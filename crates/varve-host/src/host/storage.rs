@@ -9,6 +9,7 @@ use varve_replica::Batch;
 use varve_txn::coverage::record_mark;
 
 use super::{Host, HostError};
+use crate::scrub::VerificationCause;
 use crate::shard::Input;
 use crate::shard_logs::to_group;
 use crate::{
@@ -58,14 +59,18 @@ impl Host {
 
     pub(super) fn handle_shard_failure(&mut self, shard: ShardId, error: FatalError) {
         // All members have the same log, and a conflicting outcome may be the other shard's fault.
-        let is_own_disk_old = !self.context.has_other_member(shard)
-            && !matches!(error, FatalError::ConflictingOutcome { .. });
+        let is_log_old = !matches!(error, FatalError::ConflictingOutcome { .. });
         if !self.get_replicator().is_active() {
             self.fatal_error = Some(HostError::OldDisk(error));
-        } else if is_own_disk_old {
+        } else if is_log_old && !self.context.has_other_member(shard) {
             self.stores.invalidate_store(shard, &error.to_string(), &mut self.context);
             self.apply_effects();
         } else {
+            if is_log_old {
+                self.storage_monitor.suspensions.mark_outdated(shard, &self.context);
+                let text = format!("shard {shard} lacks changes, and awaits `varve recover`");
+                self.context.notices.push_back(Notice::Error(text));
+            }
             self.suspend_shard(shard, error.to_string());
         }
     }
@@ -190,7 +195,12 @@ impl Host {
                     && let Some(store) =
                         stores.find_store(verification.store).filter(|_| is_readable)
                 {
-                    store.health.verified_version = Some(verification.version);
+                    match verification.cause {
+                        VerificationCause::Entry(version) => {
+                            store.health.verified_version = Some(version)
+                        }
+                        VerificationCause::Request(id) => store.health.verified_request = Some(id),
+                    }
                 }
             }
             JobResult::TableFilesChecked { store: id, damaged_file_ids } => {

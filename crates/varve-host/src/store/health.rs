@@ -11,6 +11,8 @@ pub(crate) struct StoreHealth {
     pub(crate) has_lost_ranges: bool,
     /// The latest `GroupEntry::pending_verification` since which the whole store has been read.
     pub(crate) verified_version: Option<u64>,
+    /// The latest `ReplicationRequest::VerifyStore` since which it has.
+    pub(crate) verified_request: Option<u64>,
     /// The latest repair found keys that no member can read.
     pub(crate) is_beyond_repair: bool,
     /// The replica counts as empty until a copy replaces it. The store gets no further checkpoint.
@@ -18,6 +20,10 @@ pub(crate) struct StoreHealth {
 }
 
 impl StoreHealth {
+    pub(crate) fn lacks_keys(&self) -> bool {
+        self.damage_time.is_some() || self.has_lost_ranges
+    }
+
     pub(crate) fn get_condition(&self) -> StoreCondition {
         if self.damage_time.is_some() || self.is_unusable {
             StoreCondition::Damaged

@@ -15,6 +15,7 @@ use super::Database;
 use super::database::RETAINED_EXTENSION;
 use super::manifest::DamagedManifest;
 use super::snapshot::RawReader;
+use crate::control::PROBE_FILE_NAME;
 use crate::system::read_clocks;
 
 /// If the manifest is damaged or missing and the cluster `has_replicas`, moves the database aside
@@ -32,7 +33,9 @@ pub(crate) fn open_or_replace_database(
     };
     let mut paths = list_paths(directory).with_context(|| format!("cannot list {directory:?}"))?;
     // An empty directory may be a volume that is not mounted.
-    if paths.iter().all(|path| path.ends_with("lost+found")) || !has_replicas()? {
+    if paths.iter().all(|path| path.ends_with("lost+found") || path.ends_with(PROBE_FILE_NAME))
+        || !has_replicas()?
+    {
         return Err(error);
     }
     let saved_directory = directory.join(format!("damaged-{}", read_clocks().wall.0));

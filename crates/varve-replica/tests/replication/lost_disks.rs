@@ -143,7 +143,8 @@ fn recovery_prefers_the_complete_copy_and_saves_the_longer_one() {
     cluster.crash_all();
     cluster.world.network.unblock_all();
     cluster.start_all();
-    cluster.crash_server(lost);
+    // Without the watermarks of one server, the survivor cannot take over by itself.
+    [lost, MetadataServerId(7)].into_iter().for_each(|server| cluster.crash_server(server));
     cluster.run_for(5 * SECOND);
     let deposed_end = cluster.get_server(deposed).disk.stores[&GROUP].get_end();
     let source = cluster.recover_group(GROUP).unwrap();

@@ -329,3 +329,20 @@ fn joint_configuration_needs_both_majorities() {
         assert_eq!(map.has_quorum(|server| servers.contains(&server.0)), expected, "{servers:?}");
     }
 }
+
+#[test]
+fn leader_without_a_quorum_of_voters_does_not_hand_over() {
+    for delay_milliseconds in (0..3800).step_by(200) {
+        let mut cluster = start_cluster(6);
+        let members = get_targets(&cluster);
+        cluster.crash_server(members[0]);
+        cluster.run_for(2 * SECOND);
+        cluster.start_server(members[0]);
+        cluster.run_until("it has rejoined", |it| it.get_map().groups[0].members.len() == 3);
+        cluster.run_for(Duration::from_millis(delay_milliseconds));
+        let others = cluster.list_servers().into_iter().filter(|it| !members.contains(it));
+        others.for_each(|server| cluster.crash_server(server));
+        cluster.run_for(10 * SECOND);
+        assert!(is_served(&cluster), "after {delay_milliseconds} ms:\n{}", cluster.format_state());
+    }
+}

@@ -174,3 +174,54 @@ fn links_that_return_one_at_a_time_make_no_second_server_yield() {
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.get_map(), expected_map);
 }
+
+/// Returns a cluster whose group 0 has lost its third member, with the two others.
+fn start_set_of_two(server_count: usize) -> (Cluster, [MetadataServerId; 2]) {
+    let mut cluster = start_cluster(server_count);
+    let [leader, second, third] = get_targets(&cluster);
+    cluster.crash_server(third);
+    cluster.run_for(SECOND);
+    assert_eq!(count_members(&cluster), 2);
+    (cluster, [leader, second])
+}
+
+fn start_all_except(cluster: &mut Cluster, absent: &[MetadataServerId]) {
+    let servers = cluster.list_servers().into_iter().filter(|it| !absent.contains(it));
+    servers.for_each(|server| cluster.start_server(server));
+}
+
+#[test]
+fn set_of_two_survives_a_power_loss_after_which_one_member_never_returns() {
+    for (server_count, absent_index) in [(4, 0), (4, 1), (6, 0), (6, 1)] {
+        let (mut cluster, members) = start_set_of_two(server_count);
+        cluster.crash_all();
+        start_all_except(&mut cluster, &[members[absent_index]]);
+        cluster.run_until("the group is served", |it| it.is_served(GroupId(0)));
+    }
+}
+
+#[test]
+fn member_of_a_set_of_two_does_not_take_over_alone_on_an_old_disk() {
+    // Without a recorder that stores the later watermarks, the oracle finds nothing that it lacks.
+    for (age_milliseconds, hung_count) in [(30, 0), (90, 0), (1000, 0), (300, 3), (300, 4)] {
+        let (mut cluster, members @ [leader, second]) = start_set_of_two(6);
+        let mut recorders = cluster.list_servers();
+        recorders.retain(|server| !members.contains(server));
+        let hung = &recorders[..hung_count];
+        hung.iter().for_each(|&server| cluster.get_server(server).is_disk_hung = true);
+        cluster.run_for(Duration::from_millis(20));
+        let old_disk = cluster.get_server(second).disk.clone();
+        cluster.run_for(Duration::from_millis(age_milliseconds));
+        cluster.crash_all();
+        hung.iter().for_each(|&server| cluster.get_server(server).is_disk_hung = false);
+        cluster.get_server(second).disk = old_disk;
+        // The only recorder with the latest watermark may be the last to return.
+        start_all_except(&mut cluster, &[leader, recorders[3]]);
+        cluster.run_for(5 * SECOND);
+        cluster.start_server(recorders[3]);
+        cluster.run_for(5 * SECOND);
+        assert!(hung_count == 4 || !cluster.is_served(GroupId(0)), "{}", cluster.format_state());
+        cluster.start_all();
+        cluster.run_until("all have rejoined", Cluster::is_balanced);
+    }
+}

@@ -1,0 +1,170 @@
+//! Lets one restarted member of a set of two prove that its disk is not old.
+//!
+//! A restarted member normally compares its log with a second one. A set that has shrunk to two has
+//! none to spare, so its leader counts a position as durable only once a *recorder*, a server outside
+//! the set, has stored it as the group's *watermark*. A log that reaches the watermarks of all
+//! recorders then has every durable record.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use varve_proto::{LogPosition, MetadataServerId};
+
+use crate::disk_monitor::WriteNumber;
+use crate::effect::StateKey;
+use crate::environment::Environment;
+use crate::message::Body;
+use crate::{ClusterMap, GroupEntry, GroupId, LogPoint};
+
+/// Ordered by age.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Watermark {
+    /// The version of the group's entry. The watermark says nothing about another.
+    pub(crate) version: u64,
+    /// A restarted member has read it, so it no longer rises in this version.
+    pub(crate) is_sealed: bool,
+    /// Both members have synced the log through this point.
+    pub(crate) point: Option<LogPoint>,
+}
+
+/// Returns whether the leader of `entry` must record watermarks.
+pub(crate) fn needs_watermark(entry: &GroupEntry, map: &ClusterMap) -> bool {
+    entry.members.len() == 2 && map.replica_count > 2
+}
+
+pub(crate) fn list_recorders(entry: &GroupEntry, map: &ClusterMap) -> Vec<MetadataServerId> {
+    map.iterate_used_servers().filter(|&server| !entry.has_member(server)).collect()
+}
+
+/// The watermarks on this server's disk.
+#[derive(Default)]
+pub(crate) struct WatermarkRecorder {
+    watermarks: BTreeMap<GroupId, Watermark>,
+    latest_write: WriteNumber,
+    /// Each waits for its write.
+    responses: VecDeque<(WriteNumber, MetadataServerId, Body)>,
+}
+
+impl WatermarkRecorder {
+    pub(crate) fn restore_watermark(&mut self, group: GroupId, watermark: Watermark) {
+        self.watermarks.insert(group, watermark);
+    }
+
+    /// Responds with the stored watermark, once that is durable.
+    pub(crate) fn handle_request(
+        &mut self,
+        peer: MetadataServerId,
+        group: GroupId,
+        mut request: Watermark,
+        environment: &mut Environment,
+    ) {
+        let stored = self.watermarks.entry(group).or_default();
+        if request.is_sealed && request.version == stored.version {
+            request.point = stored.point;
+        }
+        if request > *stored {
+            *stored = request;
+            self.latest_write = environment.write_state(StateKey::Watermark(group), stored);
+        }
+        let response = Body::WatermarkResponse { group, watermark: *stored };
+        self.responses.push_back((self.latest_write, peer, response));
+        self.send_durable_responses(environment);
+    }
+
+    pub(crate) fn send_durable_responses(&mut self, environment: &mut Environment) {
+        while let Some((_, peer, response)) =
+            self.responses.pop_front_if(|(write, ..)| environment.disk.is_durable(*write))
+        {
+            environment.send_message(peer, response);
+        }
+    }
+}
+
+/// A leader's watermarks for one version of its entry.
+pub(crate) struct WatermarkSender {
+    group: GroupId,
+    latest: Watermark,
+    /// A lower watermark might not cover what was durable before this version.
+    min_position: LogPosition,
+    /// What each recorder has stored.
+    recorded_points: BTreeMap<MetadataServerId, Option<LogPoint>>,
+    recorded_position: LogPosition,
+    /// It gets each watermark at once, and the others get one with each heartbeat.
+    fastest_recorder: Option<MetadataServerId>,
+}
+
+impl WatermarkSender {
+    pub(crate) fn new(
+        group: GroupId,
+        entry: &GroupEntry,
+        log_end: LogPosition,
+        map: &ClusterMap,
+    ) -> Self {
+        let recorders = list_recorders(entry, map);
+        Self {
+            group,
+            latest: Watermark { version: entry.version, ..Watermark::default() },
+            min_position: log_end,
+            recorded_points: recorders.into_iter().map(|server| (server, None)).collect(),
+            recorded_position: LogPosition::default(),
+            fastest_recorder: None,
+        }
+    }
+
+    pub(crate) fn get_version(&self) -> u64 {
+        self.latest.version
+    }
+
+    pub(crate) fn get_recorded_position(&self) -> LogPosition {
+        self.recorded_position
+    }
+
+    /// Reports that both members have synced the log through `point`.
+    pub(crate) fn raise_watermark(&mut self, point: LogPoint, environment: &mut Environment) {
+        if point.position < self.min_position || Some(point) <= self.latest.point {
+            return;
+        }
+        let is_first = self.latest.point.replace(point).is_none();
+        match self.fastest_recorder {
+            Some(server) => self.send_request(server, environment),
+            None if is_first => self.send_to_outdated_recorders(environment),
+            None => {}
+        }
+    }
+
+    pub(crate) fn send_to_outdated_recorders(&self, environment: &mut Environment) {
+        for (&server, _) in self.recorded_points.iter().filter(|(_, it)| **it < self.latest.point) {
+            self.send_request(server, environment);
+        }
+    }
+
+    fn send_request(&self, server: MetadataServerId, environment: &mut Environment) {
+        let request = Body::WatermarkRequest { group: self.group, watermark: self.latest };
+        environment.send_message(server, request);
+    }
+
+    /// `peer` may have returned with another disk.
+    pub(crate) fn handle_connection(&mut self, peer: MetadataServerId) {
+        self.recorded_points.entry(peer).and_modify(|point| *point = None);
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        sender: MetadataServerId,
+        watermark: Watermark,
+        environment: &mut Environment,
+    ) {
+        let Some(recorded_point) = self.recorded_points.get_mut(&sender) else { return };
+        let Some(point) = watermark.point.filter(|_| watermark.version == self.latest.version)
+        else {
+            return;
+        };
+        *recorded_point = Some(point);
+        if point.position > self.recorded_position {
+            self.recorded_position = point.position;
+            if self.fastest_recorder.replace(sender) != Some(sender) && watermark < self.latest {
+                self.send_request(sender, environment);
+            }
+        }
+    }
+}

@@ -1,0 +1,20 @@
+# shards-5: a staggered power loss left shards without a leader
+
+**Found by** a tester of the metadata servers, a model.
+
+**How it showed.** One of six servers was killed 1 s before the others, and another never returned. Four of 24 shards had no leader after 60
+s, although an intact member of each was running.
+
+**Cause.** The sets had shrunk to two in that second. A restarted member may be on an old disk, so it needs a second member to compare its
+log with.
+
+**Fix.** While a set has two members and should have more, a position is durable only once a server outside the set has stored it as a
+*watermark*. A restarted member seals and reads the watermarks of all those servers, and takes over if its log reaches them. Relying on the
+positions that peers log each second was rejected: an old disk could then silently lose the last second. The cost: in such a set, a commit
+takes a further round trip and fsync, uses no direct acknowledgements, and needs a third running server. A power loss in the milliseconds
+between a change of the entry and its first watermark still needs `varve recover`, which loses nothing.
+
+**Test.** `power_loss_after_one_failure_and_a_server_that_never_returns_loses_nothing` (`failover`). In `varve-replica`:
+`set_of_two_survives_a_power_loss_after_which_one_member_never_returns` and
+`member_of_a_set_of_two_does_not_take_over_alone_on_an_old_disk`. `recovery_prefers_the_complete_copy_and_saves_the_longer_one` now stops
+one more server, because its shard would recover by itself.
