@@ -27,6 +27,10 @@ pub struct Replacement {
 }
 
 impl Replacement {
+    /// The distance of `first_sequence` from the highest sequence number that a survivor has seen.
+    /// Survivors have no record of one-shard transactions. This many take a year at 125,000 per second.
+    pub const SEQUENCE_GAP: u64 = 1 << 42;
+
     pub(crate) fn get_log_version(&self) -> LogVersion {
         LogVersion { incarnation: self.incarnation, position: LogPosition::default() }
     }

@@ -58,6 +58,8 @@ pub struct Reachability {
 pub struct Handshake {
     /// The latest version of the receiver's log that the sender has seen.
     pub last_seen_version: Option<LogVersion>,
+    /// Above the receiver's sequence numbers that the sender had seen when the link opened.
+    pub sequence_bound: u64,
     /// The sender's own version. It is sent only once the sender has checked the receiver's
     /// `last_seen_version`, so that an old disk cannot overwrite the version that exposes it.
     pub version: Option<LogVersion>,
@@ -73,6 +75,7 @@ struct Peer {
     /// May be newer than the logged version.
     version: Option<LogVersion>,
     version_log_time: MonotonicTime,
+    sequence_bound: u64,
 }
 
 pub(crate) struct Membership {
@@ -225,13 +228,14 @@ impl Membership {
         self.absent = peers - self.connected;
     }
 
-    pub(crate) fn connect_peer(&mut self, peer: ShardId, outbox: &mut Outbox) {
+    pub(crate) fn connect_peer(&mut self, peer: ShardId, sequence_bound: u64, outbox: &mut Outbox) {
         assert!(
             peer != self.shard && peer.to_index() < MAX_SHARD_COUNT,
             "shard {peer} is not a peer"
         );
         self.raise_shard_count(peer.to_index() + 1);
         self.connected.insert(peer);
+        self.peers[peer.to_index()].sequence_bound = sequence_bound;
         self.absent.remove(peer);
         outbox.set_connected(Destination::Peer(peer), true);
         self.send_handshakes(peer.into(), outbox);
@@ -279,6 +283,7 @@ impl Membership {
             let logged_version = self.incarnations.get_peer_version(peer);
             let handshake = Handshake {
                 last_seen_version: self.peers[peer.to_index()].version.or(logged_version),
+                sequence_bound: self.peers[peer.to_index()].sequence_bound,
                 version: own_version.filter(|_| self.is_serving() && self.verified.contains(peer)),
                 is_serving: self.is_serving(),
                 usage: self.get_usage(self.shard),
@@ -329,15 +334,19 @@ impl Membership {
         }
     }
 
-    /// Fails if `handshake` proves that this shard's disk is old.
+    /// Fails if `handshake` proves that this shard's disk is old. `next_sequence` is its own.
     pub(crate) fn handle_handshake(
         &mut self,
         peer: ShardId,
         handshake: &Handshake,
+        next_sequence: u64,
         now: MonotonicTime,
         outbox: &mut Outbox,
     ) -> Result<(), FatalError> {
-        if let Some(version) = handshake.last_seen_version
+        // Such a peer is itself on an old copy, and remembers a history that was given up on purpose.
+        let predates_replacement = next_sequence.saturating_sub(handshake.sequence_bound)
+            >= crate::Replacement::SEQUENCE_GAP;
+        if let Some(version) = handshake.last_seen_version.filter(|_| !predates_replacement)
             && let Err(error) = self.incarnations.check_version(peer, version)
         {
             // A starting peer may itself be on a wrong disk, and must not stop every serving one.
@@ -465,7 +474,7 @@ mod tests {
             outbox.set_durable_position(position);
             membership.set_absent_peers(absent.iter().copied().map(ShardId).collect());
             for &peer in connected {
-                membership.connect_peer(ShardId(peer), &mut outbox);
+                membership.connect_peer(ShardId(peer), 0, &mut outbox);
             }
             !membership.try_start_serving(now, &mut outbox)
         };

@@ -311,7 +311,8 @@ impl ShardStateMachine {
     /// Reports a new connection to `peer`, which replaces any earlier one. `peer` may be new.
     pub fn connect_peer(&mut self, peer: ShardId) {
         self.disconnect_peer(peer);
-        self.context.membership.connect_peer(peer, &mut self.context.outbox);
+        let sequence_bound = self.context.database.engine.get_sequence_bound(peer);
+        self.context.membership.connect_peer(peer, sequence_bound, &mut self.context.outbox);
         self.cluster_snapshots.send_marker(peer.into(), &mut self.context.outbox);
     }
 
@@ -363,8 +364,9 @@ impl ShardStateMachine {
         match message {
             PeerMessage::Handshake(handshake) => {
                 let now = context.now.monotonic;
+                let next_sequence = context.database.engine.get_next_id().sequence;
                 let Context { membership, outbox, .. } = context;
-                match membership.handle_handshake(peer, &handshake, now, outbox) {
+                match membership.handle_handshake(peer, &handshake, next_sequence, now, outbox) {
                     Ok(()) => {
                         self.start_serving_when_ready();
                         self.update_reachability(peer.into());

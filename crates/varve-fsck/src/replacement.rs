@@ -14,10 +14,8 @@ use varve_scan::{MaintenanceRequest, MaintenanceResponse, ScanRequest, ScanRespo
 use crate::cluster::Cluster;
 use crate::shards::{ScanConnection, create_response_error};
 
-/// Survivors have no record of one-shard transactions. This many take a year at 125,000 per second.
-const SEQUENCE_GAP: u64 = 1 << 42;
 /// An inode number has room for 50 bits of sequence number.
-const MAX_FIRST_SEQUENCE: u64 = (1 << 50) - 16 * SEQUENCE_GAP;
+const MAX_FIRST_SEQUENCE: u64 = (1 << 50) - 16 * Replacement::SEQUENCE_GAP;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Cluster {
@@ -110,7 +108,7 @@ async fn settle_lost_shard(
     loop {
         let status = cluster.get_lost_peer_status(shard).await?;
         if status.undecided_count == 0 {
-            replacement.first_sequence = status.sequence_bound + SEQUENCE_GAP;
+            replacement.first_sequence = status.sequence_bound + Replacement::SEQUENCE_GAP;
             break;
         }
         ensure!(

@@ -184,6 +184,21 @@ impl Control {
         }
     }
 
+    /// Fails if this server would answer as the only copy of its shard.
+    async fn check_replication(&self) -> Result<()> {
+        if self.servers.get_file_config().replica_count == 1 {
+            let (sender, is_active) = tokio::sync::oneshot::channel();
+            self.inbox.push_event(Event::CallHost(Box::new(move |host| {
+                let _ = sender.send(host.get_replicator().is_active());
+            })));
+            anyhow::ensure!(
+                is_active.await?,
+                "the client's cluster file has replicas, but this server's disk and cluster file have none"
+            );
+        }
+        Ok(())
+    }
+
     async fn dispatch_connection(self: Arc<Self>, socket: TcpStream) -> Result<()> {
         // The other end only probed the port, or does not speak TLS.
         let Ok(handshake) = StartedHandshake::read_from(socket).await else { return Ok(()) };
@@ -216,6 +231,9 @@ impl Control {
             Purpose::Admin => self.serve_administrator(connection).await,
             _ => {
                 client_admission?;
+                if purpose == Purpose::ReplicatedClient {
+                    self.check_replication().await?;
+                }
                 self.inbox
                     .push_event(Event::ClientConnected(TlsSocket::from_connection(connection)?));
             }

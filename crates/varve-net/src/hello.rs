@@ -60,6 +60,9 @@ pub enum Purpose {
     Data,
     /// One exchange of address lists with a metadata server: see [`crate::ServerTable`].
     ServerList,
+    /// Like `Client`, from a client whose cluster file has replicas. A server that knows of none is on
+    /// an old disk, and closes the connection.
+    ReplicatedClient,
 }
 
 /// What both ends must agree on about the server that accepts a connection.
@@ -175,7 +178,9 @@ impl ServerIdentity {
                     && server != peer.into()
             }
             Purpose::Admin => true,
-            Purpose::Client | Purpose::ServerList => server.kind == ServerKind::Metadata,
+            Purpose::Client | Purpose::ReplicatedClient | Purpose::ServerList => {
+                server.kind == ServerKind::Metadata
+            }
             Purpose::Data => server.kind == ServerKind::Data,
         };
         is_supported

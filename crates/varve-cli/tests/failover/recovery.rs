@@ -2,7 +2,7 @@
 
 use varve_cluster::testing::{TestCluster, wait_until};
 use varve_cluster::{ClusterSpecification, Redundancy, Signal};
-use varve_proto::MetadataServerSet;
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use crate::damaged_stores::{assert_files_exist, create_files, find_table, flip_bit};
 use crate::support::*;
@@ -135,4 +135,52 @@ fn old_copy_with_followers_on_new_disks_is_recovered() {
         redundancy.map.groups[0].recovery_epoch.0 > 0 && redundancy.is_serving()
     });
     cluster.run_successfully(["touch", "/directory/file"]);
+}
+
+#[test]
+fn old_disk_does_not_stop_a_server_that_was_replaced_since() {
+    let cluster = TestCluster::start(PROGRAM, 3, 0);
+    let [old, _, replaced] = [0, 1, 2].map(MetadataServerId);
+    cluster.run_successfully(["mkdir", "--stripe-count=-1", "/directory"]);
+    cluster.save_disk(old).unwrap();
+    cluster.start_server(old).unwrap();
+    cluster.kill_server(replaced).unwrap();
+    let directory = cluster.get_server_directory(replaced);
+    std::fs::remove_dir_all(&directory).unwrap();
+    wait_until("the disk is replaced", || {
+        let arguments = ["replace-disk", "--server", "2", "--dir", directory.to_str().unwrap()];
+        cluster.run_command(arguments).exit_code == Some(0)
+    });
+    cluster.start_server(replaced).unwrap();
+    cluster.run_successfully(["mkdir", "--stripe-count=-1", "/later"]);
+    cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
+    cluster.restore_disk(old).unwrap();
+    cluster.start_server(old).unwrap();
+    cluster.start_server(replaced).unwrap();
+    wait_until("a server has exited", || {
+        [old, replaced].iter().any(|&it| cluster.get_pid(it).is_none())
+    });
+    assert!(cluster.get_pid(replaced).is_some());
+}
+
+#[test]
+fn disk_and_cluster_file_from_before_the_replicas_serve_no_client_that_knows_of_them() {
+    let specification =
+        ClusterSpecification { metadata_server_count: 4, replica_count: 1, ..Default::default() };
+    let (cluster, server) = (start_specified_cluster(specification), MetadataServerId(0));
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    let old_config = std::fs::read(cluster.get_config_path()).unwrap();
+    cluster.save_disk(server).unwrap();
+    cluster.start_server(server).unwrap();
+    cluster.run_successfully(["set-replicas", "3"]);
+    cluster.run_successfully(["touch", "/directory/file"]);
+    let config = std::fs::read(cluster.get_config_path()).unwrap();
+    cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
+    cluster.restore_disk(server).unwrap();
+    std::fs::write(cluster.get_config_path(), old_config).unwrap();
+    cluster.start_server(server).unwrap();
+    std::fs::write(cluster.get_config_path(), config).unwrap();
+    cluster.run_command(["ls", "--timeout", "2", "/directory"]).expect_failure(75, &[]);
+    cluster.start_all().unwrap();
+    assert_eq!(cluster.run_successfully(["ls", "/directory"]), "file\n");
 }

@@ -48,7 +48,9 @@ async fn connect_server(
         let socket = TcpStream::connect(&address).await?;
         engine.handle_accepted(id);
         let expected = ServerIdentity::new(servers.get_file_config(), id.server);
-        let hello = Hello { expected, purpose: Purpose::Client };
+        let has_replicas = servers.get_file_config().replica_count > 1;
+        let purpose = if has_replicas { Purpose::ReplicatedClient } else { Purpose::Client };
+        let hello = Hello { expected, purpose };
         let timeout = engine.get_config().options.silence_timeout;
         Connection::start_monitored_connection(socket, servers.get_credentials(), hello, timeout)
             .await
