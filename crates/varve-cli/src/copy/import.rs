@@ -6,6 +6,7 @@ mod acl;
 mod contents;
 mod importer;
 mod marker;
+mod remover;
 mod source;
 mod target;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use varve_client::{Client, Error};
-use varve_proto::{Change, ChangeOutput, Errno, Node};
+use varve_proto::{Change, ChangeOutput, Errno, Node, Permissions};
 
 use super::request_file::{RequestFile, Step};
 use crate::client::{ClientArgs, Failures, find_client_error};
@@ -86,7 +86,7 @@ pub(super) struct StepRunner<'a> {
     operand_index: usize,
     step_count: usize,
     /// What an earlier step has created.
-    pub created_node: Option<Node>,
+    pub created_node: Option<(Node, Permissions)>,
 }
 
 impl StepRunner<'_> {
@@ -102,8 +102,8 @@ impl StepRunner<'_> {
             Some(request_file) => apply_saved_change(self.client, request_file, key, plan).await?,
             None => apply_unsaved_change(self.client, plan).await?,
         };
-        if let ChangeOutput::Created { node, .. } = output {
-            self.created_node = Some(node);
+        if let ChangeOutput::Created { node, permissions, .. } = output {
+            self.created_node = Some((node, permissions));
         }
         Ok(())
     }

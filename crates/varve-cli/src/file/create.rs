@@ -93,8 +93,16 @@ async fn make_directory(
     }
     result?;
 
-    // As in Linux, mkdir itself ignores the set-ID bits.
-    if let Some(node) = step.created_node.filter(|_| mode & (MODE_SETUID | MODE_SETGID) != 0) {
+    // As in Linux, mkdir itself ignores the set-ID bits, and inherits the set-group-ID bit.
+    let Some(((node, permissions), mode_change)) = step.created_node.zip(args.mode.as_ref()) else {
+        return Ok(());
+    };
+    let inherited_bit = permissions.mode & MODE_SETGID;
+    let mode = match mode_change {
+        ModeChange::Octal(_) => mode | inherited_bit,
+        _ => mode_change.compute_mode(0o777 | inherited_bit, true, umask),
+    };
+    if (mode ^ permissions.mode) & (MODE_SETUID | MODE_SETGID) != 0 {
         let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
         step.apply_change(async || Ok(Some(Change::SetAttributes { node, changes }))).await?;
     }

@@ -20,6 +20,10 @@ mkdir x/y
 mkdir -p a/p/q/ a/p c//d
 mkdir -m 700 a/private
 mkdir -m g+s,o= a/shared
+mkdir -m g-s a/shared/plain
+mkdir -m u+s a/shared/both
+stat -c %a a/shared/plain a/shared/both
+rmdir a/shared/plain a/shared/both
 touch a/f a/.hidden missing/f a/g
 touch a/f a
 touch -c a/absent

@@ -177,3 +177,18 @@ fn mount_lists_only_imported_attributes_that_it_returns() {
         "# file: mount/file\nuser.kept\n\n"
     );
 }
+
+#[test]
+fn user_removes_their_own_copy_of_a_read_only_directory() {
+    let script = format!(
+        "install {PROGRAM} varve; mkdir -p tree/a/b; touch tree/a/b/file; chmod 555 tree/a tree/a/b
+        chown -R 12:12 tree; chmod 755 .. ../cluster; chmod 644 ../cluster/client.pem"
+    );
+    let Some(setup) = Setup::create_trees(&script) else { return };
+    let import = format!(
+        "setpriv --reuid=12 --regid=12 --clear-groups ./varve cp -aT --delete tree varve:/copy --config {:?}",
+        setup.cluster.get_config_path()
+    );
+    run_script(&setup.directory, &format!("{import}; rm -r tree/a; {import}"));
+    assert_eq!(setup.list_names("/copy"), "");
+}

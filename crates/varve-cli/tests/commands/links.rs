@@ -115,7 +115,7 @@ fn another_users_link_in_a_shared_directory_is_not_followed_if_the_kernel_would_
 #[test]
 fn archiver_does_not_see_the_data_layout_of_a_directory() {
     let Some((cluster, mount)) = start_mounted_cluster() else { return };
-    run_lines(&cluster, &["layout /output --set-data-replicas 1 --set-data-stripe-count 1"]);
+    run_lines(&cluster, &["layout varve:/output --set-data-replicas 1 --set-data-stripe-count 1"]);
     let script =
         "getfattr -m - output; getfattr --only-values -n user.varve.data_replica_count output";
     assert_eq!(run_script(&mount, script), "1");

@@ -37,7 +37,7 @@ fn changing_commands_spare_a_directory_that_has_left_the_tree() {
                     "mkdir --servers 0 /scratch /scratch/run /scratch/run/a /scratch/run/a/b /scratch/run/a/b/empty /archive",
                     &format!("touch {first_file} /scratch/run/a/b/result"),
                     &format!("chmod 644 {first_file} /scratch/run/a/b/result"),
-                    &format!("ln /remote/file {blocked_directory}"),
+                    &format!("ln /remote/file varve:{blocked_directory}"),
                 ],
             );
             cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();

@@ -21,11 +21,11 @@ use varve_proto::{
 
 use super::ImportOptions;
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
+use super::remover::{CopyRemover, grant_owner_access};
 use super::source::{InodeVersion, Source, get_version};
 use super::target::{TEMPORARY_PREFIX, Target};
 use crate::client::{Failures, Worker, find_client_error};
 use crate::copy::local_file::InodeIdentity;
-use crate::file::remove::Remover;
 use crate::operand::OperandResolver;
 use crate::tree::{Directory, TreeWalker, create_progress_bar};
 
@@ -47,7 +47,7 @@ pub(super) struct Importer {
     linked_files: Mutex<FxHashMap<InodeIdentity, LinkedCopy>>,
     /// Old copies with several names that belong to a source. No second source may keep them.
     claimed_inodes: Mutex<FxHashSet<InodeId>>,
-    remover: Arc<TreeWalker<Remover>>,
+    remover: Arc<TreeWalker<CopyRemover>>,
     pub changed_ownership_count: AtomicUsize,
     pub failures: Arc<Failures>,
     progress: ProgressBar,
@@ -78,7 +78,7 @@ impl Importer {
             changed_ownership_count: AtomicUsize::new(0),
             remover: TreeWalker::with_progress(
                 &workers,
-                Arc::new(Remover),
+                Arc::new(CopyRemover),
                 failures.clone(),
                 progress.clone(),
             ),
@@ -228,9 +228,16 @@ impl Importer {
         let client = self.select_client();
         check_location(client, &target.parent).await?;
         if let (Some(Node::Directory(directory)), true) = (target.old_node, self.options.delete) {
-            self.remover
-                .walk_directory(target.parent.create_child(target.name.clone(), directory))
-                .await?;
+            let top = target.parent.create_child(target.name.clone(), directory);
+            let grant_access = async {
+                top.check_location(client).await?;
+                grant_owner_access(client, Node::Directory(directory)).await
+            };
+            match grant_access.await {
+                Err(Error::Errno(Errno::ENOENT)) => return Ok(()),
+                result => result?,
+            }
+            self.remover.walk_directory(top).await?;
         }
         match target.remove_old_node(client).await {
             Err(Error::Errno(Errno::ENOTEMPTY)) if !self.options.delete => {
