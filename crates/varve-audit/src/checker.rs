@@ -87,6 +87,15 @@ impl Checker {
                 self.add_count("cached reads", *count);
                 Ok(())
             }
+            History::FailedCalls(calls) => {
+                ensure!(
+                    calls.is_empty(),
+                    "P7: {} calls failed, the first with {}",
+                    calls.len(),
+                    calls[0]
+                );
+                Ok(())
+            }
             History::End => Ok(()),
         }
     }
@@ -109,6 +118,9 @@ impl Checker {
                 }
             }
             match requests::merge_attempts(operation)? {
+                Some(event) if operation.is_system_call && event.is_empty_listing() => {
+                    events.push(search::Event { reply: Some(Reply::EmptyOrRemoved), ..event })
+                }
                 Some(event) if operation.is_system_call && event.is_stale() => {
                     stale_events.push(event)
                 }

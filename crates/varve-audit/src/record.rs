@@ -18,6 +18,8 @@ pub enum History {
     Isolation(Vec<IsolatedCall>),
     /// How many reads of the namespace histories a library client answered from its cache.
     CachedReadCount(usize),
+    /// The calls that failed, in a run whose faults may fail none.
+    FailedCalls(Vec<String>),
     /// The last line of a complete record.
     End,
 }
@@ -93,6 +95,8 @@ pub enum Call {
     Stat(Location),
     GetAttributes(u64),
     List(u64),
+    /// Resolves `..` in a directory other than a root.
+    FindParent(u64),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,8 +104,15 @@ pub enum Reply {
     Done,
     Created(u64),
     Found(Target),
-    Attributes { target: Target, mode: u16, link_count: u64, size: u64 },
+    Attributes {
+        target: Target,
+        mode: u16,
+        link_count: u64,
+        size: u64,
+    },
     Entries(Vec<(char, Target)>),
+    /// The checker's view of a mount's empty listing: the C library takes `ENOENT` for its end.
+    EmptyOrRemoved,
     Errno(i32),
     NotApplied,
     OutcomeUnknown,

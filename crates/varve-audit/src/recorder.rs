@@ -17,8 +17,10 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use parking_lot::Mutex;
+use rustix::thread::{Gid, Uid};
 use tokio::runtime::Runtime;
-use varve_client::proto::{DirectoryHandle, LayoutRequest};
+use varve_client::proto::{AttributeChanges, Credentials, DirectoryHandle, LayoutRequest, Node};
 use varve_client::{Client, ClientOptions, Connector};
 
 use self::endpoint::Endpoint;
@@ -52,6 +54,12 @@ pub struct RecorderOptions {
     /// Metadata servers that no fault will touch, including 0 or 1; enables the check of P5
     #[arg(long, value_name = "I,J", value_delimiter = ',')]
     pub healthy_servers: Vec<u8>,
+    /// Make the calls as this ordinary user and group, which needs root
+    #[arg(long, value_name = "ID")]
+    pub user: Option<u32>,
+    /// At most one server is down at a time; enables the check of P7, that no call fails
+    #[arg(long)]
+    pub single_faults: bool,
 }
 
 /// Runs after set-up, and returns its histories once it has read its files back.
@@ -60,10 +68,12 @@ type Workload<'a> = Box<dyn FnOnce() -> anyhow::Result<Vec<History>> + Send + 'a
 struct Recorder<'a> {
     options: &'a RecorderOptions,
     runtime: &'a Runtime,
-    /// These have `CALL_TIMEOUT`.
+    /// These have `CALL_TIMEOUT`, unless no call may fail.
     clients: Vec<Client>,
     /// Has `options.timeout`. It sets up, and reads back without a cache.
     verifier: Client,
+    /// Has the recorder's own identity, which may write to the root directory.
+    administrator: Client,
     /// The clients, then the mounts.
     endpoints: Vec<Endpoint<'a>>,
     /// The prefix of this run's names in the root directory.
@@ -72,6 +82,7 @@ struct Recorder<'a> {
     load_end: std::sync::OnceLock<Instant>,
     last_id: AtomicU32,
     cached_read_count: AtomicUsize,
+    failed_calls: Mutex<Vec<String>>,
 }
 
 /// Fails if the cluster does not serve again after the load, or refuses a call that cannot fail.
@@ -81,6 +92,9 @@ pub fn record_histories(options: &RecorderOptions) -> anyhow::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let recorder = Recorder::new(options, &runtime)?;
+    if let Some(id) = options.user {
+        become_user(id).with_context(|| format!("cannot act as user {id}"))?;
+    }
     let mut workloads = vec![
         listing::prepare_workload(&recorder)?,
         shared_files::prepare_regions(&recorder)?,
@@ -106,9 +120,19 @@ pub fn record_histories(options: &RecorderOptions) -> anyhow::Result<()> {
         &mut output,
         &History::CachedReadCount(recorder.cached_read_count.load(Relaxed)),
     )?;
+    if options.single_faults {
+        write_history(&mut output, &History::FailedCalls(recorder.failed_calls.lock().clone()))?;
+    }
     write_history(&mut output, &History::End)?;
     recorder.clients.iter().for_each(|client| runtime.block_on(client.close()));
     Ok(output.flush()?)
+}
+
+/// Changes the identity of this thread, and of the threads that it starts.
+fn become_user(id: u32) -> rustix::io::Result<()> {
+    rustix::thread::set_thread_groups(&[])?;
+    rustix::thread::set_thread_gid(Gid::from_raw(id))?;
+    rustix::thread::set_thread_uid(Uid::from_raw(id))
 }
 
 fn write_history(output: &mut impl Write, history: &History) -> anyhow::Result<()> {
@@ -141,11 +165,17 @@ impl<'a> Recorder<'a> {
     fn new(options: &'a RecorderOptions, runtime: &'a Runtime) -> anyhow::Result<Self> {
         let _context = runtime.enter();
         let connector = Connector::from_cluster_file(&options.config)?;
-        let create_client = |_| connector.create_client(ClientOptions::default());
-        let clients: Vec<_> =
-            (0..CLIENT_COUNT).map(create_client).map(|it| it.with_timeout(CALL_TIMEOUT)).collect();
-        let verifier = connector.create_client(ClientOptions {
-            timeout: Some(Duration::from_secs(options.timeout)),
+        let timeout = Duration::from_secs(options.timeout);
+        let call_timeout = if options.single_faults { timeout } else { CALL_TIMEOUT };
+        let bind_user = |client: Client| match options.user {
+            Some(id) => client.with_credentials(Credentials::new(id, id, Vec::new())),
+            None => client,
+        };
+        let create_client =
+            |_| connector.create_client(ClientOptions::default()).with_timeout(call_timeout);
+        let clients: Vec<_> = (0..CLIENT_COUNT).map(create_client).map(bind_user).collect();
+        let administrator = connector.create_client(ClientOptions {
+            timeout: Some(timeout),
             cache_capacity: 0,
             ..ClientOptions::default()
         });
@@ -156,12 +186,14 @@ impl<'a> Recorder<'a> {
             runtime,
             endpoints: libraries.chain(mounts).collect(),
             clients,
-            verifier,
+            verifier: bind_user(administrator.clone()),
+            administrator,
             base_name: format!("audit-{:016x}", fastrand::u64(..)),
             clock_origin: Instant::now(),
             load_end: Default::default(),
             last_id: AtomicU32::new(0),
             cached_read_count: AtomicUsize::new(0),
+            failed_calls: Mutex::default(),
         })
     }
 
@@ -187,12 +219,29 @@ impl<'a> Recorder<'a> {
         Endpoint::Library(self.verifier.clone(), self.runtime)
     }
 
+    fn record_failure(&self, description: &impl std::fmt::Debug) {
+        if self.options.single_faults {
+            self.failed_calls.lock().push(format!("{description:?}"));
+        }
+    }
+
+    /// Turns a failure that faults may cause into `None`, and records it for the check of P7.
+    fn tolerate_outage<T>(&self, result: std::io::Result<T>) -> std::io::Result<Option<T>> {
+        match result {
+            Err(error) if endpoint::is_outage(&error) => self.record_failure(&error),
+            result => return result.map(Some),
+        }
+        std::thread::sleep(RETRY_DELAY);
+        Ok(None)
+    }
+
     /// Repeats `call` through outages, for up to `options.timeout`.
     fn retry_after_load<T>(&self, call: impl Fn() -> std::io::Result<T>) -> anyhow::Result<T> {
         let deadline = Instant::now() + Duration::from_secs(self.options.timeout);
         while Instant::now() < deadline {
-            if let Some(value) = endpoint::tolerate_outage(call())? {
-                return Ok(value);
+            match call() {
+                Err(error) if endpoint::is_outage(&error) => std::thread::sleep(RETRY_DELAY),
+                result => return Ok(result?),
             }
         }
         Ok(call()?)
@@ -200,9 +249,24 @@ impl<'a> Recorder<'a> {
 
     /// Makes a workload's directory, striped over all servers. Paths are relative to the root.
     fn make_directory(&self, workload: &str) -> anyhow::Result<(String, DirectoryHandle)> {
-        let path = format!("{}-{workload}", self.base_name);
         let layout = LayoutRequest::StripeCount(self.verifier.get_shard_count() as i16);
-        let created = self.runtime.block_on(self.verifier.mkdir(&path, INITIAL_MODE, layout))?;
+        self.make_directory_with_layout(workload, layout)
+    }
+
+    fn make_directory_with_layout(
+        &self,
+        workload: &str,
+        layout: LayoutRequest,
+    ) -> anyhow::Result<(String, DirectoryHandle)> {
+        let path = format!("{}-{workload}", self.base_name);
+        let created =
+            self.runtime.block_on(self.administrator.mkdir(&path, INITIAL_MODE, layout))?;
+        if let id @ Some(_) = self.options.user {
+            let changes = AttributeChanges { uid: id, gid: id, ..Default::default() };
+            self.runtime.block_on(
+                self.administrator.set_attributes_of(Node::Directory(created.handle), changes),
+            )?;
+        }
         Ok((path, created.handle))
     }
 
@@ -211,8 +275,9 @@ impl<'a> Recorder<'a> {
     fn make_file(&self, directory: &str) -> Option<String> {
         while self.is_loading() {
             let path = format!("{directory}/{}", self.allocate_id());
-            if select_item(&self.endpoints).create_file(&path).is_ok() {
-                return Some(path);
+            match select_item(&self.endpoints).create_file(&path) {
+                Ok(()) => return Some(path),
+                Err(error) => self.record_failure(&error),
             }
             std::thread::sleep(RETRY_DELAY);
         }

@@ -15,6 +15,8 @@ use varve_cluster::faults::{
 
 const MACHINE_COUNT: u8 = 6;
 const MOUNT_COUNT: usize = 3;
+/// Root would pass the kernel's permission checks whatever the mode is.
+const USER_ID: u32 = 1002;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -90,6 +92,7 @@ pub(crate) fn record_under_faults(options: &RunOptions) -> anyhow::Result<(Machi
     let RunOptions { duration, rate, .. } = options;
     let mut recorder_line =
         format!("record --config cluster.toml --output record.jsonl --duration {duration}");
+    recorder_line += &format!(" --user {USER_ID}");
     let mut client_pids = Vec::new();
     for path in (0..MOUNT_COUNT).map(|index| format!("mount-{index}")) {
         fs::create_dir(&path)?;

@@ -280,3 +280,31 @@ fn incomplete_record_is_refused() {
     let error = check_record(&b"{\"Locks\":[]}\n"[..], Duration::ZERO).unwrap_err();
     assert!(error.to_string().contains("incomplete"), "{error}");
 }
+
+#[test]
+fn stale_parent_and_dead_directory_of_a_mount_are_rejected() {
+    const OUTER: Target = Target { inode: 20, is_directory: true };
+    const INNER: u64 = 21;
+    let mut correct = create_sequence([
+        (Call::Mkdir(A), Reply::Created(OUTER.inode)),
+        (Call::Mkdir(B), Reply::Created(INNER)),
+        (create_rename(B, Location { directory: OUTER.inode, ..B }), Reply::Done),
+        (Call::FindParent(INNER), Reply::Found(OUTER)),
+        (Call::Rmdir(Location { directory: OUTER.inode, ..B }), Reply::Done),
+        (Call::List(INNER), Reply::Entries(vec![])),
+    ]);
+    correct.iter_mut().for_each(|operation| operation.is_system_call = true);
+    let doctors: &[Doctor<Vec<Operation>>] = &[
+        ("not linearizable", |it| {
+            it[3].attempts[0].reply = Reply::Found(Target { inode: ROOT, ..OUTER })
+        }),
+        ("not linearizable", |it| it[5].call = Call::List(ROOT)),
+    ];
+    assert_doctors_are_caught(correct, wrap_operations, doctors);
+}
+
+#[test]
+fn failed_call_under_single_faults_is_rejected() {
+    let doctors: &[Doctor<Vec<String>>] = &[("P7", |it| it.push("EIO".into()))];
+    assert_doctors_are_caught(Vec::new(), History::FailedCalls, doctors);
+}

@@ -2,22 +2,30 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use varve_client::proto::MetadataServerId;
-use varve_cluster::Signal;
-use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse};
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, require_root, wait_until};
+use varve_cluster::{ClusterSpecification, Signal};
 
 const FAULT_DURATION: Duration = Duration::from_secs(2);
 
+/// Cargo puts the workspace's programs beside the directory of the test programs.
+fn find_programs() -> [PathBuf; 2] {
+    let test_directory = std::env::current_exe().unwrap().parent().unwrap().to_owned();
+    let programs = ["varve", "varve-audit"].map(|it| test_directory.with_file_name(it));
+    assert!(
+        programs[0].exists(),
+        "{programs:?} are missing: build varve-cli with the same profile"
+    );
+    programs
+}
+
 #[test]
 fn record_of_a_run_with_a_pause_and_a_kill_is_accepted() {
-    // Cargo puts the workspace's programs beside the directory of the test programs.
-    let test_directory = std::env::current_exe().unwrap().parent().unwrap().to_owned();
-    let [program, audit_program] =
-        ["varve", "varve-audit"].map(|it| test_directory.with_file_name(it));
-    assert!(program.exists(), "{program:?} is missing: build varve-cli with the same profile");
+    let [program, audit_program] = find_programs();
     let cluster = TestCluster::start(program, 4, 2);
     let record = cluster.get_scratch_path("record.jsonl");
     let mut expected_kinds = vec!["library Rename", "resubmissions", "large listings", "edits"];
@@ -53,4 +61,52 @@ fn record_of_a_run_with_a_pause_and_a_kill_is_accepted() {
     for kind in expected_kinds {
         assert!(report["counts"][kind].as_u64() > Some(0), "no {kind} in {report:#}");
     }
+}
+
+#[test]
+fn failover_fails_no_call_of_an_ordinary_user() {
+    if !require_fuse() || !require_root() {
+        return;
+    }
+    let [program, audit_program] = find_programs();
+    let specification = ClusterSpecification {
+        metadata_server_count: 4,
+        data_server_count: 2,
+        replica_count: 3,
+        data_replica_count: 2,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(program, specification);
+    cluster.start_all().unwrap();
+    wait_until("all copies are in sync", || {
+        cluster.run_command(["status", "--check"]).exit_code == Some(0)
+    });
+    let record = cluster.get_scratch_path("record.jsonl");
+    let mut command = Command::new(&audit_program);
+    command.args([
+        "record",
+        "--duration=8",
+        "--groups=2",
+        "--user=1002",
+        "--single-faults",
+        "--config",
+    ]);
+    command.arg(cluster.get_config_path()).arg("--output").arg(&record);
+    for path in ["first", "second"].map(|name| cluster.get_scratch_path(name)) {
+        fs::create_dir(&path).unwrap();
+        cluster.run_successfully(["mount", path.to_str().unwrap()]);
+        command.arg("--mount").arg(path);
+    }
+    let mut recorder = command.stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(recorder.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+
+    std::thread::sleep(FAULT_DURATION);
+    cluster.kill_server(MetadataServerId(2)).unwrap();
+    std::thread::sleep(2 * FAULT_DURATION);
+    cluster.start_all().unwrap();
+    assert!(recorder.wait().unwrap().success());
+
+    let report =
+        CommandOutput::capture(Command::new(&audit_program).arg("check").arg(record)).expect_json();
+    assert!(report["counts"]["mount Rename"].as_u64() > Some(0), "{report:#}");
 }

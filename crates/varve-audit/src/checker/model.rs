@@ -1,4 +1,4 @@
-//! The sequential specification: POSIX names, for the root user.
+//! The sequential specification: POSIX names, for the owner of all inodes.
 //!
 //! The state is the entries alone. Inodes, link counts and sizes are derived from them, so a
 //! dangling entry, an orphan or a wrong count matches no state (P2).
@@ -92,6 +92,14 @@ impl<'a> Model<'a> {
             {
                 Some(state.clone())
             }
+            (Call::List(directory), Some(Reply::EmptyOrRemoved)) => {
+                state.list_children(directory).next().is_none().then(|| state.clone())
+            }
+            // A removed directory keeps a former parent.
+            (Call::FindParent(inode), Some(Reply::Found(parent))) => {
+                let mut links = state.list_links(inode);
+                links.all(|(location, _)| location.directory == parent.inode).then(|| state.clone())
+            }
             _ if !errnos.is_empty() => None,
             (Call::Lookup(_) | Call::Stat(_) | Call::GetAttributes(_) | Call::List(_), _) => {
                 self.apply_read(state.clone(), call, reply?)
@@ -148,6 +156,7 @@ impl<'a> Model<'a> {
             Call::Chmod { inode, .. } | Call::GetAttributes(inode) | Call::List(inode) => {
                 vec![(is_missing(inode), ENOENT)]
             }
+            Call::FindParent(_) => Vec::new(),
         };
         conditions.into_iter().filter_map(|(holds, errno)| holds.then_some(errno)).collect()
     }

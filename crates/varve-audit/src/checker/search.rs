@@ -25,6 +25,10 @@ impl Event {
         }
     }
 
+    pub(super) fn is_empty_listing(&self) -> bool {
+        matches!(&self.reply, Some(Reply::Entries(entries)) if entries.is_empty())
+    }
+
     pub(super) fn is_stale(&self) -> bool {
         self.reply == Some(Reply::Errno(libc::ESTALE))
     }

@@ -4,7 +4,7 @@ use std::io;
 
 use anyhow::Context;
 
-use super::endpoint::{Access, Endpoint, OpenFile, tolerate_outage};
+use super::endpoint::{Access, Endpoint, OpenFile};
 use super::{Recorder, Workload, run_in_parallel, select_item, sleep_randomly};
 use crate::record::{Edit, EditHistory, History};
 
@@ -88,11 +88,11 @@ fn edit_file(recorder: &Recorder, path: &str) -> io::Result<EditHistory> {
             }
             file.confirm_writes()
         };
-        if tolerate_outage(edit_once())?.is_none() {
+        if recorder.tolerate_outage(edit_once())?.is_none() {
             break;
         }
         history.confirmed_count = history.edits.len();
-        let extents = tolerate_outage(select_item(&recorder.endpoints).read_file(path))?;
+        let extents = recorder.tolerate_outage(select_item(&recorder.endpoints).read_file(path))?;
         history.reads.extend(extents.map(|extents| (history.edits.len(), extents)));
         sleep_randomly(40);
     }

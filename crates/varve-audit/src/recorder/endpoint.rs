@@ -177,6 +177,14 @@ impl OpenFile<'_> {
         }
     }
 
+    /// Returns false if another owner has the lock.
+    pub(super) fn try_lock(&self, class: LockClass) -> io::Result<bool> {
+        match self.set_lock(class, true) {
+            Err(error) if error.raw_os_error() == Some(libc::EAGAIN) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
     pub(super) fn sync_writes(&self) -> io::Result<()> {
         match self {
             Self::Library(file, runtime) => Ok(runtime.block_on(file.sync())?),
@@ -198,17 +206,11 @@ impl OpenFile<'_> {
     }
 }
 
-/// Turns a failure that faults may cause into `None`. Any other error is a wrong answer.
-pub(super) fn tolerate_outage<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    let Err(error) = result else { return result.map(Some) };
+/// Returns whether faults may cause `error`. Any other error is a wrong answer.
+pub(super) fn is_outage(error: &io::Error) -> bool {
     let library_error = error.get_ref().and_then(|it| it.downcast_ref::<varve_client::Error>());
-    let is_outage = matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EIO | libc::ENOLCK))
-        || library_error.is_some_and(varve_client::Error::is_retryable);
-    if !is_outage {
-        return Err(error);
-    }
-    std::thread::sleep(super::RETRY_DELAY);
-    Ok(None)
+    matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EIO | libc::ENOLCK))
+        || library_error.is_some_and(varve_client::Error::is_retryable)
 }
 
 #[cfg(test)]

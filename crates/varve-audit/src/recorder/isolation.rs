@@ -33,9 +33,8 @@ struct Job<'a> {
 pub(super) fn prepare_workload<'a>(recorder: &'a Recorder) -> anyhow::Result<Workload<'a>> {
     let healthy_servers = recorder.options.healthy_servers.iter().map(|it| ShardId(*it)).collect();
     let (shared_path, shared) = recorder.make_directory("shared")?;
-    let healthy_path = format!("{}-healthy", recorder.base_name);
     let layout = LayoutRequest::Servers(healthy_servers);
-    recorder.runtime.block_on(recorder.verifier.mkdir(&healthy_path, MODE, layout))?;
+    let (healthy_path, _) = recorder.make_directory_with_layout("healthy", layout)?;
     let directories = Directories { healthy_servers, shared_path, shared, healthy_path };
     Ok(Box::new(move || {
         let callers = recorder.endpoints.iter().map(Some).chain([None; DISTURBER_COUNT]);

@@ -113,7 +113,11 @@ impl HandleTable {
                 let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
                 Change::SetAttributes { node: self.get_node(inode), changes }
             }
-            Call::Lookup(_) | Call::Stat(_) | Call::GetAttributes(_) | Call::List(_) => {
+            Call::Lookup(_)
+            | Call::Stat(_)
+            | Call::GetAttributes(_)
+            | Call::List(_)
+            | Call::FindParent(_) => {
                 return None;
             }
         })

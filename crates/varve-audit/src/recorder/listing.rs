@@ -3,7 +3,6 @@
 use anyhow::Context;
 use parking_lot::Mutex;
 
-use super::endpoint::tolerate_outage;
 use super::{Recorder, Workload, run_in_parallel, select_item, sleep_randomly};
 use crate::record::{History, ListingHistory};
 
@@ -38,7 +37,8 @@ pub(super) fn prepare_workload<'a>(recorder: &'a Recorder) -> anyhow::Result<Wor
                     sleep_randomly(4);
                     continue;
                 }
-                tolerate_outage(list_files(select_item(&recorder.endpoints)))
+                recorder
+                    .tolerate_outage(list_files(select_item(&recorder.endpoints)))
                     .context("cannot list the large directory")?;
                 sleep_randomly(100);
             }

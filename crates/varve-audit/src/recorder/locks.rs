@@ -5,7 +5,7 @@ use std::io;
 use anyhow::Context;
 use varve_client::proto::LockClass;
 
-use super::endpoint::{Access, Endpoint, OpenFile, tolerate_outage};
+use super::endpoint::{Access, Endpoint, OpenFile};
 use super::{Recorder, Workload, run_in_parallel, sleep_randomly};
 use crate::record::{CriticalSection, History, Interval};
 
@@ -40,12 +40,15 @@ fn run_locker(
 ) -> io::Result<Vec<CriticalSection>> {
     let mut sections = Vec::new();
     while recorder.is_loading() {
-        let Some(file) = tolerate_outage(endpoint.open_file(path, Access::ReadWrite))? else {
+        let Some(file) = recorder.tolerate_outage(endpoint.open_file(path, Access::ReadWrite))?
+        else {
             continue;
         };
         for _ in (0..ATTEMPTS_PER_OPEN).take_while(|_| recorder.is_loading()) {
-            if tolerate_outage(file.set_lock(class, true))?.is_some() {
+            if recorder.tolerate_outage(file.try_lock(class))? == Some(true) {
                 sections.push(run_section(recorder, &file, class)?);
+            } else {
+                std::thread::sleep(super::RETRY_DELAY);
             }
             sleep_randomly(40);
         }
@@ -60,11 +63,11 @@ fn run_section(
     class: LockClass,
 ) -> io::Result<CriticalSection> {
     let (start, write_id) = (recorder.get_time(), recorder.allocate_id());
-    let extents = tolerate_outage(file.read_cells(0, 1))?;
+    let extents = recorder.tolerate_outage(file.read_cells(0, 1))?;
     let read_id = extents.map(|extents| extents.first().map_or(0, |extent| extent.write_id));
-    let is_written = tolerate_outage(file.write_cells(0, write_id, 1))?.is_some();
+    let is_written = recorder.tolerate_outage(file.write_cells(0, write_id, 1))?.is_some();
     sleep_randomly(4);
     let interval = Interval { start, end: recorder.get_time() };
-    let is_unlocked = tolerate_outage(file.set_lock(class, false))?.is_some();
+    let is_unlocked = recorder.tolerate_outage(file.set_lock(class, false))?.is_some();
     Ok(CriticalSection { interval, read_id, write_id, is_confirmed: is_written && is_unlocked })
 }

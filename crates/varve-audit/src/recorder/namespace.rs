@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::ensure;
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 use varve_client::proto::{DirectoryHandle, LayoutRequest, Node};
 use varve_client::{Client, Request};
 
@@ -103,17 +104,22 @@ impl<'a> Round<'a> {
         fastrand::choice(targets.take(RECENT_INODE_COUNT).collect::<Vec<_>>()).map(|it| it.inode)
     }
 
-    fn select_location(&self, is_root_only: bool) -> Location {
-        let nested = self.select_inode(true).filter(|_| !is_root_only && fastrand::bool());
-        let directory = nested.unwrap_or(select_item(&self.roots).0);
+    /// `open_directories` are those of a mount's caller, which cannot use other inodes.
+    fn select_location(&self, open_directories: Option<&[u64]>) -> Location {
+        let nested = match open_directories {
+            Some(inodes) => fastrand::choice(inodes.iter().rev().take(RECENT_INODE_COUNT)).copied(),
+            None => self.select_inode(true),
+        };
+        let directory = nested.filter(|_| fastrand::bool()).unwrap_or(select_item(&self.roots).0);
         Location { directory, name: *select_item(&NAMES) }
     }
 
-    fn select_call(&self, is_root_only: bool) -> Call {
-        let location = self.select_location(is_root_only);
+    fn select_call(&self, open_directories: Option<&[u64]>) -> Call {
+        let is_system_call = open_directories.is_some();
+        let location = self.select_location(open_directories);
         let is_directory = fastrand::u8(..100) < self.directory_percent;
         // A mount links by inode only.
-        let choice_count = if is_root_only { 20 } else { 23 };
+        let choice_count = if is_system_call { 20 } else { 23 };
         let first_choice =
             if self.is_read_mostly && fastrand::u8(..6) > 0 { FIRST_READ_CHOICE } else { 0 };
         match (fastrand::u8(first_choice..choice_count), self.select_inode(is_directory)) {
@@ -123,17 +129,30 @@ impl<'a> Round<'a> {
             (3..5, _) => Call::Unlink(location),
             (5..7, Some(inode)) if !is_directory => Call::Link { inode, location },
             (5..11, _) => {
-                let target = self.select_location(is_root_only);
+                let target = self.select_location(open_directories);
                 Call::Rename { source: location, target, no_replace: fastrand::u8(..4) == 0 }
             }
             (11, Some(inode)) => Call::Chmod { inode, mode: INITIAL_MODE | fastrand::u16(..0o100) },
             (FIRST_READ_CHOICE, Some(inode)) => Call::GetAttributes(inode),
             (13..15, _) => Call::List(location.directory),
-            (15..17, _) if !is_root_only => Call::Stat(location),
+            (15..17, _) if !is_system_call => Call::Stat(location),
+            (15..18, _)
+                if is_system_call && self.roots.iter().all(|it| it.0 != location.directory) =>
+            {
+                Call::FindParent(location.directory)
+            }
+            (15..17, _) => Call::GetAttributes(location.directory),
             (20.., _) if !is_directory => {
-                Call::LinkEntry { source: location, target: self.select_location(is_root_only) }
+                Call::LinkEntry { source: location, target: self.select_location(open_directories) }
             }
             _ => Call::Lookup(location),
+        }
+    }
+
+    /// Notes `operation` if its first attempt, which must have had no short timeout, has failed.
+    fn record_failure(&self, operation: &Operation) {
+        if !operation.attempts[0].reply.is_final() {
+            self.recorder.record_failure(operation);
         }
     }
 
@@ -142,17 +161,23 @@ impl<'a> Round<'a> {
     }
 
     fn run_mount_caller(&self, mount: &Path) -> Vec<RecordedOperation> {
-        let Ok(mut caller) = MountCaller::open_directories(self.recorder, mount, &self.roots)
-        else {
+        // SAFETY: `FS` leaves the descriptor table shared.
+        unsafe { unshare_unsafe(UnshareFlags::FS) }
+            .expect("a thread can have its own working directory");
+        let result = MountCaller::open_directories(self.recorder, mount, &self.roots);
+        let Ok(mut caller) = result.inspect_err(|error| self.recorder.record_failure(error)) else {
             return Vec::new();
         };
         for _ in 0..CALLS_PER_CALLER {
-            caller.perform_call(self.select_call(true), self.select_location(true));
+            let directories = caller.list_nested_directories();
+            let directories = Some(directories.as_slice());
+            caller.perform_call(self.select_call(directories), self.select_location(directories));
             if count_failures(&caller.operations) >= MAX_FAILURE_COUNT {
                 break;
             }
             self.sleep_between_calls(2);
         }
+        caller.operations.iter().for_each(|operation| self.record_failure(operation));
         caller.operations.into_iter().map(|operation| (operation, None)).collect()
     }
 
@@ -161,14 +186,19 @@ impl<'a> Round<'a> {
         while operations.len() < CALLS_PER_CALLER
             && count_failures(operations.iter().map(|it| &it.0)) < MAX_FAILURE_COUNT
         {
-            let call = self.select_call(false);
-            operations.push(match fastrand::u8(..100) {
+            let call = self.select_call(None);
+            let choice = fastrand::u8(..100);
+            let operation = match choice {
                 0 => (self.perform_call(&client.with_timeout(SHORT_TIMEOUT), call), None),
                 1..20 if let Some(request) = self.prepare_request(client, call) => {
                     self.perform_request(call, request)
                 }
                 _ => (self.perform_call(client, call), None),
-            });
+            };
+            if choice != 0 {
+                self.record_failure(&operation.0);
+            }
+            operations.push(operation);
             self.sleep_between_calls(4);
         }
         operations

@@ -5,7 +5,7 @@ use std::io;
 use anyhow::Context;
 use parking_lot::Mutex;
 
-use super::endpoint::{Access, Endpoint, tolerate_outage};
+use super::endpoint::{Access, Endpoint};
 use super::{Recorder, Workload, run_in_parallel, select_item, sleep_randomly};
 use crate::record::{Extent, FileRead, FileWrite, History, SharedFileHistory};
 
@@ -25,7 +25,8 @@ fn record_write(
 ) -> anyhow::Result<bool> {
     let write_id = recorder.allocate_id();
     let (interval, result) = recorder.time_call(|| write_cells(write_id));
-    let is_confirmed = tolerate_outage(result).context("cannot write a shared file")?.is_some();
+    let is_confirmed =
+        recorder.tolerate_outage(result).context("cannot write a shared file")?.is_some();
     history.lock().writes.push(FileWrite { interval, write_id, cell_count, is_confirmed });
     Ok(is_confirmed)
 }
@@ -69,7 +70,8 @@ fn run_region(recorder: &Recorder, path: &str, index: usize) -> anyhow::Result<S
             if is_writer && record_write(recorder, &history, cell_count, write_cells)? {
                 writer = select_item(&recorder.endpoints);
             }
-            tolerate_outage(read_region(select_item(&recorder.endpoints)))
+            recorder
+                .tolerate_outage(read_region(select_item(&recorder.endpoints)))
                 .context("cannot read a region")?;
             sleep_randomly(60);
         }
@@ -116,7 +118,8 @@ fn run_appender(
         if !record_write(recorder, history, cell_count, append_cells)? {
             break;
         }
-        tolerate_outage(record_read(recorder, history, || endpoint.read_file(path)))
+        recorder
+            .tolerate_outage(record_read(recorder, history, || endpoint.read_file(path)))
             .with_context(|| format!("cannot read {path}"))?;
         sleep_randomly(40);
     }

@@ -11,7 +11,9 @@ use crate::record::{Attempt, Call, INITIAL_MODE, Location, Operation, Reply, Tar
 
 pub(super) struct MountCaller<'a> {
     recorder: &'a Recorder<'a>,
+    /// The roots, and then the directories that this caller has found. Other nodes move those.
     directories: Vec<(u64, OwnedFd)>,
+    root_count: usize,
     pub(super) operations: Vec<Operation>,
 }
 
@@ -56,12 +58,27 @@ impl<'a> MountCaller<'a> {
             Ok((*inode, fs::open(mount.join(path), OFlags::PATH, Mode::empty())?))
         };
         let directories = roots.iter().map(open_directory).collect::<Result<_, _>>()?;
-        Ok(Self { recorder, directories, operations: Vec::new() })
+        Ok(Self { recorder, directories, root_count: roots.len(), operations: Vec::new() })
+    }
+
+    /// Returns the open directories other than the roots, the most recently found last.
+    pub(super) fn list_nested_directories(&self) -> Vec<u64> {
+        self.directories[self.root_count..].iter().map(|(inode, _)| *inode).collect()
+    }
+
+    /// Resolves `..` from a descriptor or from the thread's working directory, which it does not share.
+    fn find_parent(&self, inode: u64) -> Result<Reply, Errno> {
+        let directory = self.get_descriptor(inode);
+        let stat = match fastrand::bool() {
+            true => fs::statat(directory, "..", AtFlags::empty())?,
+            false => rustix::process::fchdir(directory).and_then(|()| fs::stat(".."))?,
+        };
+        Ok(Reply::Found(get_target(&stat)))
     }
 
     fn get_descriptor(&self, directory: u64) -> &OwnedFd {
         let found = self.directories.iter().find(|(inode, _)| *inode == directory);
-        &found.expect("a mount's calls use only the root directories").1
+        &found.expect("a mount's calls use only its open directories").1
     }
 
     fn add_operation(&mut self, call: Call, attempt: Attempt) {
@@ -114,12 +131,16 @@ impl<'a> MountCaller<'a> {
             }),
             _ => {}
         }
+        if is_directory && self.directories.iter().all(|it| it.0 != inode) {
+            self.directories.push((inode, descriptor));
+        }
     }
 
     fn perform_by_name(&self, call: Call) -> Result<Reply, Errno> {
         let mode = Mode::from_raw_mode(INITIAL_MODE.into());
         let (location, target) = match call {
             Call::List(directory) => return list_entries(self.get_descriptor(directory)),
+            Call::FindParent(inode) => return self.find_parent(inode),
             Call::Rename { source, target, .. } => (source, target),
             Call::Create(location)
             | Call::Mkdir(location)

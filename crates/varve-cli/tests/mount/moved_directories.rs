@@ -130,6 +130,9 @@ os.rename("x", "x", dst_dir_fd=inner)
 inner = os.open("a/b/c", os.O_PATH)
 os.rename(f"{SECOND}/a/b", f"{SECOND}/b")
 os.rename("d", "a", src_dir_fd=inner)
+removed = os.open("a", os.O_PATH)
+os.rename("a", "y/z/x/a"), os.rmdir(f"{SECOND}/y/z/x/a")
+assert capture_errno(os.rename, "y", "y", dst_dir_fd=removed) == "ENOENT"
 print(os.listdir("y/z"), os.listdir("b/c"), capture_errno(os.rename, "b", "b", dst_dir_fd=inner))
 "#,
     );

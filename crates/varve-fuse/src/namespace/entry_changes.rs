@@ -62,8 +62,13 @@ impl Namespace {
     }
 
     /// Returns the error that makes the kernel repeat the call. Its lookup of `key` then gets an
-    /// alias that nobody else uses, so that the removal needs no condition.
-    fn request_retry(&self, caller: Caller, parent: DirectoryHandle, key: DentryKey) -> Error {
+    /// alias that nobody else uses, so that it can neither kill a live directory nor find a cycle.
+    pub(super) fn request_retry(
+        &self,
+        caller: Caller,
+        parent: DirectoryHandle,
+        key: DentryKey,
+    ) -> Error {
         self.with_record(caller, |record| record.walk.contended_entry = Some((parent, key.name)));
         Errno::ESTALE.into()
     }

@@ -76,7 +76,12 @@ impl Namespace {
         {
             let ancestors: Vec<_> = self.inodes.lock().dentries.list_ancestors(parent).collect();
             let depth = ancestors.iter().position(|&ancestor| Some(ancestor) == operand);
-            for &number in &ancestors[..depth.unwrap_or(0)] {
+            let links = &ancestors[..depth.unwrap_or(0)];
+            if !links.is_empty() && self.is_removed(caller, parent).await? {
+                // A removed directory keeps its dentry, so the servers must give the `ENOENT`.
+                return Err(self.request_retry(caller, source.parent, source.key.clone()));
+            }
+            for &number in links {
                 if !relocator
                     .has_true_parent(&caller.create_primary_client(&self.client), number)
                     .await?
@@ -87,5 +92,16 @@ impl Namespace {
             }
         }
         Ok(())
+    }
+
+    async fn is_removed(&self, caller: Caller, number: INodeNo) -> Result<bool, Error> {
+        match caller
+            .create_primary_client(&self.client)
+            .get_permissions_of(self.get_node(number))
+            .await
+        {
+            Err(error) if error == Errno::ENOENT => Ok(true),
+            result => result.map(|_| false),
+        }
     }
 }
