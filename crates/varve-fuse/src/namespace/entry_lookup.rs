@@ -108,7 +108,10 @@ impl Namespace {
         if let Some(source) = &source {
             Box::pin(self.check_rename_ancestors(caller, source, key, cached_number)).await?;
         }
-        let mut contents = self.read_entry_as(caller, parent, key, cached_number).await?;
+        let result = self.read_entry_as(caller, parent, key, cached_number).await;
+        self.check_repeated_operand(caller, key, result.as_ref().ok().map(|it| it.attributes.node))
+            .await?;
+        let mut contents = result?;
         let node = contents.attributes.node;
         if !node.is_directory() {
             self.prefetcher.record_file_lookup();

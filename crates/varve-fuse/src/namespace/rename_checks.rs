@@ -31,17 +31,10 @@ impl Namespace {
             return Ok(false);
         }
         // The kernel would give `EISDIR` or `ENOTDIR`.
-        let has_other_type = |entry: &FoundEntry| entry.node.is_directory() != node.is_directory();
-        let Some(source) = source else {
-            let previous = self.with_record(caller, |it| it.get_adjacent_entries().last().cloned());
-            // A new lookup follows a failed revalidation, so a second revalidation is for a target.
-            let has_changed = previous.as_ref().is_some_and(has_other_type) && {
-                let origin = LookupOrigin::read_origin(caller.thread_id).await;
-                origin.is_operand && origin.is_revalidation
-            };
-            return if has_changed { Err(Errno::ESTALE.into()) } else { Ok(false) };
-        };
-        if !has_other_type(&source) || source.node == Node::Directory(parent) {
+        let Some(source) = source else { return Ok(false) };
+        if source.node.is_directory() == node.is_directory()
+            || source.node == Node::Directory(parent)
+        {
             return Ok(false);
         }
         let client = caller.create_client(&self.client)?;
@@ -56,6 +49,27 @@ impl Namespace {
             Some(RenameKind::Move) => Err(Errno::ENOENT.into()),
             None => Err(Errno::ESTALE.into()),
         }
+    }
+
+    /// Gives `ESTALE` if `key` is both operands of a rename, and no longer names the source but `node`.
+    pub(super) async fn check_repeated_operand(
+        &self,
+        caller: Caller,
+        key: &DentryKey,
+        node: Option<Node>,
+    ) -> Result<(), Error> {
+        let has_changed = self.with_record(caller, |record| {
+            record
+                .get_adjacent_entries()
+                .last()
+                .is_some_and(|it| it.key == *key && Some(it.node) != node)
+        });
+        if !has_changed {
+            return Ok(());
+        }
+        // A new lookup follows a failed revalidation, so a second revalidation is for the target.
+        let origin = LookupOrigin::read_origin(caller.thread_id).await;
+        if origin.is_operand && origin.is_revalidation { Err(Errno::ESTALE.into()) } else { Ok(()) }
     }
 
     /// The kernel refuses a rename if one operand is an ancestor of the other's parent. Gives `ESTALE`

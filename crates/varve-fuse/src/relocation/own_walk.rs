@@ -108,7 +108,11 @@ impl Relocator {
         thread_id: u32,
         key: DentryKey,
     ) -> Result<ReplyAttributes, Error> {
-        let displaced = self.own_walks.lock().get(&thread_id).and_then(|it| it.displaced.clone());
+        let displaced = self.own_walks.lock().get_mut(&thread_id).and_then(|walk| {
+            // The kernel has not applied the previous reply of this step.
+            walk.pending_move = None;
+            walk.displaced.clone()
+        });
         let displaced = displaced.filter(|it| it.temporary_name == key.name);
         let name = displaced.as_ref().map_or(&key.name, |it| &it.name).clone();
         let Node::Directory(parent) = self.inodes.lock().get_node(key.parent) else {
