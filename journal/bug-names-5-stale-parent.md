@@ -8,7 +8,8 @@
   Only the directory's own entry was checked, and not after a lookup, which an earlier `O_PATH` open may have sent.
 - **Fix.** A walk continues only if a lease or a server confirms the parent, or if its path has no `..`. Otherwise it waits, or gives
   `ESTALE` if the mount cannot reach its own mount point. A blocked move pauses other walks, so that the locks become free. The mount
-  reads a private directory as its owner. A rename whose operand is an ancestor only in the kernel is repeated after the move.
+  reads a private directory as its owner. A rename whose operand is an ancestor only in the kernel is repeated with aliases, so that the servers decide.
+- **Found afterwards** by the audit: if a move failed and the kernel forgot its destination, the directory was no longer checked.
 - **Cost.** A relative path checks one lease for each ancestor. A blocked move pauses the node's path walks for up to 0.5 s in every 2 s.
 - **Limit.** A mount that leaves all permission checks to the servers gets no request before `..`.
 - **Tests.** In `crates/varve-cli/tests/mount/moved_directories.rs`: `parent_is_right_while_other_renames_hold_the_kernels_lock`,

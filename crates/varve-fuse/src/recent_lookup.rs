@@ -44,8 +44,8 @@ pub(crate) struct WalkState {
     pub(crate) awaited_move: Option<INodeNo>,
     /// The end of that wait. The kernel does not repeat an `open` a second time.
     pub(crate) retry_time: Option<Instant>,
-    /// The thread repeats a removal or replacement of this entry, which another node keeps changing.
-    pub(crate) contended_entry: Option<(DirectoryHandle, Name)>,
+    /// The thread repeats a removal or rename, in which these entries need an alias.
+    pub(crate) contended_entries: Vec<(DirectoryHandle, Name)>,
     /// The thread may follow a symbolic link that contains `..`.
     pub(crate) has_parent_link: bool,
 }

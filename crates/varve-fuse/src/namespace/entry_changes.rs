@@ -61,15 +61,13 @@ impl Namespace {
         }
     }
 
-    /// Returns the error that makes the kernel repeat the call. Its lookup of `key` then gets an
-    /// alias that nobody else uses, so that it can neither kill a live directory nor find a cycle.
-    pub(super) fn request_retry(
-        &self,
-        caller: Caller,
-        parent: DirectoryHandle,
-        key: DentryKey,
-    ) -> Error {
-        self.with_record(caller, |record| record.walk.contended_entry = Some((parent, key.name)));
+    /// Returns the error that makes the kernel repeat the call. Its lookups of `keys` then get aliases
+    /// that nobody else uses, so that it can neither mark a live directory as dead nor find a cycle.
+    pub(super) fn request_retry(&self, caller: Caller, keys: &[&DentryKey]) -> Error {
+        let get_entry =
+            |key: &&DentryKey| Some((self.get_directory(key.parent).ok()?, key.name.clone()));
+        let entries = keys.iter().filter_map(get_entry).collect();
+        self.with_record(caller, |record| record.walk.contended_entries = entries);
         Errno::ESTALE.into()
     }
 
@@ -106,7 +104,7 @@ impl Namespace {
         };
         match client.change(change).await {
             Err(error) if error == Errno::ENOENT && expected_node.is_some() => {
-                return Err(self.request_retry(caller, parent, key));
+                return Err(self.request_retry(caller, &[&key]));
             }
             result => result.map_err(|error| self.record_failure(caller, &[operand], error))?,
         };
@@ -149,7 +147,7 @@ impl Namespace {
         };
         match client.change(change).await {
             Err(error) if error == Errno::ESTALE => {
-                return Err(self.request_retry(caller, target_parent, target));
+                return Err(self.request_retry(caller, &[&source, &target]));
             }
             result => result.map_err(|error| self.record_failure(caller, &operands, error))?,
         };

@@ -101,11 +101,11 @@ impl Namespace {
         let parent = self.get_directory(key.parent)?;
         self.prefetcher.record_lookup(caller, parent.inode, &key.name);
         let (source, is_contended) = self.with_record(caller, |record| {
-            let contended_entry = record.walk.contended_entry.as_ref();
-            let is_contended = contended_entry.is_some_and(|it| it.0 == parent && it.1 == key.name);
+            let is_contended =
+                record.walk.contended_entries.iter().any(|it| it.0 == parent && it.1 == key.name);
             (record.get_adjacent_entries().iter().rfind(|it| it.key != *key).cloned(), is_contended)
         });
-        if let Some(source) = &source {
+        if let Some(source) = source.as_ref().filter(|_| !is_contended) {
             Box::pin(self.check_rename_ancestors(caller, source, key, cached_number)).await?;
         }
         let result = self.read_entry_as(caller, parent, key, cached_number).await;

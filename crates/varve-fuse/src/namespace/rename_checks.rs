@@ -9,6 +9,7 @@ use varve_proto::{DirectoryHandle, Errno, Node};
 use super::{Namespace, PermissionMode};
 use crate::call_stack::LookupOrigin;
 use crate::caller::Caller;
+use crate::dentry_table::DentryState;
 use crate::inode_table::DentryKey;
 use crate::recent_lookup::FoundEntry;
 use crate::system_call::RenameKind;
@@ -81,39 +82,56 @@ impl Namespace {
         target: &DentryKey,
         target_number: Option<INodeNo>,
     ) -> Result<(), Error> {
-        let Some(relocator) = self.relocator.get() else { return Ok(()) };
-        if self.permission_mode == PermissionMode::ServersOnly {
+        if self.permission_mode == PermissionMode::ServersOnly || source.key.parent == target.parent
+        {
             return Ok(());
         }
         for (operand, parent) in
             [(Some(source.number), target.parent), (target_number, source.key.parent)]
         {
-            let ancestors: Vec<_> = self.inodes.lock().dentries.list_ancestors(parent).collect();
-            let depth = ancestors.iter().position(|&ancestor| Some(ancestor) == operand);
-            let links = &ancestors[..depth.unwrap_or(0)];
-            if !links.is_empty() && self.is_removed(caller, parent).await? {
-                // A removed directory keeps its dentry, so the servers must give the `ENOENT`.
-                return Err(self.request_retry(caller, source.parent, source.key.clone()));
-            }
-            for &number in links {
-                if !relocator
-                    .has_true_parent(&caller.create_primary_client(&self.client), number)
-                    .await?
-                {
-                    self.with_record(caller, |record| record.walk.awaited_move = Some(number));
-                    return Err(Errno::ESTALE.into());
-                }
+            if let Some(operand) = operand
+                && self.may_be_false_ancestor(caller, operand, parent).await?
+            {
+                return Err(self.request_retry(caller, &[&source.key, target]));
             }
         }
         Ok(())
     }
 
-    async fn is_removed(&self, caller: Caller, number: INodeNo) -> Result<bool, Error> {
-        match caller
-            .create_primary_client(&self.client)
-            .get_permissions_of(self.get_node(number))
-            .await
+    /// Returns whether the kernel may take `operand` for an ancestor of `directory`, though it is none.
+    async fn may_be_false_ancestor(
+        &self,
+        caller: Caller,
+        operand: INodeNo,
+        directory: INodeNo,
+    ) -> Result<bool, Error> {
+        let Some(relocator) = self.relocator.get() else { return Ok(false) };
+        let mut descendants = Vec::new();
         {
+            let dentries = &self.inodes.lock().dentries;
+            if !dentries.is_shared(operand) {
+                return Ok(false);
+            }
+            descendants.extend(dentries.list_ancestors(directory).take_while(|&it| it != operand));
+            let is_moving = |&it: &INodeNo| {
+                dentries.find_dentry(it).is_some_and(|it| it.state == DentryState::Moving)
+            };
+            if descendants.iter().any(is_moving) {
+                return Ok(true);
+            }
+            let top_dentry = descendants.last().and_then(|&it| dentries.find_dentry(it));
+            if top_dentry.is_none_or(|dentry| dentry.key.parent != operand) {
+                return Ok(false);
+            }
+        }
+        let client = caller.create_primary_client(&self.client);
+        for number in descendants {
+            if !relocator.has_true_parent(&client, number).await? {
+                return Ok(true);
+            }
+        }
+        // A removed directory keeps its parent, and the servers must give the `ENOENT`.
+        match client.get_permissions_of(self.get_node(directory)).await {
             Err(error) if error == Errno::ENOENT => Ok(true),
             result => result.map(|_| false),
         }

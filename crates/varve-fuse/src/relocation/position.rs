@@ -35,19 +35,14 @@ impl Relocator {
     pub(super) fn find_entry(&self, number: INodeNo) -> Option<CachedEntry> {
         let inodes = self.inodes.lock();
         let dentry = inodes.dentries.find_dentry(number)?;
-        match [dentry.key.parent, number].map(|number| inodes.get_node(number)) {
-            [Node::Directory(parent), Node::Directory(directory)]
-                if dentry.state != DentryState::Removed =>
-            {
-                Some(CachedEntry {
-                    parent,
-                    name: dentry.key.name.clone(),
-                    directory,
-                    state: dentry.state,
-                })
-            }
-            _ => None,
-        }
+        let Node::Directory(directory) = inodes.get_node(number) else { return None };
+        let (parent, state) = match (inodes.get_node(dentry.key.parent), dentry.state) {
+            (_, DentryState::Removed) => return None,
+            (Node::Directory(parent), state) => (parent, state),
+            // A move has failed, and the kernel has forgotten its destination. Any guess will do.
+            (Node::File(_), _) => (self.client.get_root(), DentryState::Moving),
+        };
+        Some(CachedEntry { parent, name: dentry.key.name.clone(), directory, state })
     }
 
     pub(super) fn has_leased_entry(&self, entry: &CachedEntry) -> bool {
