@@ -8,7 +8,7 @@ use bytes::Bytes;
 use varve_proto::{ContentState, Credentials, Errno, FileHandle, FileLock, LockClass, LockRequest};
 
 use crate::Error;
-use crate::file::FileLocks;
+use crate::file::{FileLocks, PageLease};
 
 /// Implements [`File`]. The defaults suit a backend without buffers, leases and locks of its own.
 #[async_trait]
@@ -43,6 +43,14 @@ pub(crate) trait FileBackend: Send + Sync {
 
     fn has_seen_other_writer(&self) -> bool {
         true
+    }
+
+    async fn acquire_page_lease(&self) -> Result<PageLease, Error> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
+    async fn write_back_pages(&self, _offset: u64, _data: &[u8]) -> Result<(), Error> {
+        Err(Errno::EOPNOTSUPP.into())
     }
 
     async fn claim_mapping(&self) -> Result<bool, Error> {
@@ -158,6 +166,19 @@ impl File {
     /// Syncs, and releases the locks that were taken through this `File`.
     pub async fn close(self) -> Result<(), Error> {
         self.0.close().await
+    }
+
+    /// Takes the exclusive lease, also from clients that are using the file, and keeps it for pages
+    /// that a kernel may change. The file must be open for writing. A client has one [`PageLease`]
+    /// per file, so this waits until an earlier one is dropped.
+    pub async fn acquire_page_lease(&self) -> Result<PageLease, Error> {
+        self.0.acquire_page_lease().await
+    }
+
+    /// Like [`Self::write_at`], for pages that were read under the current [`PageLease`]. It does
+    /// not extend the file, and gives `ESTALE` if that lease is no longer valid.
+    pub async fn write_back_pages(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        self.0.write_back_pages(offset, data).await
     }
 
     /// Returns whether this client may create shared writable mappings of the file, which only one

@@ -48,7 +48,7 @@ pub use cache::{EntryRevocationListener, InodeLease};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
 pub use file::{
-    CopyChecker, CopyReport, ObjectClient, OpenOptions, ShardAccess, run_reclaim_worker,
+    CopyChecker, CopyReport, ObjectClient, OpenOptions, PageLease, ShardAccess, run_reclaim_worker,
     run_repair_worker,
 };
 pub use file_backend::File;

@@ -32,8 +32,8 @@ use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
 use crate::own_thread::is_own_thread;
-use crate::page_cache::{AttributeRequest, RequestType};
-use crate::reply::{Reply, XattrReply};
+use crate::page_cache::{AttributeRequest, InodeDirectory, OwnEntry, RequestType};
+use crate::reply::{PermanentEntryReply, Reply, XattrReply};
 use crate::socket::connect_caller;
 use crate::usage::{read_usage, wait_for_usage};
 use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
@@ -43,10 +43,12 @@ use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_AUTO_INVAL_DATA)
+    // The mount drops pages itself. The kernel would also drop those that a direct read has pinned.
+    .union(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
-/// `FUSE_DIRECT_IO_ALLOW_MMAP` must stay off: direct I/O is the only way to refuse a shared mapping.
 const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_HAS_SYNCFS
+    // Without it, which is before Linux 6.6, `MAP_SHARED` gives `ENODEV`.
+    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     // Without it, `name_to_handle_at` returns handles that resolve only while the inode is cached.
     .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 /// The lowest protocol version that is known to keep a dentry after any failed revalidation.
@@ -176,6 +178,15 @@ impl Filesystem for Adapter {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let page_cache = &self.file_system.files.page_cache;
+        if let Some(entry) = page_cache.context.inode_directory.find_entry(parent, name, request.pid()) {
+            return self.dispatcher.run_operation(request, MetadataRead, PermanentEntryReply(reply), async move {
+                let OwnEntry::File { number, is_discarded } = entry else { return Ok(InodeDirectory::get_attributes()) };
+                page_cache.read_own_attributes(number, is_discarded).await
+            });
+        } else if parent == InodeDirectory::NUMBER {
+            return reply.send_errno(Errno::EACCES);
+        }
         let key = match create_key(parent, name) {
             Ok(key) => key,
             Err(errno) => return reply.send_errno(errno),
@@ -186,7 +197,6 @@ impl Filesystem for Adapter {
 
     fn forget(&self, _: &Request, number: INodeNo, lookup_count: u64) {
         self.file_system.namespace.forget_lookups(number, lookup_count);
-        self.file_system.files.page_cache.forget_file(number);
     }
 
     fn getattr(
@@ -194,10 +204,14 @@ impl Filesystem for Adapter {
     ) {
         let FileSystem { namespace, files, .. } = self.file_system;
         let thread_id = request.pid();
-        // The kernel names a handle before a read, a write or a seek.
+        // The kernel names a handle before a seek.
         if let Some(handle) = handle {
-            let operation = files.get_attributes(handle, thread_id);
-            return self.dispatcher.run_operation(request, DataRead, reply, operation);
+            return self.dispatcher.run_operation(request, DataRead, reply, files.prepare_seek(handle));
+        } else if number == InodeDirectory::NUMBER {
+            return reply.send_value(InodeDirectory::get_attributes());
+        } else if is_own_thread(thread_id) && files.page_cache.find_open_file(number).is_some() {
+            let operation = files.page_cache.read_own_attributes(number, false);
+            return self.dispatcher.run_operation(request, MetadataRead, reply, operation);
         }
         self.file_system.classifier.observe_request(thread_id);
         if let Some(monitor) = &self.file_system.outage_monitor {
@@ -373,12 +387,6 @@ impl Filesystem for Adapter {
     }
 
     fn removexattr(&self, request: &Request, number: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        if is_own_thread(request.pid()) {
-            let wait = self.file_system.files.page_cache.serve_lock_request(number, request.pid());
-            // After a success, the kernel would send an `inotify` event.
-            let operation = wait.map(|()| Err(Errno::ENODATA.into()));
-            return self.dispatcher.run_operation(request, MetadataRead, reply, operation);
-        }
         self.run_xattr_change(request, number, name, XattrChange::Remove, reply);
     }
 
@@ -449,7 +457,6 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let open_request = OpenRequest { flags, thread_id: caller.thread_id };
-        let attribute_request = AttributeRequest::new(request, RequestType::Change);
         self.run_change(request, parent, reply, async move {
             let key = key?;
             let start_time = BootClock.get_time();
@@ -459,7 +466,8 @@ impl Filesystem for Adapter {
             let (attributes, opened) = create.await?;
             let attributes = namespace.register_creation(caller, key, attributes, start_time);
             let open_file = files.handles.get_handle(opened.handle)?;
-            Ok((open_file.reference.file.record_reply(attribute_request, attributes), opened))
+            open_file.reference.file.record_new_size(attributes.size, caller.thread_id);
+            Ok((*attributes, opened))
         });
     }
 

@@ -115,23 +115,22 @@ impl FileSystem {
         is_unprivileged: bool,
     ) -> Result<FileAttr, Error> {
         let Self { client, namespace, files, .. } = self;
-        let reference =
-            files.page_cache.add_reference(number, PageAccess::None, None, caller.thread_id);
+        let reference = files.page_cache.add_reference(number, PageAccess::None, caller.thread_id);
         let _change = reference.file.begin_truncation();
-        reference.file.deferred_stores.write_stores().await?;
         // `O_TRUNC` also comes with a read-only handle.
         if let Some(handle) = handle
             && !files.handles.get_handle(handle)?.is_read_only
         {
-            files.truncate_file(handle, size, is_unprivileged.then_some(caller)).await?;
+            files.truncate_file(handle, size, caller, is_unprivileged).await?;
         } else {
             let file = namespace.get_file(number)?;
-            let result = caller.create_client(client)?.truncate_file(file, size).await;
-            result.map_err(report_stale_inode)?;
+            let client = caller.create_client(client)?;
+            let truncation = async move { client.truncate_file(file, size).await };
+            reference.file.run_truncation(truncation).await.map_err(report_stale_inode)?;
         }
         let attributes =
             ReplyAttributes::from(namespace.read_changed_attributes(caller, number).await?);
-        reference.file.record_truncation(&attributes, caller.thread_id);
+        reference.file.record_new_size(attributes.size, caller.thread_id);
         Ok(*attributes)
     }
 }

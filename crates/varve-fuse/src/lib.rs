@@ -17,6 +17,8 @@ mod dentry_table;
 mod directory;
 mod dispatch;
 mod errno;
+mod exit_watchdog;
+mod failed_write;
 mod file;
 mod file_system;
 mod handle_table;

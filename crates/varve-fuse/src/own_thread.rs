@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::os::fd::RawFd;
 
 use parking_lot::Mutex;
 
@@ -13,12 +14,23 @@ static THREAD_IDS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 /// Runs `call` with its thread's ID, and blocks until it returns. The thread has a descriptor table
 /// of its own, so `call` must neither capture nor return a descriptor.
 pub(crate) fn run_on_own_thread<T: Send>(call: impl FnOnce(u32) -> T + Send) -> io::Result<T> {
+    run_with_descriptor(None, call)
+}
+
+/// Like [`run_on_own_thread`], but the thread's table also has `descriptor`.
+pub(crate) fn run_with_descriptor<T: Send>(
+    descriptor: Option<RawFd>,
+    call: impl FnOnce(u32) -> T + Send,
+) -> io::Result<T> {
     let run_call = || {
-        // SAFETY: this closes descriptors only in the thread's own copy of the table.
-        let result =
-            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-        if result != 0 {
-            return Err(io::Error::last_os_error());
+        let last_kept = descriptor.map_or(2, RawFd::cast_unsigned);
+        let ranges = [(last_kept + 1, u32::MAX), (3, last_kept.saturating_sub(1))];
+        for (first, last) in ranges.into_iter().filter(|(first, last)| first <= last) {
+            let flags = libc::CLOSE_RANGE_UNSHARE;
+            // SAFETY: this closes descriptors only in the thread's own copy of the table.
+            if unsafe { libc::syscall(libc::SYS_close_range, first, last, flags) } != 0 {
+                return Err(io::Error::last_os_error());
+            }
         }
         let thread_id = rustix::thread::gettid().as_raw_pid().cast_unsigned();
         THREAD_IDS.lock().insert(thread_id);

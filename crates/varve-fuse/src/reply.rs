@@ -106,6 +106,24 @@ implement_replies! {
     };
 }
 
+/// A reply whose entry the kernel never revalidates. It also keeps the attributes of a directory.
+pub(crate) struct PermanentEntryReply(pub(crate) ReplyEntry);
+
+impl Reply for PermanentEntryReply {
+    type Value = FileAttr;
+
+    fn send_value(self, attributes: FileAttr) {
+        let entry_timeout = Duration::from_secs(u32::MAX.into());
+        let is_directory = attributes.kind == fuser::FileType::Directory;
+        let attribute_timeout = if is_directory { entry_timeout } else { CACHE_TIMEOUT };
+        self.0.entry_with_ttls(&attribute_timeout, &entry_timeout, &attributes, GENERATION);
+    }
+
+    fn send_errno(self, errno: Errno) {
+        self.0.send_errno(errno);
+    }
+}
+
 /// A reply to `getxattr` or `listxattr`. A `buffer_size` of 0 asks for the size alone.
 pub(crate) struct XattrReply {
     pub(crate) reply: ReplyXattr,

@@ -1,6 +1,6 @@
 //! The life cycle of a mount: its threads, its options and its end.
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -10,13 +10,14 @@ use fuser::{MountOption, SessionACL, SessionUnmounter};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use varve_client::{Client, Connector};
-use varve_proxy::ProxyServer;
+use varve_proxy::{ProxyServer, WriteGuard, WriteListener};
 
 use crate::adapter::Adapter;
 use crate::call_stack::StackClassifier;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
+use crate::exit_watchdog::ExitWatchdog;
 use crate::file::OpenFiles;
 use crate::file_system::FileSystem;
 use crate::mount_point::MountPoint;
@@ -35,6 +36,7 @@ pub(crate) struct SessionOptions {
 pub(crate) struct Session {
     pub(crate) file_system: &'static FileSystem,
     thread: JoinHandle<std::io::Result<()>>,
+    _exit_watchdog: Option<ExitWatchdog>,
 }
 
 impl Session {
@@ -56,8 +58,10 @@ impl Session {
         let classifier = Arc::new(StackClassifier::default());
         let files = OpenFiles::new(client.clone());
         let page_cache = files.page_cache.clone();
-        let write_listener =
-            Box::new(move |inode| page_cache.record_socket_write(convert_inode(inode)));
+        let write_listener: WriteListener = Box::new(move |inode| {
+            let write = page_cache.clone().begin_socket_write(convert_inode(inode));
+            Box::pin(async { Ok(Box::new(write.await?) as WriteGuard) })
+        });
         let proxy_server = ProxyServer::new(client.clone(), connector, write_listener)
             .context("cannot read the client credentials")?;
         let namespace = Namespace::new(client.clone(), permission_mode, classifier.clone());
@@ -82,11 +86,16 @@ impl Session {
         let unmounter = session.unmount_callable();
         let mount_point = MountPoint::new(mount_point)?;
         let page_cache = &file_system.files.page_cache;
-        page_cache.notifier.attach_mount(session.notifier(), mount_point.device);
+        page_cache.context.notifier.attach_mount(session.notifier(), session.as_fd().as_raw_fd());
+        page_cache.context.inode_directory.attach_mount(mount_point.clone());
+        let exit_watchdog = ExitWatchdog::start(mount_point.device).inspect_err(|error| {
+            tracing::warn!(%error, "cannot use fusectl: a killed mount may need `umount -f` to exit");
+        });
         tokio::spawn(page_cache.clone().refresh_open_files());
         mount_point.raise_read_ahead();
         file_system.namespace.enable_relocation(mount_point.clone());
         let thread = std::thread::spawn(move || session.run());
+        page_cache.context.inode_directory.cache_entry();
         if permission_mode == PermissionMode::KernelAndServers
             && !classifier.verify_symbols(&mount_point.path)
         {
@@ -96,7 +105,7 @@ impl Session {
             );
         }
         tokio::spawn(unmount_on_signal(mount_point, unmounter, signals));
-        Ok(Self { file_system, thread })
+        Ok(Self { file_system, thread, _exit_watchdog: exit_watchdog.ok() })
     }
 
     /// Returns when the file system is unmounted and its last file is closed.

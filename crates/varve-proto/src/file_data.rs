@@ -421,6 +421,18 @@ pub enum DataChange {
     },
     /// Like `RaiseEpoch`, behind a barrier, which commits what a failed write has left.
     RaiseBarrier,
+    /// Like `AcquireLease`, but returns `Leased` even if other clients are using the file.
+    AcquirePageLease {
+        holder: ClientId,
+        generation: FileGeneration,
+    },
+    /// Like `Truncate` by the holder of the exclusive lease of `generation`, but returns `Leased`
+    /// even if other clients are using the file.
+    TruncateUnderLease {
+        holder: ClientId,
+        generation: FileGeneration,
+        size: u64,
+    },
 }
 
 /// What a client is about to do with a file that has a writer.

@@ -135,7 +135,7 @@ impl<'a> Executor<'a> {
                     client.get_file_state(file.inode, ACCESS_EXECUTE).await?;
                     options = OpenOptions { read: true, execute: false, ..options };
                 }
-                let _write_guard = options.truncate.then(|| self.files.begin_write(file.inode));
+                let _write_guard = self.files.begin_write(file.inode, options.truncate).await?;
                 let open = async { Ok((client.open_file(file, options).await?, None)) };
                 Box::pin(self.files.insert_file(number, open)).await?
             }

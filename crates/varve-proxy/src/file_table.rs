@@ -11,7 +11,7 @@ use varve_client::proxy::{FileCall, ProxyOutput};
 use varve_client::{Client, Error, File};
 use varve_proto::{Attributes, Errno, InodeId};
 
-use crate::WriteListener;
+use crate::{WriteGuard, WriteListener};
 
 const MAX_WRITTEN_INODE_COUNT: usize = 4096;
 
@@ -23,18 +23,6 @@ pub(crate) struct FileTable<'a> {
     files: Mutex<HashMap<u64, (Arc<File>, SemaphorePermit<'a>)>>,
     /// Once it is full, any file may have been written.
     written_inodes: Mutex<HashSet<InodeId>>,
-}
-
-/// Reports a write when it ends, also by an error or a cancellation, which may follow its effect.
-pub(crate) struct WriteGuard<'a> {
-    listener: &'a WriteListener,
-    inode: InodeId,
-}
-
-impl Drop for WriteGuard<'_> {
-    fn drop(&mut self) {
-        (self.listener)(self.inode);
-    }
 }
 
 impl<'a> FileTable<'a> {
@@ -54,13 +42,21 @@ impl<'a> FileTable<'a> {
             .collect()
     }
 
-    pub(crate) fn begin_write(&self, inode: InodeId) -> WriteGuard<'a> {
-        (self.write_listener)(inode);
+    /// Precedes a call on `inode`, which changes the contents if `is_write`.
+    pub(crate) async fn begin_write(
+        &self,
+        inode: InodeId,
+        is_write: bool,
+    ) -> Result<Option<WriteGuard>, Error> {
+        if !is_write {
+            return Ok(None);
+        }
+        let guard = (self.write_listener)(inode).await?;
         let mut written_inodes = self.written_inodes.lock();
         if written_inodes.len() < MAX_WRITTEN_INODE_COUNT {
             written_inodes.insert(inode);
         }
-        WriteGuard { listener: self.write_listener, inode }
+        Ok(Some(guard))
     }
 
     /// Runs `open` if the user may have another file, and stores its result as `number`.
@@ -85,7 +81,7 @@ impl<'a> FileTable<'a> {
         let file = self.files.lock().get(&number).ok_or(Errno::EBADF)?.0.clone();
         let is_write =
             matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_));
-        let _write_guard = is_write.then(|| self.begin_write(file.get_handle().inode));
+        let _write_guard = self.begin_write(file.get_handle().inode, is_write).await?;
         let mut append_offset = 0;
         let mut read_data = Bytes::new();
         match call {

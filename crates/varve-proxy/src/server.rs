@@ -29,8 +29,14 @@ use crate::user_limits::UserLimits;
 const MAX_OUTPUT_BYTES: usize = 64 << 10;
 const USER_CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Receives a file before and after each call that changes it, so that the mount drops its pages.
-pub type WriteListener = Box<dyn Fn(InodeId) + Send + Sync>;
+/// Receives a file before each call that changes it, so that the mount drops its pages.
+pub type WriteListener = Box<
+    dyn Fn(InodeId) -> futures::future::BoxFuture<'static, Result<WriteGuard, varve_client::Error>>
+        + Send
+        + Sync,
+>;
+/// Is dropped when that call ends.
+pub type WriteGuard = Box<dyn Send>;
 
 /// What a connection may do.
 pub struct ConnectionGrant {

@@ -1,27 +1,30 @@
 //! Random concurrent calls on one file from three mounts, checked against the byte-level model.
 
 use std::fs::File;
-use std::io::{Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{Read as _, Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use varve_check::coherence::{FileCall, FileOperation, check_file_history};
-use varve_proto::{LockClass, LockMode, LockRequest, STRIPE_UNIT_BYTES};
+use varve_proto::{LockClass, LockMode, LockRequest, MAX_FILE_BYTES, STRIPE_UNIT_BYTES};
 
 use self::CallKind::*;
-use crate::fixture::MountedCluster;
+use crate::fixture::{MountedCluster, get_errno};
 use crate::locks::control_lock;
+use crate::raw_io::{AioContext, SharedMapping};
 
 const FILE_COUNT: u64 = 12;
+/// Nodes take turns at a mapped file, so its history takes longer.
+const MAPPED_FILE_COUNT: u64 = 3;
 const THREADS_PER_MOUNT: usize = 2;
 const CALLS_PER_THREAD: usize = 150;
 const MAX_CALL_BYTES: usize = 6000;
 /// Calls start within this many bytes, so that they share pages.
 const WINDOW_BYTES: u64 = 16_000;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum CallKind {
     Read,
     Overwrite,
@@ -32,6 +35,16 @@ enum CallKind {
     Fsync,
     Reopen,
     Lock,
+    Chmod,
+    /// With this kind, the file starts with a size that covers the window, and keeps at least that.
+    Store,
+    Load,
+    Msync,
+    Sendfile,
+    AsynchronousRead,
+    AsynchronousWrite,
+    /// An asynchronous write beyond the largest size, which the kernel undoes with a truncation.
+    FailedWrite,
     /// Lets other threads use the file alone, so that they cache and buffer.
     Sleep,
 }
@@ -49,11 +62,16 @@ struct Caller<'a> {
     reader: File,
     writer: File,
     appender: File,
+    minimum_size: u64,
+    /// Of `minimum_size` bytes, unless that is 0.
+    mapping: Option<SharedMapping>,
+    aio_context: AioContext,
     calls: Vec<FileCall>,
 }
 
 impl<'a> Caller<'a> {
     fn new(node: usize, path: PathBuf, clock: &'a AtomicU64, seed: u64, window_start: u64) -> Self {
+        let minimum_size = path.metadata().unwrap().len();
         let open_file = || File::options().read(true).write(true).open(&path).unwrap();
         Self {
             node,
@@ -65,6 +83,10 @@ impl<'a> Caller<'a> {
             reader: File::open(&path).unwrap(),
             writer: open_file(),
             appender: File::options().append(true).open(&path).unwrap(),
+            minimum_size,
+            mapping: (minimum_size > 0)
+                .then(|| SharedMapping::new(&open_file(), minimum_size as usize)),
+            aio_context: AioContext::new(),
             calls: Vec::new(),
             path,
         }
@@ -103,13 +125,37 @@ impl<'a> Caller<'a> {
             Append => {
                 self.appender.write_all(&data)?;
                 // Reads follow the end of the file.
-                self.window_start =
-                    self.appender.stream_position()?.saturating_sub(WINDOW_BYTES / 2);
+                if self.mapping.is_none() {
+                    self.window_start =
+                        self.appender.stream_position()?.saturating_sub(WINDOW_BYTES / 2);
+                }
                 FileOperation::Append { offset: None, data }
             }
             Truncate => {
-                self.writer.set_len(offset)?;
-                FileOperation::Truncate { size: offset }
+                let size = if self.mapping.is_some() {
+                    self.minimum_size + offset - self.window_start
+                } else {
+                    offset
+                };
+                self.writer.set_len(size)?;
+                FileOperation::Truncate { size }
+            }
+            Store | Load | Msync | Sendfile | AsynchronousRead | AsynchronousWrite => {
+                // Half of these calls end in the page that has the end of the file.
+                if self.random.bool() {
+                    offset = self.minimum_size - data.len() as u64;
+                }
+                self.access_mapped_range(kind, offset, data)?
+            }
+            FailedWrite => {
+                let result =
+                    self.aio_context.transfer_bytes(&self.writer, true, &mut data, MAX_FILE_BYTES);
+                assert_eq!(get_errno(result), libc::EFBIG);
+                return Ok(None);
+            }
+            Chmod => {
+                self.reader.set_permissions(PermissionsExt::from_mode(0o644))?;
+                return Ok(None);
             }
             Stat if self.random.bool() => {
                 FileOperation::GetSize { size: self.path.metadata()?.len() }
@@ -133,6 +179,40 @@ impl<'a> Caller<'a> {
                 return Ok(None);
             }
         }))
+    }
+
+    fn access_mapped_range(
+        &self,
+        kind: CallKind,
+        offset: u64,
+        mut data: Vec<u8>,
+    ) -> std::io::Result<FileOperation> {
+        let (mapping, length) = (self.mapping.as_ref().unwrap(), data.len());
+        match kind {
+            Store => mapping.store_bytes(offset as usize, &data),
+            Load => mapping.load_bytes(offset as usize, &mut data),
+            Msync => return mapping.sync_pages().map(|()| FileOperation::Sync),
+            Sendfile => {
+                let mut copy = tempfile::tempfile()?;
+                let byte_count =
+                    rustix::fs::sendfile(&copy, &self.reader, Some(&mut { offset }), length)?;
+                assert_eq!(byte_count, length);
+                copy.rewind()?;
+                copy.read_exact(&mut data)?;
+            }
+            _ => {
+                let is_write = kind == AsynchronousWrite;
+                let file = if is_write { &self.writer } else { &self.reader };
+                assert_eq!(
+                    self.aio_context.transfer_bytes(file, is_write, &mut data, offset)?,
+                    length
+                );
+            }
+        }
+        Ok(match kind {
+            Store | AsynchronousWrite => FileOperation::Write { offset, data },
+            _ => FileOperation::Read { offset, length: length as u64, data },
+        })
     }
 
     fn set_lock(&mut self) -> std::io::Result<FileOperation> {
@@ -167,8 +247,7 @@ impl<'a> Caller<'a> {
 }
 
 /// The kernel does not report the offset of an append, but its random bytes identify it.
-fn locate_appends(calls: &mut [FileCall], path: &Path) {
-    let contents = std::fs::read(path).unwrap();
+fn locate_appends(calls: &mut [FileCall], contents: &[u8], mut position: usize) {
     let mut appends: Vec<_> = calls
         .iter_mut()
         .filter_map(|call| match &mut call.operation {
@@ -176,7 +255,6 @@ fn locate_appends(calls: &mut [FileCall], path: &Path) {
             _ => None,
         })
         .collect();
-    let mut position = 0;
     while !appends.is_empty() {
         let index = appends.iter().position(|(_, data)| contents[position..].starts_with(data));
         let index = index.unwrap_or_else(|| panic!("no whole append is at offset {position}"));
@@ -199,10 +277,15 @@ fn describe_call(call: &FileCall) -> String {
 }
 
 fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileCall> {
-    File::create(&paths[0]).unwrap();
-    let clock = &AtomicU64::new(0);
+    let clock = &AtomicU64::new(2);
     let mut random = fastrand::Rng::with_seed(seed);
     let window_start = [0, STRIPE_UNIT_BYTES - WINDOW_BYTES / 2][seed as usize % 2];
+    let size = if kinds.contains(&Store) {
+        window_start + WINDOW_BYTES + MAX_CALL_BYTES as u64
+    } else {
+        0
+    };
+    File::create(&paths[0]).unwrap().set_len(size).unwrap();
     let mut calls: Vec<_> = std::thread::scope(|scope| {
         let mut threads = Vec::new();
         for node in (0..paths.len()).cycle().take(paths.len() * THREADS_PER_MOUNT) {
@@ -221,7 +304,24 @@ fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileC
         let callers: Vec<_> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
         callers.into_iter().flat_map(|caller| caller.calls).collect()
     });
-    locate_appends(&mut calls, &paths[0]);
+    let contents = std::fs::read(&paths[0]).unwrap();
+    locate_appends(&mut calls, &contents, size as usize);
+    let data = contents.get(window_start as usize..).unwrap_or_default().to_vec();
+    let final_read =
+        FileOperation::Read { offset: window_start, length: data.len() as u64 + 1, data };
+    for (start_time, operation) in
+        [(0, FileOperation::Truncate { size }), (clock.load(Ordering::SeqCst), final_read)]
+    {
+        let end_time = start_time + 1;
+        calls.push(FileCall {
+            node: 0,
+            handle: 0,
+            start_time,
+            end_time,
+            operation,
+            is_successful: true,
+        });
+    }
     calls.sort_by_key(|call| call.start_time);
     calls
 }
@@ -231,6 +331,7 @@ fn check_random_calls(kinds: &[CallKind]) {
     let third = mounts.cluster.get_scratch_path("third");
     std::fs::create_dir(&third).unwrap();
     mounts.cluster.run_successfully(["mount", "--timeout", "120", third.to_str().unwrap()]);
+    let file_count = if kinds.contains(&Store) { MAPPED_FILE_COUNT } else { FILE_COUNT };
     let mut conclusive_count = 0;
     for seed in 0..2 * FILE_COUNT {
         let paths = [&mounts.first, &mounts.second, &third].map(|root| root.join(seed.to_string()));
@@ -245,11 +346,11 @@ fn check_random_calls(kinds: &[CallKind]) {
         // A history whose calls overlap too much allows almost any result, so another replaces it.
         conclusive_count +=
             u64::from(report.exact_observation_count > report.observation_count / 10);
-        if conclusive_count == FILE_COUNT {
+        if conclusive_count == file_count {
             break;
         }
     }
-    assert_eq!(conclusive_count, FILE_COUNT, "too few histories have 10% exact observations");
+    assert_eq!(conclusive_count, file_count, "too few histories have 10% exact observations");
     mounts.check_consistency();
 }
 
@@ -267,6 +368,34 @@ fn appends_match_the_model() {
 fn truncations_match_the_model() {
     check_random_calls(&[
         Read, Read, Read, Overwrite, Overwrite, Truncate, Stat, SeekEnd, Reopen, Sleep,
+    ]);
+}
+
+#[test]
+fn mappings_and_appends_match_the_model() {
+    check_random_calls(&[
+        Store, Store, Load, Load, Msync, Sendfile, Read, Overwrite, Append, Append, Stat, SeekEnd,
+        Chmod, Reopen, Sleep,
+    ]);
+}
+
+#[test]
+fn mappings_truncations_and_asynchronous_calls_match_the_model() {
+    check_random_calls(&[
+        Store,
+        Store,
+        Load,
+        Load,
+        Sendfile,
+        AsynchronousRead,
+        AsynchronousWrite,
+        FailedWrite,
+        Truncate,
+        Stat,
+        SeekEnd,
+        Chmod,
+        Reopen,
+        Sleep,
     ]);
 }
 

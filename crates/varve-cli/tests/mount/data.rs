@@ -234,39 +234,22 @@ fn local_writes_and_stats_cause_no_false_end_of_file() {
 }
 
 #[test]
-fn an_unchanged_file_is_read_from_the_page_cache_after_a_reopen() {
-    let Some(mounts) = MountedCluster::start() else { return };
-    let (path, other_path) = mounts.get_paths("file");
-    let expected = generate_bytes(1, 100_000);
-    fs::write(&path, &expected).unwrap();
-    // An open descriptor keeps the kernel's inode, and so its pages.
-    let _reader = File::open(&other_path).unwrap();
-    assert!(fs::read(&other_path).unwrap() == expected);
-    for index in 0..crate::fixture::DATA_SERVER_COUNT as u16 {
-        mounts.cluster.kill_server(varve_net::ServerAddress::from_data_index(index)).unwrap();
-    }
-    assert!(fs::read(&other_path).unwrap() == expected);
-}
-
-#[test]
-fn a_mapping_excludes_another_mounts_mapping_and_keeps_its_writes() {
+fn a_mapping_keeps_another_mounts_stores_and_writes() {
     let Some(mounts) = MountedCluster::start() else { return };
     let script = r#"python3 - <<'END'
-import errno, mmap, os
+import mmap, os
 open("file", "wb").write(b"." * 8)
 local, remote = (os.open(f"{os.environ[name]}/file", os.O_RDWR) for name in ("FIRST", "SECOND"))
 mapping = mmap.mmap(local, 0)
-try:
-    mmap.mmap(remote, 0)
-except OSError as error:
-    print(errno.errorcode[error.errno])
+remote_mapping = mmap.mmap(remote, 0)
 for offset in (0, 4):
     mapping[offset] = mapping[offset + 2] = ord("m")
     os.pwrite(remote, b"w", offset + 1)
+    remote_mapping[offset + 3] = ord("r")
     mapping.flush()
 print(os.pread(remote, 8, 0).decode())
 END"#;
-    assert_eq!(mounts.run_script(script), "ENODEV\nmwm.mwm.\n");
+    assert_eq!(mounts.run_script(script), "mwmrmwmr\n");
 }
 
 #[test]

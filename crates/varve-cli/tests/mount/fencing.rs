@@ -11,6 +11,7 @@ use varve_cluster::testing::{TestCluster, require_fuse, wait_until};
 
 use crate::fixture::get_errno;
 use crate::locks::run_with_private_descriptors;
+use crate::raw_io::SharedMapping;
 
 const FILE_COUNT: usize = 8;
 const WRITE_BYTES: usize = 4 << 20;
@@ -143,4 +144,28 @@ fn reading_the_output_of_a_paused_mount_loses_none_of_it() {
         assert_eq!(fs::read(&running_path).unwrap(), b"123");
         file.sync_all().unwrap();
     });
+}
+
+#[test]
+fn paused_mount_does_not_write_pages_back_over_the_next_writer() {
+    if !require_fuse() {
+        return;
+    }
+    let (_cluster, paused_mount, roots) = start_mounts();
+    let [paused_path, running_path] = roots.map(|root| root.join("file"));
+    fs::write(&running_path, b"..").unwrap();
+    wait_until("the mount is ready", || paused_path.exists());
+    run_with_private_descriptors(|| {
+        let file = File::options().read(true).write(true).open(&paused_path).unwrap();
+        let mapping = SharedMapping::new(&file, 2);
+        mapping.store_bytes(0, b"m");
+        paused_mount.send_signal(libc::SIGSTOP);
+        let result = fs::write(&running_path, b"ww");
+        paused_mount.send_signal(libc::SIGCONT);
+        result.unwrap();
+        // The kernel may have written the page back before the pause.
+        let errno = mapping.sync_pages().err().and_then(|error| error.raw_os_error());
+        assert!(matches!(errno, None | Some(libc::ESTALE | libc::EIO)), "{errno:?}");
+    });
+    assert_eq!(fs::read(&running_path).unwrap(), b"ww");
 }

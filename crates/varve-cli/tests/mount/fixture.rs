@@ -92,6 +92,12 @@ impl MountedCluster {
         self.run_python(&[include_str!("races.py"), script].concat())
     }
 
+    /// Like [`Self::run_python`], for a script that also follows `contents.py`.
+    #[track_caller]
+    pub(crate) fn run_contents_script(&self, script: &str) -> String {
+        self.run_python(&[include_str!("contents.py"), script].concat())
+    }
+
     #[track_caller]
     pub(crate) fn check_consistency(&self) {
         self.cluster.run_successfully(["fsck"]);

@@ -77,12 +77,11 @@ executor = ThreadPoolExecutor()
 for size in [4096, 5000, 12071]:
     with open(f"{SECOND}/{size}", "wb") as file:
         file.write(b"x" * (1 << 20))
-    # The mount's search of the descriptor table finds the lower number first.
     other, local = os.open(str(size), os.O_PATH), os.open(str(size), os.O_RDWR)
     os.truncate(f"{SECOND}/{size}", size)
     fcntl.flock(local, fcntl.LOCK_SH)
     with pause_servers("data-0", "data-1"):
-        # The correction of the size selects a descriptor, and then waits for this READ.
+        # The correction of the size waits for this READ.
         os.posix_fadvise(local, 0, 4096, os.POSIX_FADV_WILLNEED)
         time.sleep(0.05)
         seek = executor.submit(os.lseek, local, 0, os.SEEK_END)
@@ -159,9 +158,9 @@ observer.communicate()
     assert_eq!(output, names.map(|name| format!("{name} 8192 8192\n")).concat());
 }
 
-/// The mount can lock the inode through a mapping, but not through a descriptor in a socket's queue.
+/// No process has a descriptor of the file: one is in a socket's queue.
 #[test]
-fn stat_lowers_the_cached_size_only_if_the_mount_can_lock_the_inode() {
+fn stat_lowers_the_cached_size_of_a_file_without_a_descriptor() {
     let Some(mounts) = MountedCluster::start() else { return };
     let output = mounts.run_python(
         r#"
@@ -172,11 +171,8 @@ for name in ["queued", "mapped"]:
     with open(f"{SECOND}/{name}", "wb") as file:
         file.write(b"x" * 3000)
     local = os.open(name, os.O_RDWR)
-    can_lock = False
     if name == "mapped":
         assert libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, local, ctypes.c_long(0)) != -1
-        # Following these links needs `CAP_SYS_ADMIN` or `CAP_CHECKPOINT_RESTORE`.
-        can_lock = os.path.exists("/proc/self/map_files/" + os.listdir("/proc/self/map_files")[0])
     socket.send_fds(sender, [b"x"], [local])
     os.close(local)
     os.truncate(f"{SECOND}/{name}", 100)
@@ -186,8 +182,7 @@ for name in ["queued", "mapped"]:
         assert libc.statx(local, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, status) == 0
         socket.send_fds(sender, [b"x"], [local])
         os.close(local)
-        return status[SIZE_INDEX] == (100 if can_lock else 3000)
-    # A search of `/proc` that exceeds its timeout serves a later `stat`.
+        return status[SIZE_INDEX] == 100
     wait_until(has_expected_cached_size)
     print(os.lseek(socket.recv_fds(receiver, 1, 1)[1][0], 0, os.SEEK_END))
 "#,

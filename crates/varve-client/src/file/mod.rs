@@ -16,6 +16,7 @@ mod lock;
 mod objects;
 mod open;
 mod open_file;
+mod page_lease;
 pub(crate) mod pause;
 mod placement;
 mod read;
@@ -56,6 +57,7 @@ pub use self::objects::ObjectClient;
 pub use self::open::OpenOptions;
 pub(crate) use self::open::{create_file, open_file, truncate_file};
 use self::open_file::OpenFile;
+pub use self::page_lease::PageLease;
 use self::read_ahead::ReadPattern;
 pub use self::reclaim::run_reclaim_worker;
 pub use self::repair::{ShardAccess, run_repair_worker};
@@ -240,6 +242,15 @@ impl FileBackend for InProcessFile {
             let _ = self.shared.wait_for_release(&self.client).await;
         }
         Ok(())
+    }
+
+    async fn acquire_page_lease(&self) -> Result<PageLease, Error> {
+        Box::pin(self.shared.acquire_page_lease(&self.client)).await
+    }
+
+    async fn write_back_pages(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        self.check_writable()?;
+        Box::pin(self.shared.write_back_pages(&self.client, offset, data)).await
     }
 
     async fn claim_mapping(&self) -> Result<bool, Error> {

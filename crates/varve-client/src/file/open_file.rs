@@ -25,6 +25,14 @@ const CLAIM_DELAYS: [Duration; 3] =
 /// The delay before a layout is chosen again after the home has refused one.
 const SETTINGS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LeasePurpose {
+    Write,
+    Append,
+    /// Write-sharing is no substitute for the exclusive lease.
+    Pages,
+}
+
 pub(super) struct OpenFile {
     pub(super) inode: InodeId,
     pub(super) service: Arc<DataService>,
@@ -68,7 +76,7 @@ impl OpenFile {
         self.state.lock().cache.expire_state();
     }
 
-    fn requires_sharing(&self) -> bool {
+    pub(super) fn requires_sharing(&self) -> bool {
         self.repeated_write_count.load(Relaxed) > 0
     }
 
@@ -185,7 +193,7 @@ impl OpenFile {
         self: &Arc<Self>,
         client: &Client,
         data: &DataState,
-        is_append: bool,
+        purpose: LeasePurpose,
     ) -> Result<(), Error> {
         // The layout of a write-shared file is fixed, so this is the last chance to change it.
         let size = self.state.lock().cache.get_size();
@@ -203,11 +211,14 @@ impl OpenFile {
                 _ => return Ok(()),
             }
         };
-        let change = DataChange::AcquireLease {
-            holder,
-            generation,
-            is_append,
-            requires_sharing: self.requires_sharing(),
+        let change = match purpose {
+            LeasePurpose::Pages => DataChange::AcquirePageLease { holder, generation },
+            _ => DataChange::AcquireLease {
+                holder,
+                generation,
+                is_append: purpose == LeasePurpose::Append,
+                requires_sharing: self.requires_sharing(),
+            },
         };
         let lock_granted_state = |granted_generation| {
             let mut state = self.state.lock();

@@ -106,13 +106,24 @@ impl DataService {
             let sequence = self.allocate_sequence();
             self.pending_creates.wait_for_creates_before(inode.get_home(), sequence).await;
         }
-        if let Some(file) = self.find_file(inode) {
+        while let Some(file) = self.find_file(inode) {
             let order = file.lease_order.read().await;
-            if has_lease(&file) {
-                file.state.lock().release_lease();
-                drop(order);
+            if !has_lease(&file) {
+                break;
+            }
+            let is_held_for_pages = {
+                let mut state = file.state.lock();
+                let is_held_for_pages = state.is_page_hold_valid();
+                if !is_held_for_pages {
+                    state.release_lease();
+                }
+                is_held_for_pages
+            };
+            drop(order);
+            if !is_held_for_pages {
                 return file.wait_for_release(client).await.is_ok();
             }
+            file.recall_page_lease().await;
         }
         // The lease has ended, or it was granted to a request that this client abandoned.
         let change = DataChange::AbortLease { holder: self.holder, generation };

@@ -10,7 +10,7 @@ use varve_proto::{
     WriteSummary,
 };
 
-use super::open_file::OpenFile;
+use super::open_file::{LeasePurpose, OpenFile};
 use super::sharing::complete_barrier;
 use super::starvation::StarvationGuard;
 use super::state::{Abandonment, AccessMode, SharedCommit};
@@ -77,7 +77,9 @@ impl<'a> SharedWrite<'a> {
             match self.reread_state().await? {
                 (AccessMode::Shared, data) => return Ok(data),
                 (AccessMode::Exclusive, _) => self.file.state.lock().release_lease(),
-                (_, data) => self.file.acquire_lease(self.client, &data, false).await?,
+                (_, data) => {
+                    self.file.acquire_lease(self.client, &data, LeasePurpose::Write).await?
+                }
             }
         }
     }

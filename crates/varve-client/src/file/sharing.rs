@@ -69,7 +69,7 @@ pub(super) async fn query_file_use(
     }
 }
 
-async fn end_writing(home: FileHome<'_>, data: &DataState) -> Result<(), Error> {
+pub(super) async fn end_writing(home: FileHome<'_>, data: &DataState) -> Result<(), Error> {
     // The barrier would make the file's other stripes wait for a server that is down.
     if data.sharing.is_shared() && !is_connected(home.get_engine(), &data.layout).await {
         return Ok(());

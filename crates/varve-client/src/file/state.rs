@@ -46,10 +46,21 @@ pub(super) enum AccessMode {
     SilentHolder,
 }
 
+/// The state of a [`super::PageLease`].
+#[derive(Clone, Copy)]
+pub(super) struct PageHold {
+    /// That of the exclusive lease.
+    pub(super) generation: FileGeneration,
+    pub(super) is_recalled: bool,
+    /// A truncation is replacing the exclusive lease with that of the next generation.
+    pub(super) is_truncating: bool,
+}
+
 pub(super) struct State {
     pub(super) cache: InodeCache,
     pub(super) open_lease: OpenLease,
     pub(super) mapping: MappingClaim,
+    pub(super) page_hold: Option<PageHold>,
     pub(super) flush_queue: FlushQueue,
     pub(super) losses: LossLog,
     pub(super) read_ahead: ReadAheadUnits,
@@ -80,6 +91,7 @@ impl State {
             open_lease: OpenLease::new(open_lease_expiry, cache.get_data().eviction_count),
             cache,
             mapping: MappingClaim::default(),
+            page_hold: None,
             flush_queue: FlushQueue::default(),
             losses: LossLog::default(),
             read_ahead: ReadAheadUnits::default(),
@@ -127,6 +139,24 @@ impl State {
 
     pub(super) fn has_open_lease(&self, now: MonotonicTime) -> bool {
         self.open_lease.is_valid(now, self.get_data().eviction_count)
+    }
+
+    /// Holds the exclusive lease for pages. Returns false if it is held already.
+    pub(super) fn try_hold_pages(&mut self) -> bool {
+        let Some(lease) = self.lease.as_ref().filter(|_| self.page_hold.is_none()) else {
+            return false;
+        };
+        let generation = lease.get_generation();
+        self.page_hold = Some(PageHold { generation, is_recalled: false, is_truncating: false });
+        true
+    }
+
+    /// Returns whether this client has had the exclusive lease ever since `try_hold_pages`.
+    pub(super) fn is_page_hold_valid(&self) -> bool {
+        let Some(hold) = self.page_hold else { return false };
+        let is_held =
+            |it: &ExclusiveLease| it.get_generation() == hold.generation && it.get_end().is_none();
+        hold.is_truncating || self.lease.as_ref().is_some_and(is_held)
     }
 
     pub(super) fn is_lease_ending(&self) -> bool {
@@ -237,7 +267,7 @@ impl State {
     /// Lets the next commit release the lease if the last close most likely follows.
     pub(super) fn release_before_close(&mut self) {
         let has_written = self.lease.as_ref().is_some_and(|it| it.get_write_time().is_some());
-        if has_written && self.writer_count <= 1 {
+        if has_written && self.writer_count <= 1 && self.page_hold.is_none() {
             self.release_lease();
         }
     }

@@ -39,6 +39,15 @@ impl Drop for TruncationFence<'_> {
     }
 }
 
+/// Clears `PageHold::is_truncating` when it is dropped.
+struct LeaseReplacement<'a>(&'a OpenFile);
+
+impl Drop for LeaseReplacement<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().page_hold.iter_mut().for_each(|hold| hold.is_truncating = false);
+    }
+}
+
 impl OpenFile {
     /// Gives [`Error::NotApplied`] or an errno only if the size is unchanged.
     pub(super) async fn truncate_file(
@@ -118,7 +127,14 @@ impl OpenFile {
                 break (DataChange::AbortLease { holder, generation }, None, false);
             }
             // The truncation ends the lease.
+            let is_held_for_pages = state.is_page_hold_valid();
             let lease_generation = state.remove_lease();
+            if let Some(hold) = state.page_hold.as_mut().filter(|_| is_held_for_pages) {
+                hold.is_truncating = true;
+                let change =
+                    DataChange::TruncateUnderLease { holder, generation: hold.generation, size };
+                break (change, lease_generation, false);
+            }
             let latest_time = state.cache.get_latest_time();
             let change = DataChange::Truncate {
                 holder,
@@ -133,6 +149,7 @@ impl OpenFile {
             break (change, lease_generation, state.get_data().sharing.is_shared());
         };
         let is_abort = matches!(change, DataChange::AbortLease { .. });
+        let _replacement = LeaseReplacement(self);
         let mut fence = TruncationFence { file: self, client, raises_epoch: is_shared };
         let result = self.change_data(client, change).await;
         fence.raises_epoch &= !matches!(result, Ok(_) | Err(Error::Errno(_)));
@@ -150,6 +167,9 @@ impl OpenFile {
         if let Some(generation) = lease_generation {
             let mut state = self.state.lock();
             state.accept_lease(generation);
+            if let Some(hold) = state.page_hold.as_mut().filter(|hold| hold.is_truncating) {
+                hold.generation = generation;
+            }
             self.request_flush(&mut state);
         }
         result

@@ -7,7 +7,7 @@ use parking_lot::MutexGuard;
 use varve_proto::{DataState, FileIntent, MonotonicTime};
 
 use super::check_range;
-use super::open_file::OpenFile;
+use super::open_file::{LeasePurpose, OpenFile};
 use super::shared_write::SharedWrite;
 use super::starvation::StarvationGuard;
 use super::state::{AccessMode, State};
@@ -43,7 +43,7 @@ impl OpenFile {
         Ok(Some(offset))
     }
 
-    fn lock_if_exclusive(&self) -> Option<MutexGuard<'_, State>> {
+    pub(super) fn lock_if_exclusive(&self) -> Option<MutexGuard<'_, State>> {
         let state = self.state.lock();
         let mode = state.get_access_mode(FileIntent::Write, self.get_time());
         (mode == Some(AccessMode::Exclusive)).then_some(state)
@@ -56,7 +56,7 @@ impl OpenFile {
 
     /// Like [`Self::try_buffer_write`], but waits for memory and grants. Without a grant, it writes
     /// through, so that this call and no later one gives `ENOSPC`.
-    async fn write_exclusive(
+    pub(super) async fn write_exclusive(
         self: &Arc<Self>,
         client: &Client,
         data: &DataState,
@@ -123,7 +123,8 @@ impl OpenFile {
                     None
                 }
                 (AccessMode::ReadOnly, _) => {
-                    self.acquire_lease(client, &data, offset.is_none()).await?;
+                    let purpose = offset.map_or(LeasePurpose::Append, |_| LeasePurpose::Write);
+                    self.acquire_lease(client, &data, purpose).await?;
                     None
                 }
                 (AccessMode::Exclusive, _) => {

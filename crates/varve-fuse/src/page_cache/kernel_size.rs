@@ -1,105 +1,75 @@
-//! Reads and corrects the size that the kernel has cached for a file.
-//!
-//! No notification lowers that size, and the mount cannot tell which of its replies the kernel has
-//! discarded. But `statx` can, through the descriptor of a caller that waits for the mount.
+//! What the mount knows of the size that the kernel has cached for a file.
 
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+pub(super) struct KernelSize {
+    /// The size once the kernel has applied the replies to all writes and truncations.
+    expected: Option<u64>,
+    /// The caller of the latest such reply that changed the size, unless it has been applied.
+    pending_thread_id: Option<u32>,
+    /// Counts the replies that may have changed the size, other than to the mount's own `statx`.
+    change_count: u64,
+    /// From the latest reply to that `statx`.
+    own_reply_size: Option<u64>,
+}
 
-use fuser::INodeNo;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
-use varve_proto::Errno;
-
-use crate::own_thread::run_on_own_thread;
-
-/// Each attempt fails if a local write overtakes it.
-pub(super) const MAX_REFRESH_ATTEMPT_COUNT: usize = 32;
-
-/// An `O_PATH` descriptor of a file of this mount, opened through a descriptor of a caller.
-///
-/// A request does not identify the descriptor of its system call. The one that `find` selects may
-/// belong to another thread of the caller's process, which may close it at any time.
-#[derive(Clone)]
-pub(crate) struct CallerDescriptor(Arc<OwnedFd>);
-
-impl CallerDescriptor {
-    /// Tries `descriptor_hint` first, and updates it. Returns `None` if the mount may not inspect
-    /// the caller.
-    pub(super) fn find(
-        device: (u32, u32),
-        number: INodeNo,
-        thread_id: u32,
-        descriptor_hint: &AtomicI32,
-    ) -> Option<Self> {
-        let open_descriptor = |descriptor: RawFd| {
-            let path = format!("/proc/{thread_id}/fd/{descriptor}");
-            let candidate = Self::open_link(device, number, path.as_ref())?;
-            descriptor_hint.store(descriptor, Relaxed);
-            Some(candidate)
-        };
-        open_descriptor(descriptor_hint.load(Relaxed)).or_else(|| {
-            let mut entries = std::fs::read_dir(format!("/proc/{thread_id}/fd")).ok()?.flatten();
-            entries.find_map(|entry| open_descriptor(entry.file_name().to_str()?.parse().ok()?))
-        })
+impl KernelSize {
+    pub(super) fn new(expected: Option<u64>) -> Self {
+        Self { expected, pending_thread_id: None, change_count: 0, own_reply_size: None }
     }
 
-    /// Returns `None` unless the link `path` in `/proc` refers to the inode `number` of `device`.
-    pub(super) fn open_link(device: (u32, u32), number: INodeNo, path: &Path) -> Option<Self> {
-        let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let candidate = Self(Arc::new(file));
-        let status = candidate.read_status(AtFlags::STATX_DONT_SYNC)?;
-        ((status.stx_dev_major, status.stx_dev_minor) == device && status.stx_ino == number.0)
-            .then_some(candidate)
+    pub(super) fn get_expected(&self) -> Option<u64> {
+        self.expected
     }
 
-    /// All calls use this path, because the table of `run_on_own_thread` lacks the descriptor.
-    fn format_path(&self) -> String {
-        format!("/proc/self/fd/{}", self.0.as_raw_fd())
+    /// Returns the size that the kernel has now.
+    pub(super) fn get_applied(&self) -> Option<u64> {
+        self.expected.filter(|_| self.pending_thread_id.is_none())
     }
 
-    fn read_status(&self, flags: AtFlags) -> Option<Statx> {
-        rustix::fs::statx(CWD, self.format_path(), flags, StatxFlags::INO | StatxFlags::SIZE).ok()
+    pub(super) fn get_change_count(&self) -> u64 {
+        self.change_count
     }
 
-    /// Sends no request to any file system.
-    pub(super) fn read_cached_size(&self) -> Option<u64> {
-        Some(self.read_status(AtFlags::STATX_DONT_SYNC)?.stx_size)
+    pub(super) fn get_own_reply_size(&self) -> Option<u64> {
+        self.own_reply_size
     }
 
-    /// Makes the kernel send a GETATTR. Call it within `run_on_own_thread`.
-    pub(super) fn request_size(&self) -> Option<u64> {
-        Some(self.read_status(AtFlags::STATX_FORCE_SYNC)?.stx_size)
+    /// A thread has applied its previous reply before its next request. The ID 0 is no thread.
+    pub(super) fn record_request(&mut self, thread_id: u32) {
+        self.pending_thread_id.take_if(|pending| *pending == thread_id && thread_id != 0);
     }
 
-    /// Makes the kernel lock the inode and send a REMOVEXATTR. Call it within `run_on_own_thread`.
-    pub(super) fn request_xattr_removal(&self) {
-        // The kernel checks no permission for the `system` namespace.
-        _ = rustix::fs::removexattr(self.format_path(), "system.varve.lock");
+    /// Notes a reply with `size`, which the kernel may apply or discard.
+    pub(super) fn record_reply(&mut self, size: u64) {
+        if self.expected != Some(size) {
+            self.expected = None;
+            self.change_count += 1;
+        }
     }
 
-    /// Makes the kernel request the attributes until its size is no older than `size`.
-    /// Returns false if it discards every reply. The requests hold `guards` even if the future is dropped.
-    pub(super) async fn refresh_size(
-        self,
-        size: u64,
-        guards: impl Send + 'static,
-    ) -> Result<bool, Errno> {
-        let is_refreshed = move || {
-            let current_size = self.request_size()?;
-            Some(
-                (size.min(current_size)..=size.max(current_size))
-                    .contains(&self.read_cached_size()?),
-            )
-        };
-        // The inner closure only borrows the descriptor, because its thread cannot close it.
-        let task = tokio::task::spawn_blocking(move || {
-            let _guards = guards;
-            run_on_own_thread(|_| {
-                (0..MAX_REFRESH_ATTEMPT_COUNT).any(|_| is_refreshed() != Some(false))
-            })
-        });
-        task.await.ok().and_then(Result::ok).ok_or(Errno::EIO)
+    pub(super) fn record_own_reply(&mut self, size: u64) {
+        self.own_reply_size = Some(size);
+        self.expected.take_if(|expected| *expected != size);
+    }
+
+    /// Notes a write for which the kernel chose a range up to `end`.
+    pub(super) fn record_write(&mut self, end: u64, thread_id: u32) {
+        if self.expected.is_none_or(|expected| end > expected) {
+            self.record_change(self.expected.map(|_| end), thread_id);
+        }
+    }
+
+    /// Notes a reply that the kernel always applies.
+    pub(super) fn record_change(&mut self, size: Option<u64>, thread_id: u32) {
+        self.expected = size;
+        self.pending_thread_id = Some(thread_id);
+        self.change_count += 1;
+    }
+
+    /// Notes that the kernel had the file's `size` at some time since `change_count` was read.
+    pub(super) fn confirm_size(&mut self, size: u64, change_count: u64) {
+        if self.change_count == change_count {
+            self.expected = Some(size);
+            self.pending_thread_id = None;
+        }
     }
 }

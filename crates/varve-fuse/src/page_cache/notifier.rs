@@ -1,25 +1,25 @@
 //! Notifications about one mount's pages and attributes.
 
+use std::ops::Range;
+use std::os::fd::RawFd;
 use std::sync::OnceLock;
 
 use fuser::{INodeNo, Notifier};
 use varve_proto::Errno;
 
-/// Its values are set before the first request.
+use crate::own_thread::run_with_descriptor;
+
+/// The notifier and its descriptor, which are set before the first request.
 #[derive(Default)]
-pub(crate) struct KernelNotifier(OnceLock<(Notifier, (u32, u32))>);
+pub(crate) struct KernelNotifier(OnceLock<(Notifier, RawFd)>);
 
 impl KernelNotifier {
-    pub(crate) fn attach_mount(&self, notifier: Notifier, device: (u32, u32)) {
+    pub(crate) fn attach_mount(&self, notifier: Notifier, device: RawFd) {
         self.0.get_or_init(|| (notifier, device));
     }
 
-    fn get_mount(&self) -> &(Notifier, (u32, u32)) {
+    fn get_mount(&self) -> &(Notifier, RawFd) {
         self.0.get().expect("`attach_mount` precedes the first request")
-    }
-
-    pub(super) fn get_device(&self) -> (u32, u32) {
-        self.get_mount().1
     }
 
     /// Makes the kernel discard the attributes in the replies to its pending GETATTR and LOOKUP
@@ -29,14 +29,20 @@ impl KernelNotifier {
         _ = self.get_mount().0.inval_inode(number, -1, 0);
     }
 
-    /// `send` continues if the future is dropped, so it must own the locks that it needs.
-    pub(super) async fn send_notifications<T: Send + 'static>(
+    /// Makes the kernel write back and drop the pages in `ranges`. It waits for running READs of them.
+    pub(super) async fn invalidate_pages(
         &self,
-        send: impl FnOnce(Notifier) -> std::io::Result<T> + Send + 'static,
-    ) -> Result<T, Errno> {
-        let notifier = self.get_mount().0.clone();
-        // The kernel waits for reads in flight and writes dirty pages, which this process serves.
-        let result = tokio::task::spawn_blocking(move || send(notifier)).await;
-        result.ok().and_then(Result::ok).ok_or(Errno::EIO)
+        number: INodeNo,
+        ranges: Vec<Range<u64>>,
+    ) -> Result<(), Errno> {
+        let (notifier, device) = self.get_mount().clone();
+        let invalidate_range = move |range: &Range<u64>| {
+            notifier.inval_inode(number, range.start as i64, (range.end - range.start) as i64)
+        };
+        // The thread must not keep the pipe of `ExitWatchdog` open.
+        let task = tokio::task::spawn_blocking(move || {
+            run_with_descriptor(Some(device), |_| ranges.iter().try_for_each(&invalidate_range))
+        });
+        task.await.ok().and_then(|result| result.flatten().ok()).ok_or(Errno::EIO)
     }
 }

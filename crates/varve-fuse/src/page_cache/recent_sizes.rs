@@ -1,7 +1,6 @@
 //! The sizes in recent replies for files that are not open, in constant memory.
 //!
-//! A truncation by path follows a lookup and a permission check of its file. So any `stat` that
-//! overlaps it finds a size here, and can tell whether it has to raise the kernel's.
+//! An open follows a lookup and a permission check of its file, so it finds the kernel's size here.
 
 use std::hash::BuildHasher;
 
@@ -27,10 +26,7 @@ impl RecentSizes {
         Some(self.get_slot(number).take_if(|(owner, _)| *owner == number)?.1)
     }
 
-    /// Keeps and returns the lowest size, because the kernel may discard any reply.
-    pub(super) fn record_size(&mut self, number: INodeNo, size: u64) -> u64 {
-        let size = self.take_size(number).unwrap_or(size).min(size);
-        *self.get_slot(number) = Some((number, size));
-        size
+    pub(super) fn record_size(&mut self, number: INodeNo, size: Option<u64>) {
+        *self.get_slot(number) = size.map(|size| (number, size));
     }
 }

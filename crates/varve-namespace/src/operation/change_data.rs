@@ -269,6 +269,18 @@ impl FileUpdate<'_> {
                 }
                 return self.truncate_file(size, acquires_lease.then_some(holder));
             }
+            DataChange::AcquirePageLease { holder, generation } => {
+                self.prepare_lease(holder, generation)?;
+                return Ok(self.grant_lease(holder));
+            }
+            DataChange::TruncateUnderLease { holder, generation, size } => {
+                self.check_lease(holder, generation)?;
+                if !self.deferrals.admit_truncation(self.id, holder, self.open_leases.get_time()) {
+                    return Err(Errno::EAGAIN);
+                }
+                self.truncate_file(size, None)?;
+                return Ok(self.grant_lease(holder));
+            }
             DataChange::RaiseEpoch => {
                 // The end of sharing has raised it otherwise.
                 if self.data.sharing.is_shared() {
@@ -343,6 +355,17 @@ impl FileUpdate<'_> {
         ChangeOutput::Leased { generation: self.data.generation }
     }
 
+    /// Checks that the file of `generation` has no writer but `holder`, whose old lease it aborts.
+    fn prepare_lease(&mut self, holder: ClientId, generation: FileGeneration) -> Result<(), Errno> {
+        if self.check_lease(holder, generation).is_ok() {
+            self.data.abort_lease(self.inode.size);
+        } else if self.data.sharing != Sharing::None || self.data.generation != generation {
+            return Err(Errno::ESTALE);
+        }
+        self.clear_privilege_bits();
+        Ok(())
+    }
+
     fn acquire_lease(
         &mut self,
         holder: ClientId,
@@ -350,12 +373,7 @@ impl FileUpdate<'_> {
         is_append: bool,
         requires_sharing: bool,
     ) -> Result<ChangeOutput, Errno> {
-        if self.check_lease(holder, generation).is_ok() {
-            self.data.abort_lease(self.inode.size);
-        } else if self.data.sharing != Sharing::None || self.data.generation != generation {
-            return Err(Errno::ESTALE);
-        }
-        self.clear_privilege_bits();
+        self.prepare_lease(holder, generation)?;
         if !(requires_sharing || self.is_contended(holder)) || self.data.layout.is_empty() {
             return Ok(self.grant_lease(holder));
         } else if self.data.is_inline() {

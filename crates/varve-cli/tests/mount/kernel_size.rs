@@ -1,0 +1,75 @@
+//! Calls for which the kernel uses its cached size of a file.
+
+use crate::fixture::MountedCluster;
+
+#[test]
+fn mapping_reaches_the_size_that_stat_gave_for_a_growing_file() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+def read_last_byte(name):
+    with open(name, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        assert mapping[-1] == ord("x")
+os.nice(10)
+for name, root in [("local", FIRST), ("remote", SECOND)]:
+    write_file(name, b"x")
+    appender = os.open(f"{root}/{name}", os.O_WRONLY | os.O_APPEND)
+    with repeat_calls(*[lambda: read_last_byte(name)] * 3):
+        for _ in iterate_for(3):
+            os.write(appender, b"x" * 3000)
+            time.sleep(0.0005)
+"#,
+    );
+}
+
+#[test]
+fn append_under_a_lock_gives_the_offset_of_its_record() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+descriptors = [os.open(f"{root}/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT) for root in (FIRST, SECOND)]
+for descriptor in descriptors * 2:
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os.write(descriptor, b"record\n")
+    print(os.lseek(descriptor, 0, os.SEEK_CUR), end=" ")
+    fcntl.flock(descriptor, fcntl.LOCK_UN)
+"#,
+    );
+    assert_eq!(output, "7 14 21 28 ");
+}
+
+#[test]
+fn asynchronous_reads_and_locks_from_the_end_follow_another_mount() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+buffer = mmap.mmap(-1, PAGE_BYTES)
+remote, local = (os.open(f"{root}/locked", os.O_WRONLY | os.O_CREAT) for root in (SECOND, FIRST))
+os.write(remote, b"x" * 1000)
+fcntl.lockf(remote, fcntl.LOCK_EX, 100, 0, os.SEEK_END)
+def has_conflict():
+    request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_END, 0, 100, 0)
+    return struct.unpack("hhqqi4x", fcntl.fcntl(local, fcntl.F_GETLK, request))[0] == fcntl.F_WRLCK
+wait_until(has_conflict)
+
+write_file("file", b"")
+reader = os.open("file", os.O_RDONLY | os.O_DIRECT)
+write_durably(f"{SECOND}/file", b"x" * PAGE_BYTES, 0)
+wait_until(lambda: submit_io(False, reader, get_address(buffer), PAGE_BYTES, 0) == PAGE_BYTES)
+"#,
+    );
+}
+
+#[test]
+fn sendfile_ends_at_the_size_after_another_mounts_truncation() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file(f"{SECOND}/file", b"x" * (3 << 20))
+local = os.open("file", os.O_RDWR)
+os.truncate(f"{SECOND}/file", (1 << 20) + 5)
+print(os.sendfile(os.memfd_create("copy"), local, 0, 8 << 20))
+"#,
+    );
+    assert_eq!(output, "1048581\n");
+}

@@ -1,0 +1,246 @@
+//! Pages that may become dirty exist only under the exclusive lease.
+
+use crate::fixture::MountedCluster;
+
+#[test]
+fn stat_beside_a_growing_mapping_changes_no_byte() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
+with repeat_calls(lambda: os.stat("file"), lambda: os.stat("file")):
+    for index in iterate_for(4):
+        os.ftruncate(descriptor, (index + 1) * PAGE_BYTES)
+        with mmap.mmap(descriptor, PAGE_BYTES, offset=index * PAGE_BYTES) as mapping:
+            mapping[:] = b"x" * PAGE_BYTES
+            mapping.flush()
+os.close(descriptor)
+assert read_file(f"{SECOND}/file") == b"x" * (index + 1) * PAGE_BYTES
+"#,
+    );
+}
+
+#[test]
+fn write_back_keeps_another_mounts_write_to_a_page_that_was_cached_before_the_open() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file(f"{SECOND}/file", b"." * 8)
+reader = mmap.mmap(os.open("file", os.O_RDONLY), 8, prot=mmap.PROT_READ)
+assert reader[:] == read_file("file")
+mapping = mmap.mmap(os.open("file", os.O_RDWR), 8)
+mapping[:4] = b"AAAA"
+write_durably(f"{SECOND}/file", b"BBBB", 4)
+mapping.flush()
+print(read_file(f"{SECOND}/file").decode(), reader[:].decode())
+"#,
+    );
+    assert_eq!(output, "AAAABBBB AAAABBBB\n");
+}
+
+#[test]
+fn store_of_an_earlier_value_replaces_another_mounts_write() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file(f"{SECOND}/file", b"0000")
+mapping = mmap.mmap(os.open("file", os.O_RDWR), 4)
+assert mapping[:] == b"0000"
+write_durably(f"{SECOND}/file", b"0999", 0)
+mapping[:] = b"1000"
+mapping.flush()
+print(read_file(f"{SECOND}/file").decode())
+"#,
+    );
+    assert_eq!(output, "1000\n");
+}
+
+#[test]
+fn another_mounts_truncation_removes_earlier_stores() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file(f"{SECOND}/file", b"." * 65536)
+with open("file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+    mapping[:3] = mapping[60000:60003] = b"old"
+    write_file(f"{SECOND}/file", b"new contents")
+print(read_file(f"{SECOND}/file")[:20])
+"#,
+    );
+    assert_eq!(output, "b'new contents'\n");
+}
+
+/// More truncations than may be unconfirmed, so that the metadata server refuses some at first.
+#[test]
+fn stores_survive_local_truncations_beside_another_mounts_reads() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
+os.ftruncate(descriptor, 100)
+mapping = mmap.mmap(descriptor, 100)
+for offsets, observers in [(range(50), []), (range(50, 100), [lambda: read_file(f"{SECOND}/file")])]:
+    with repeat_calls(*observers):
+        for offset in offsets:
+            mapping[offset] = ord("m")
+            os.ftruncate(descriptor, 101 + offset)
+mapping.flush()
+assert read_file(f"{SECOND}/file") == b"m" * 100 + bytes(100)
+"#,
+    );
+}
+
+#[test]
+fn appends_to_a_mapped_last_page_keep_their_bytes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+for name, root in [("local", FIRST), ("remote", SECOND)]:
+    write_file(name, b"." * 8)
+    mapping = mmap.mmap(os.open(name, os.O_RDWR), 8)
+    def update_header():
+        mapping[0] = ord("A") + (mapping[0] + 1) % 26
+        time.sleep(0.0001)
+    appender = os.open(f"{root}/{name}", os.O_WRONLY | os.O_APPEND)
+    with repeat_calls(update_header, lambda: read_file(name), lambda: os.stat(name), lambda: os.chmod(name, 0o644)):
+        for index in iterate_for(4):
+            os.write(appender, b"x")
+    mapping.flush()
+    assert read_file(f"{SECOND}/{name}")[8:] == b"x" * (index + 1), name
+"#,
+    );
+}
+
+#[test]
+fn direct_read_into_a_mapping_survives_stat() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+FILE_BYTES, BLOCK_BYTES = 8 << 20, 1 << 20
+write_file(f"{SECOND}/input", b"i" * FILE_BYTES)
+source = os.open("input", os.O_RDONLY | os.O_DIRECT)
+write_file("output", b"")
+with repeat_calls(lambda: os.stat("output")):
+    for _ in iterate_for(5):
+        with open("output", "w+b") as file:
+            file.truncate(FILE_BYTES)
+            with mmap.mmap(file.fileno(), 0) as mapping, memoryview(mapping) as view:
+                for offset in range(0, FILE_BYTES, BLOCK_BYTES):
+                    os.preadv(source, [view[offset:offset + BLOCK_BYTES]], offset)
+                    mapping.flush()
+        assert 0 not in read_file(f"{SECOND}/output")
+"#,
+    );
+}
+
+#[test]
+fn read_write_opener_can_map_beside_another_mounts_writer() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+writer = os.open(f"{SECOND}/file", os.O_WRONLY | os.O_CREAT)
+os.write(writer, b"written")
+print(mmap.mmap(os.open("file", os.O_RDWR), 0)[:])
+"#,
+    );
+    assert_eq!(output, "b'written'\n");
+}
+
+/// Each mount stores to its own byte, and waits for the other's, without any system call.
+#[test]
+fn mappings_on_two_mounts_are_one_shared_memory() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file("file", bytes(2))
+def take_turns(root, index):
+    mapping = mmap.mmap(os.open(f"{root}/file", os.O_RDWR), 0)
+    for value in range(1, 41):
+        deadline = time.monotonic() + 60
+        while mapping[1 - index] < value - 1 + index:
+            assert time.monotonic() < deadline
+        mapping[index] = value
+    mapping.flush()
+for call in [start_process(take_turns, FIRST, 0), start_process(take_turns, SECOND, 1)]:
+    join_process(call)
+print(list(read_file("file")))
+"#,
+    );
+    assert_eq!(output, "[40, 40]\n");
+}
+
+#[test]
+fn sqlite_keeps_all_commits_of_two_mounts() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+import sqlite3
+def connect(root, mode):
+    connection = sqlite3.connect(f"{root}/{mode}.db", timeout=120, isolation_level=None)
+    assert connection.execute(f"pragma journal_mode = {mode}").fetchone() == (mode,)
+    return connection
+def insert_rows(root, mode):
+    connection = connect(root, mode)
+    for _ in range(40):
+        connection.execute("insert into log values (?)", (root,))
+    connection.close()
+for mode in ("wal", "delete"):
+    with contextlib.closing(connect(FIRST, mode)) as connection:
+        connection.execute("create table log (root)")
+    for call in [start_process(insert_rows, root, mode) for root in (FIRST, SECOND)]:
+        join_process(call)
+    with contextlib.closing(connect(SECOND, mode)) as connection:
+        print(*connection.execute("select count(*) from log"), *connection.execute("pragma integrity_check"))
+"#,
+    );
+    assert_eq!(output, "(80,) ('ok',)\n".repeat(2));
+}
+
+/// Every second byte changes, in a file that another mount keeps writing.
+#[test]
+fn write_back_of_scattered_stores_finishes_beside_another_mounts_writes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+FILE_BYTES = 2 << 20
+write_file("file", bytes(FILE_BYTES + 1))
+def store_bytes():
+    with open("file", "r+b") as file, mmap.mmap(file.fileno(), FILE_BYTES) as mapping:
+        mapping[:] = b"m\0" * (FILE_BYTES // 2)
+        mapping.flush()
+with repeat_calls(lambda: (write_durably(f"{SECOND}/file", b"w", FILE_BYTES), time.sleep(0.2))):
+    assert Call(store_bytes).wait_for_result() == "ok"
+assert read_file(f"{SECOND}/file")[:FILE_BYTES] == b"m\0" * (FILE_BYTES // 2)
+"#,
+    );
+}
+
+/// The invalidation waits for a page whose READ waits for a paused server.
+#[test]
+fn mount_that_is_killed_during_an_invalidation_exits() {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
+        return;
+    };
+    let output = mounts.run_contents_script(
+        r#"
+import select
+write_file(f"{SECOND}/file", b"x" * PAGE_BYTES)
+descriptor, process = os.open("file", os.O_RDONLY), os.pidfd_open(find_mount_process(FIRST))
+mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+with pause_servers("data-0", "data-1"):
+    fault = Call(lambda: mapping[0])
+    time.sleep(0.5)
+    os.utime(f"{SECOND}/file")
+    lock = Call(fcntl.flock, descriptor, fcntl.LOCK_SH)
+    time.sleep(1.5)
+    signal.pidfd_send_signal(process, signal.SIGKILL)
+    has_exited = bool(select.select([process], [], [], 30)[0])
+    MNT_FORCE, MNT_DETACH = 1, 2
+    LIBC.umount2(FIRST.encode(), MNT_FORCE | MNT_DETACH)
+fault.wait_for_result(), lock.wait_for_result()
+print(has_exited, flush=True)
+os._exit(0)
+"#,
+    );
+    assert_eq!(output, "True\n");
+}

@@ -1,0 +1,240 @@
+//! Gives the kernel an open file's size, and keeps replies from changing that size unsafely.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use fuser::FileAttr;
+use tokio::time::timeout;
+use varve_client::Error;
+use varve_proto::{Attributes, Errno, FileHandle, FileKind, InodeId, Node};
+
+use super::OPTIONAL_REFRESH_TIMEOUT;
+use super::cached_file::{CachedFile, FileState};
+use super::leased_pages::LeaseState;
+use crate::attributes::{ReplyAttributes, read_attributes};
+use crate::convert::convert_attributes;
+use crate::errno::report_stale_inode;
+
+/// Each attempt fails if a write or another reply overtakes it.
+const MAX_REFRESH_ATTEMPT_COUNT: usize = 1000;
+/// Ends the deadlock of a `statx` that needs the root's lock with an `lseek` that its holder waits for.
+const SIZE_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A request whose reply has attributes.
+#[derive(Clone, Copy)]
+pub(crate) struct AttributeRequest {
+    thread_id: u32,
+    kind: RequestType,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RequestType {
+    Lookup,
+    GetAttributes,
+    /// The kernel always applies the attributes of a change, and no program sees them.
+    Change,
+}
+
+impl AttributeRequest {
+    pub(crate) fn new(request: &fuser::Request, kind: RequestType) -> Self {
+        Self { thread_id: request.pid(), kind }
+    }
+}
+
+/// The result of an attempt to give the kernel a file's size.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RefreshOutcome {
+    Applied,
+    /// The mount cannot reach itself through its mount point.
+    Detached,
+    Overtaken,
+}
+
+/// Which sizes of the kernel end a refresh, besides that of a later reply.
+#[derive(Clone, Copy)]
+enum SizeTarget {
+    Exactly(u64),
+    AtLeast(u64),
+}
+
+impl CachedFile {
+    async fn read_attributes(&self) -> Result<Attributes, Error> {
+        let file = FileHandle { inode: InodeId(self.number.0), kind: FileKind::Regular };
+        read_attributes(&self.context.client, Node::File(file)).await.map_err(report_stale_inode)
+    }
+
+    pub(super) fn discard_pending_attributes(&self, state: &mut FileState) {
+        state.notification_count += 1;
+        self.context.notifier.discard_pending_attributes(self.number);
+    }
+
+    /// Drops the pages, unless a lease keeps them current.
+    async fn drop_unleased_pages(self: &Arc<Self>) -> Result<(), Errno> {
+        let has_pages = || {
+            let state = self.state.lock();
+            state.lease_state.is_none() && !state.pages.is_empty()
+        };
+        if !has_pages() {
+            return Ok(());
+        }
+        let barrier = self.raise_barrier().await;
+        if has_pages() { barrier.drop_all_pages().await } else { Ok(()) }
+    }
+
+    /// Precedes a reply with `size`, which could show the zeros that pad a cached last page.
+    async fn drop_padded_pages(self: &Arc<Self>, size: u64) -> Result<(), Errno> {
+        if self.state.lock().size.get_expected() == Some(size) {
+            return Ok(());
+        }
+        self.drop_unleased_pages().await
+    }
+
+    /// Answers a request of the mount's own `statx`.
+    pub(super) async fn read_own_attributes(
+        self: &Arc<Self>,
+        is_discarded: bool,
+    ) -> Result<FileAttr, Error> {
+        let attributes = self.read_attributes().await?;
+        if !is_discarded {
+            self.drop_padded_pages(attributes.size).await?;
+        }
+        let state = &mut *self.state.lock();
+        if is_discarded || state.lease_state.as_ref().is_some_and(LeaseState::has_unusable_lease) {
+            self.discard_pending_attributes(state);
+        } else {
+            state.size.record_own_reply(attributes.size);
+        }
+        Ok(convert_attributes(&attributes))
+    }
+
+    /// Makes the kernel request the attributes until its size meets `target`, or is a later one.
+    /// Returns false if the mount has been detached.
+    async fn refresh_size(self: &Arc<Self>, target: SizeTarget) -> Result<bool, Error> {
+        for _ in 0..MAX_REFRESH_ATTEMPT_COUNT {
+            let (is_mapped, change_count) = {
+                let state = self.state.lock();
+                (state.is_mapped(), state.size.get_change_count())
+            };
+            if is_mapped {
+                match self.refresh_leased_size().await? {
+                    RefreshOutcome::Overtaken => continue,
+                    outcome => return Ok(outcome == RefreshOutcome::Applied),
+                }
+            }
+            let request = self.context.inode_directory.read_size(self.number, true);
+            let result = timeout(SIZE_REQUEST_TIMEOUT, request).await.map_err(|_| Errno::EIO)?;
+            let Some(kernel_size) = result? else { return Ok(false) };
+            let size = &mut self.state.lock().size;
+            if size.get_own_reply_size() == Some(kernel_size) {
+                size.confirm_size(kernel_size, change_count);
+                return Ok(true);
+            }
+            match target {
+                SizeTarget::Exactly(size) if kernel_size == size => return Ok(true),
+                SizeTarget::AtLeast(size) if kernel_size >= size => return Ok(true),
+                _ => {}
+            }
+        }
+        Err(Errno::EIO.into())
+    }
+
+    /// Gives the kernel pages and a size that are no older than this call. Returns the attributes.
+    async fn refresh_attributes(self: &Arc<Self>) -> Result<Attributes, Error> {
+        let attributes = self.read_attributes().await?;
+        if self.state.lock().pages.is_stale(attributes.contents) {
+            Box::pin(self.drop_unleased_pages()).await?;
+        }
+        if self.state.lock().lease_state.as_ref().is_some_and(LeaseState::has_unusable_lease) {
+            Box::pin(self.release_unusable_lease()).await?;
+        }
+        if self.state.lock().size.get_expected() != Some(attributes.size) {
+            Box::pin(self.refresh_size(SizeTarget::Exactly(attributes.size))).await?;
+        }
+        Ok(attributes)
+    }
+
+    /// Gives the kernel pages and a size that are no older than this call.
+    pub(crate) async fn refresh_pages(self: &Arc<Self>) -> Result<(), Error> {
+        self.refresh_attributes().await.map(drop)
+    }
+
+    /// Like [`Self::refresh_pages`], for a call that must not wait for the file's servers.
+    pub(crate) async fn try_refresh_pages(self: &Arc<Self>) -> Option<u64> {
+        let result = timeout(OPTIONAL_REFRESH_TIMEOUT, self.refresh_attributes()).await;
+        Some(result.ok()?.ok()?.size)
+    }
+
+    /// Runs [`Self::refresh_pages`] in the background, unless it is running there.
+    pub(super) fn start_refresh(self: Arc<Self>) {
+        if !self.is_refreshing.swap(true, Relaxed) {
+            tokio::spawn(async move {
+                if let Err(error) = self.refresh_pages().await {
+                    tracing::debug!(number = self.number.0, %error, "cannot refresh an open file");
+                }
+                self.is_refreshing.store(false, Relaxed);
+            });
+        }
+    }
+
+    /// Answers the GETATTR of an `lseek`, which uses the kernel's size even if it discards the reply.
+    pub(crate) async fn prepare_seek(self: &Arc<Self>) -> Result<FileAttr, Error> {
+        let attributes = self.refresh_attributes().await?;
+        self.state.lock().size.record_reply(attributes.size);
+        Ok(convert_attributes(&attributes))
+    }
+
+    /// Returns what the reply to `request` may carry, once the kernel is ready for it.
+    pub(super) async fn prepare_reply(
+        self: &Arc<Self>,
+        request: AttributeRequest,
+        reply: ReplyAttributes,
+    ) -> FileAttr {
+        let mut attributes = *reply;
+        let needs_refresh = {
+            let mut state = self.state.lock();
+            state.size.record_request(request.thread_id);
+            if !reply.is_exact {
+                attributes.size = state.size.get_expected().unwrap_or(reply.size);
+            }
+            let size = Some(attributes.size);
+            match request.kind {
+                // The caller may map the file up to the size that `stat` gives it.
+                RequestType::GetAttributes => state.size.get_applied() != size,
+                RequestType::Change => state.is_mapped() && state.size.get_applied() != size,
+                RequestType::Lookup => false,
+            }
+        };
+        let mut preparation = pin!(async {
+            self.drop_padded_pages(attributes.size).await?;
+            match needs_refresh && reply.is_exact {
+                true => self.refresh_size(SizeTarget::AtLeast(attributes.size)).await.map(Some),
+                false => Ok(None),
+            }
+        });
+        let result = loop {
+            match timeout(OPTIONAL_REFRESH_TIMEOUT, &mut preparation).await {
+                Ok(result) => break result.ok(),
+                // During a truncation, the kernel may limit the result of a `stat` to its size.
+                Err(_) if self.state.lock().is_truncating => {}
+                Err(_) => break None,
+            }
+        };
+        let mut state = self.state.lock();
+        let is_detached = result == Some(Some(false));
+        let is_unsafe = match state.is_mapped() {
+            // The kernel would zero the last page beyond this size, at any later time.
+            true => state.size.get_applied() != Some(attributes.size) && !is_detached,
+            false => result.is_none() && !state.pages.is_empty(),
+        };
+        if is_unsafe && request.kind != RequestType::Change {
+            self.discard_pending_attributes(&mut state);
+        } else if request.kind == RequestType::Change || result != Some(Some(true)) {
+            let size = state.size.get_expected().filter(|_| is_unsafe).unwrap_or(attributes.size);
+            state.size.record_reply(size);
+            return FileAttr { size, ..attributes };
+        }
+        attributes
+    }
+}
