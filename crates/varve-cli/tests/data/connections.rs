@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use varve_client::{Cause, ClientOptions, Connector, Error};
 use varve_cluster::testing::CommandOutput;
@@ -154,4 +154,46 @@ async fn writes_succeed_while_connections_fill_the_open_file_limit() {
     let paths = Vec::from_iter((0..320).map(|index| format!("/{index}")));
     let writes = paths.iter().zip(clients.iter().cycle());
     try_join_all(writes.map(|(path, client)| write_file(client, path, &contents))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_completes_although_its_reply_takes_longer_than_the_silence_timeout() {
+    let cluster = start_cluster(1);
+    let contents = generate_bytes(1, MIB);
+    write_file(&create_client(&cluster), "/file", &contents).await.unwrap();
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = cluster.load_config().unwrap();
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    let server_address = std::mem::replace(&mut config.data_servers[0].address, proxy_address);
+    // The reply takes over 7 s.
+    let relay_slowly = async |mut client_socket: TcpStream| {
+        let mut server_socket = TcpStream::connect(&server_address).await?;
+        let (mut client_reader, mut client_writer) = client_socket.split();
+        let (mut server_reader, mut server_writer) = server_socket.split();
+        let relay_replies = async {
+            while tokio::io::copy(&mut (&mut server_reader).take(14 << 10), &mut client_writer)
+                .await?
+                > 0
+            {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            std::io::Result::Ok(())
+        };
+        tokio::select! {
+            result = tokio::io::copy(&mut client_reader, &mut server_writer) => result.map(drop),
+            result = relay_replies => result,
+        }
+    };
+    let run_proxy = async {
+        loop {
+            let _ = relay_slowly(proxy.accept().await.unwrap().0).await;
+        }
+    };
+    let options = ClientOptions { timeout: Some(90 * SHORT_TIMEOUT), ..ClientOptions::default() };
+    let client = Connector::new(config).unwrap().create_client(options);
+    let file = client.open("/file", varve_client::OpenOptions::READ).await.unwrap();
+    tokio::select! {
+        result = file.read_at(0, MIB) => assert_same_bytes(&result.unwrap(), &contents, 0),
+        () = run_proxy => {}
+    }
 }

@@ -4,6 +4,7 @@ mod damaged_stores;
 mod empty_disks;
 mod faults;
 mod faulty_disk;
+mod file_contents;
 mod open_files;
 mod operations;
 mod placement;

@@ -541,3 +541,31 @@ fn read_uses_another_copy_while_one_does_not_complete_it() {
     assert!(scenario.cluster.get_time() - start_time < 3 * SECOND);
     assert_eq!(scenario.list_in_sync_servers().len(), 2);
 }
+
+#[test]
+fn slow_writer_that_alone_is_cut_off_from_a_server_completes_its_sync() {
+    let mut scenario = Scenario::new(&[0]);
+    let shard = SingleFileShard(scenario.files[0].get_handle().inode);
+    scenario.cluster.spawn_task(1, async move |client| {
+        run_repair_worker(&client, &shard, 600 * SECOND).await.unwrap();
+    });
+    scenario.block_writer(Machine::DataServer(scenario.secondary), true);
+    let (source, destination) = (Machine::DataServer(scenario.secondary), Machine::Client(0));
+    scenario.cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
+    // Each attempt takes longer than the worker's reaction to the removal of a copy.
+    let fault = DataFault::SetDiskLatency(400 * MILLISECOND);
+    scenario.cluster.apply_fault(Fault::DataServer(scenario.primary, fault));
+    let file = scenario.files[0].clone();
+    let write = scenario.cluster.spawn_task(0, async move |_| {
+        file.write_at(0, &[b'l'; 6 << 20]).await.unwrap();
+        for _ in 0..5 {
+            file.write_at(0, b"later").await.unwrap();
+            file.sync().await.unwrap();
+        }
+    });
+    scenario.cluster.finish_task(&write);
+    scenario.cluster.run_for(10 * SECOND);
+    let epoch = read_data_state(&mut scenario.cluster, &scenario.files[0]).epoch;
+    assert!(epoch.0 <= 6, "the copies were changed {epoch} times");
+    assert_eq!(scenario.list_in_sync_servers(), [scenario.primary, scenario.get_third_server()]);
+}

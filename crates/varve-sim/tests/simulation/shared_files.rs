@@ -4,9 +4,10 @@ use std::rc::Rc;
 
 use varve_client::File;
 use varve_proto::{
-    ClientId, DataChange, DataState, Errno, STRIPE_UNIT_BYTES, Space, Timestamp, WriteSummary,
+    AttributeChanges, ClientId, DataChange, DataState, Errno, Node, STRIPE_UNIT_BYTES, Space,
+    Timestamp, WriteSummary,
 };
-use varve_sim::{Cluster, DataFault, Fault};
+use varve_sim::{Cluster, DataFault, Fault, Machine};
 
 use crate::file_support::{
     change_data, create_config, open_on_both_clients, open_shared_file, read_bytes, read_data_state,
@@ -84,4 +85,29 @@ fn write_changes_the_time_after_a_write_from_a_faster_clock() {
     let file = files[0].clone();
     cluster.run_task(0, async move |_| file.write_at(0, b"later").await.unwrap());
     assert!(get_time(&mut cluster) > time);
+}
+
+#[test]
+fn stat_returns_the_mode_and_the_size_of_one_instant() {
+    let (mut cluster, [file, _]) = open_shared_file();
+    let node = Node::File(file.get_handle());
+    let home = Machine::Server(node.get_inode().get_home().to_unreplicated_server());
+    let (source, latency) = (Machine::Client(1), 10 * MILLISECOND);
+    cluster.apply_fault(Fault::SetAddedLatency { source, destination: home, latency });
+    let changes = |mode| AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
+    cluster
+        .run_task(0, async move |client| client.set_attributes("/file", changes(5)).await.unwrap());
+    let writer = cluster.spawn_task(0, async move |client| {
+        for mode in 6..500 {
+            client.set_attributes("/file", changes(mode)).await.unwrap();
+            file.append(b"+").await.unwrap();
+        }
+    });
+    while !writer.is_finished() {
+        let attributes =
+            cluster.run_task(1, async move |it| it.get_attributes_of(node).await.unwrap());
+        let (mode, size) = (u64::from(attributes.permissions.mode), attributes.size);
+        assert!(mode == size || mode == size + 1, "mode {mode}, size {size}");
+        cluster.run_for(MILLISECOND);
+    }
 }

@@ -246,3 +246,20 @@ async fn layouts_from_before_a_removal_or_a_new_copy_count_are_refused() {
     assert_eq!(create_with_layout(&client, &[1, 0], 2).await, Err(Errno::ESTALE.into()));
     assert_eq!(create_with_layout(&client, &[1, 2], 2).await, Ok(()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_names_a_file_whose_own_count_needs_the_server() {
+    let cluster = start_mirrored_cluster(3, 600);
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/file", b"contents").await.unwrap();
+    cluster.run_successfully(["layout", "/file", "--set-data-replicas", "3"]);
+    wait_until("the file has its copies", async || count_copies(&cluster, "/file") == [3; 3]).await;
+    let inode = client.stat("/file").await.unwrap().node.get_inode();
+    let mut command = std::process::Command::new("timeout");
+    command.args(["100", env!("CARGO_BIN_EXE_varve"), "remove-data-server", "2", "--config"]);
+    let output =
+        varve_cluster::testing::CommandOutput::capture(command.arg(cluster.get_config_path()));
+    output.expect_failure(1, &[&format!("inode {inode} requires 3 copies")]);
+    cluster.run_successfully(["layout", "/file", "--set-data-replicas", "2"]);
+    cluster.run_successfully(["remove-data-server", "2"]);
+}

@@ -149,3 +149,16 @@ async fn server_starts_without_its_incarnations_and_a_bucket_and_is_repaired() {
     wait_until("the objects are rebuilt", is_refilled).await;
     wait_for_repair(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_server_is_rebuilt_after_a_restart_with_an_older_cluster_file() {
+    let cluster = start_mirrored_cluster(3, 1);
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/file", &generate_bytes(1, 3 * MIB)).await.unwrap();
+    cluster.kill_servers(&cluster.list_servers().unwrap()).unwrap();
+    let mut config = cluster.load_config().unwrap();
+    config.data_servers.pop();
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.start_all().unwrap();
+    wait_for_servers(&client, "/file", |servers| servers.len() == 2 && !servers.contains(&2)).await;
+}
