@@ -8,7 +8,7 @@ use serde::Serialize;
 use varve_client::{Client, Error, ObjectClient};
 use varve_net::ClusterConfig;
 use varve_proto::{
-    DataRepairStatus, DataServerMode, DataServerStatus, DataSettings, ShardStatus,
+    DataRepairStatus, DataServerMode, DataServerStatus, DataSettings, InodeId, ShardStatus,
     compute_server_digest,
 };
 
@@ -28,6 +28,9 @@ pub(crate) struct DataRedundancy {
     pub unscanned_shard_count: usize,
     #[serde(skip)]
     pub settings: DataSettings,
+    /// The highest copy count that a file of a scanned shard has of its own, with that file.
+    #[serde(skip)]
+    pub max_copy_count: Option<(u8, InodeId)>,
     /// Those of the data servers that are up and not draining.
     #[serde(skip)]
     failure_domain_count: usize,
@@ -69,7 +72,10 @@ impl DataRedundancy {
         let (mut sum, mut scanned_count) = (DataRepairStatus::default(), 0);
         for ShardStatus { data_repair, .. } in shards.iter().flatten() {
             sum.add_counts(data_repair);
-            scanned_count += usize::from(data_repair.scanned_server_digest == digest);
+            if data_repair.scanned_server_digest == digest {
+                scanned_count += 1;
+                sum.max_copy_count = sum.max_copy_count.max(data_repair.max_copy_count);
+            }
         }
         let settings = ObjectClient::new(client).exchange_settings(&DataSettings::default()).await;
         let settings = settings.unwrap_or_default();
@@ -91,6 +97,7 @@ impl DataRedundancy {
                 shards.len() - scanned_count
             },
             settings,
+            max_copy_count: sum.max_copy_count,
             failure_domain_count: BTreeSet::from_iter(domains).len(),
         }
     }

@@ -222,6 +222,15 @@ impl Operator<'_> {
             let state = DataRedundancy::fetch_state(self.client, self.config).await;
             self.check_copy_count(&state.settings, 0)
                 .context("the settings conflict; cancel a drain or lower the count of copies")?;
+            let (_, server_count) = self.count_copies_and_servers(&state.settings);
+            if let Some((copy_count, inode)) = state.max_copy_count {
+                ensure!(
+                    usize::from(copy_count) <= server_count || state.is_settled(),
+                    "inode {inode} requires {copy_count} copies, but {server_count} data servers \
+                     would be in use; find it with `find MOUNT -inum {inode}`, and lower its count \
+                     with `varve layout`"
+                );
+            }
             if state.is_settled() {
                 return Ok(state.settings);
             } else if Instant::now() >= report_time {

@@ -11,6 +11,7 @@ use futures::future::{BoxFuture, RemoteHandle};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
+use tokio_util::io::InspectReader;
 use varve_net::{
     BulkFrame, ConnectError, Purpose, ServerAddress, ServerTable, TlsStream, read_bulk_frame,
     write_bulk_frames,
@@ -23,6 +24,8 @@ use crate::{BootClock, ClientOptions, Connector};
 
 /// Age at which the list of data servers is read again, so that new files use added servers.
 const SERVER_LIST_LIFETIME: Duration = Duration::from_secs(10);
+/// The engine learns of the arrival of a reply in steps of this size.
+const PROGRESS_BYTES: usize = 8 << 10;
 /// The transfer of a smaller payload takes too little time to repay another message.
 const MIN_STAGED_BYTES: usize = 32 << 10;
 
@@ -188,7 +191,17 @@ async fn transfer_frames(
     stream: TlsStream,
     frames: mpsc::UnboundedReceiver<BulkFrame>,
 ) -> io::Error {
-    let (mut reader, writer) = tokio::io::split(stream);
+    let (reader, writer) = tokio::io::split(stream);
+    let mut unreported_bytes = 0;
+    let mut reader = InspectReader::new(reader, |bytes: &[u8]| {
+        unreported_bytes += bytes.len();
+        if unreported_bytes >= PROGRESS_BYTES
+            && let Some(engine) = engine.upgrade()
+        {
+            unreported_bytes = 0;
+            engine.handle_progress(id);
+        }
+    });
     let get_engine = || engine.upgrade().ok_or(io::ErrorKind::BrokenPipe);
     let read_replies = async {
         get_engine()?.handle_connected(id);

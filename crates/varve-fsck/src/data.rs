@@ -11,8 +11,8 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use varve_client::{Client, CopyChecker, CopyReport, ObjectClient};
 use varve_proto::{
-    CopyId, DataEpoch, DataServerId, DataServerStatus, DataState, Errno, InodeId,
-    OBJECT_BUCKET_COUNT, ObjectSummary,
+    Change, CopyId, DataChange, DataEpoch, DataServerId, DataServerStatus, DataState, Errno,
+    InodeId, OBJECT_BUCKET_COUNT, ObjectSummary, Sharing,
 };
 use varve_scan::{
     Fact, Fault, MAX_BATCH_LENGTH, ScanRequest, ScanResponse, StoredEntry, get_bucket,
@@ -33,7 +33,7 @@ const CONCURRENT_FILE_COUNT: usize = 32;
 
 #[derive(Debug, Clone, Copy)]
 pub struct DataCheckOptions {
-    /// Delete the objects that no inode uses.
+    /// Delete the objects that no inode uses, and fence those that are ahead of their inode.
     pub deletes_orphans: bool,
     /// Read and compare the bytes of all copies, besides their stamps.
     pub compares_bytes: bool,
@@ -129,18 +129,26 @@ impl Checker<'_> {
         inode.get_home().to_index() < self.shard_count
     }
 
-    /// Returns the present data state of `inode`, if it has one.
-    async fn read_data_state(&self, inode: InodeId) -> Result<Option<DataState>> {
+    /// Applies `change`, unless the file has changed since it was read.
+    async fn repair_file(&self, inode: InodeId, change: DataChange) -> Result<()> {
+        match self.client.change(Change::Data { inode, change }).await {
+            Err(error) if error != Errno::ENOENT && error != Errno::ESTALE => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the present data state of `inode` with its size, if it has one.
+    async fn read_data_state(&self, inode: InodeId) -> Result<Option<(DataState, u64)>> {
         if !self.has_home(inode) {
             return Ok(None);
         }
         match self.client.get_file_state(inode, 0).await {
             Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => Ok(None),
-            result => Ok(result?.data),
+            result => Ok(result.map(|state| state.data.zip(Some(state.size)))?),
         }
     }
 
-    async fn read_data_states(&self, inodes: &[InodeId]) -> Result<Vec<Option<DataState>>> {
+    async fn read_data_states(&self, inodes: &[InodeId]) -> Result<Vec<Option<(DataState, u64)>>> {
         let mut states = Vec::new();
         for inodes in inodes.chunks(QUERY_COUNT) {
             states.extend(try_join_all(inodes.iter().map(|it| self.read_data_state(*it))).await?);
@@ -218,10 +226,27 @@ impl Checker<'_> {
         let mut suspects = BTreeMap::new();
         for (object, state) in objects.iter().zip(self.read_data_states(&inodes).await?) {
             let copy = CopyId { server, object_index: object.id.index };
+            let (state, size) = state.unzip();
             let suspicion = match state {
                 None => Suspicion::NoInode,
                 Some(data) if object.epoch > data.epoch => {
                     self.add_fault(results, Fault::WrongObjectEpoch { server, object: *object });
+                    if self.options.deletes_orphans {
+                        let change = DataChange::InvalidateObjects { epoch: object.epoch };
+                        self.repair_file(object.id.inode, change).await?;
+                    }
+                    continue;
+                }
+                Some(data) if size.is_some_and(|size| exceeds_size(object, copy, &data, size)) => {
+                    if self.options.deletes_orphans {
+                        let change = DataChange::TrimObjects { generation: data.generation };
+                        self.repair_file(object.id.inode, change).await?;
+                    } else {
+                        self.add_fault(
+                            results,
+                            Fault::WrongObjectEpoch { server, object: *object },
+                        );
+                    }
                     continue;
                 }
                 Some(data)
@@ -269,6 +294,20 @@ impl Checker<'_> {
         results.counts.deleted_count += orphans.len() as u64;
         Ok(client.delete_objects(server, orphans).await?)
     }
+}
+
+/// Returns whether `object`, which is `copy`, has bytes beyond `size` that no write can still commit
+/// and no truncation will discard. `data` must have been read after `object`.
+fn exceeds_size(object: &ObjectSummary, copy: CopyId, data: &DataState, size: u64) -> bool {
+    data.layout.find_copy(copy).is_some_and(|(stripe_index, copy)| {
+        let is_primary = copy == data.layout.stripes[stripe_index].get_primary();
+        data.sharing == Sharing::None
+            && !data.is_reclaiming
+            && !object.is_damaged
+            && (is_primary || !(copy.is_joining || data.may_differ))
+            && data.truncations.iter().all(|truncation| truncation.epoch <= object.epoch)
+            && data.layout.get_file_size(stripe_index, object.size) > data.get_object_end(size)
+    })
 }
 
 /// Why an object is read again.

@@ -2,6 +2,7 @@
 //! metrics. It runs on its own threads, so thousands of handshakes do not delay the event loop.
 
 mod admin;
+mod data_servers;
 mod exporter;
 mod maintenance;
 mod peers;
@@ -98,6 +99,7 @@ impl ControlThreads {
             database: OnceLock::new(),
             last_warning_time: Mutex::new(None),
         });
+        data_servers::restore_data_servers(&control.servers, &options.directory);
         let runtime = create_runtime("control", CONTROL_THREAD_COUNT)?;
         let _context = runtime.enter();
         let listener = bind_listener(get_server_address(config, options.server)?)?;
@@ -106,6 +108,10 @@ impl ControlThreads {
             tokio::spawn(control.clone().accept_connections(listener, Control::serve_metrics));
         }
         tokio::spawn(control.clone().start_peer_tasks());
+        tokio::spawn(data_servers::store_data_servers(
+            control.servers.clone(),
+            options.directory.clone(),
+        ));
         tokio::spawn(control.servers.clone().announce_server(options.server.into()));
         tokio::spawn(control.clone().accept_connections(listener, Control::dispatch_connection));
         let lease_term = options.settings.lease_term;

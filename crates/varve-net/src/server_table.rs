@@ -1,8 +1,8 @@
 //! The addresses of all servers, including those added after this process read its cluster file.
 //!
 //! The lists of servers only grow, so a longer list is a newer one. Every server periodically
-//! exchanges its lists with a metadata server, and clients ask when they need to. What is learned is
-//! not stored: a process that restarts with an old cluster file learns it again. A client also reads
+//! exchanges its lists with a metadata server, and clients ask when they need to. Only metadata
+//! servers store what they learn, and only of data servers: any other process learns it again. A client also reads
 //! its cluster file again before it connects, since all servers that it knew may have been replaced.
 
 use std::io;
@@ -293,6 +293,17 @@ impl ServerTable {
             Ok(self.merge_lists(&lists, |_| own.is_none())?)
         };
         timeout(EXCHANGE_TIMEOUT, exchange).await.map_err(io::Error::from)?
+    }
+
+    /// Returns the known data servers, for [`Self::restore_data_servers`].
+    pub fn encode_data_servers(&self) -> Vec<u8> {
+        encode_value(&self.create_lists(None).data_servers)
+    }
+
+    /// Appends the data servers of an earlier [`Self::encode_data_servers`] that this table lacks.
+    pub fn restore_data_servers(&self, bytes: &[u8]) -> io::Result<()> {
+        let data_servers = decode_value(bytes).map_err(io::Error::other)?;
+        self.merge_lists(&ServerLists { data_servers, ..ServerLists::default() }, |_| false)
     }
 
     fn create_lists(&self, sender: Option<ServerAddress>) -> ServerLists {

@@ -20,6 +20,8 @@ pub struct DataRepairStatus {
     /// From [`compute_server_digest`], at the start of the latest finished scan of all inodes.
     /// While it is not the present digest, the counts may omit files.
     pub scanned_server_digest: u32,
+    /// The highest copy count that a file had of its own in that scan, with one such file.
+    pub max_copy_count: Option<(u8, InodeId)>,
 }
 
 impl DataRepairStatus {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttributeChanges, ClientId, CopyChange, CopyId, CopyVersions, DataCopy, DataEpoch, DataLayout,
-    DataServerId, DataStripe, FileGeneration, InlineContents, InodeId, LayoutProposal, LockRequest,
-    ObjectReference, RemovedCopy, Timestamp, Truncation, get_size_after_truncations,
+    DataServerId, DataStripe, DiskVersion, FileGeneration, InlineContents, InodeId, LayoutProposal,
+    LockRequest, ObjectReference, RemovedCopy, Timestamp, Truncation, get_size_after_truncations,
 };
 
 /// Truncations that an inode keeps.
@@ -243,6 +243,21 @@ impl DataState {
         self.set_sharing(Sharing::None);
     }
 
+    /// See [`DataChange::InvalidateObjects`].
+    pub fn invalidate_objects(&mut self, object_epoch: DataEpoch, committed_size: u64) {
+        /// The other objects may be further ahead.
+        const EPOCH_GAP: u64 = 1 << 32;
+        let unreachable_version = DiskVersion { position: u64::MAX, incarnation: 0 };
+        for (_, copy) in self.layout.list_copies() {
+            self.copy_versions.raise_version(copy.get_id(), unreachable_version);
+        }
+        self.epoch = DataEpoch(object_epoch.0.saturating_add(EPOCH_GAP).min(u64::MAX / 2));
+        match self.sharing {
+            Sharing::Exclusive(_) => self.abort_lease(committed_size),
+            _ => self.truncate_objects(committed_size),
+        }
+    }
+
     /// Fences `holder`, whose open lease has expired, and takes its exclusive lease and mapping.
     pub fn evict_holder(&mut self, holder: ClientId, committed_size: u64) {
         self.eviction_count += 1;
@@ -432,6 +447,16 @@ pub enum DataChange {
         holder: ClientId,
         generation: FileGeneration,
         size: u64,
+    },
+    /// Discards the bytes that the objects have beyond the size of a file that still has
+    /// `generation` and no writer. Requires root.
+    TrimObjects {
+        generation: FileGeneration,
+    },
+    /// States that an object has `epoch`, which the inode has not reached, so that none can be
+    /// trusted. They then count as lost until the file is truncated to 0. Requires root.
+    InvalidateObjects {
+        epoch: DataEpoch,
     },
 }
 

@@ -165,6 +165,7 @@ async fn read_completes_although_its_reply_takes_longer_than_the_silence_timeout
     let mut config = cluster.load_config().unwrap();
     let proxy_address = proxy.local_addr().unwrap().to_string();
     let server_address = std::mem::replace(&mut config.data_servers[0].address, proxy_address);
+    config.file_path = None;
     // The reply takes over 7 s.
     let relay_slowly = async |mut client_socket: TcpStream| {
         let mut server_socket = TcpStream::connect(&server_address).await?;

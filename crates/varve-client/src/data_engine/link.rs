@@ -62,6 +62,8 @@ pub(super) struct Link {
     /// Since when the server has reported a stall. It outlasts a disconnection, because a new
     /// connection waits for the old one's hung requests.
     pub(super) stall_time: Option<MonotonicTime>,
+    /// When a part of a long reply last arrived.
+    pub(super) progress_time: Option<MonotonicTime>,
     /// No payload is staged before this time.
     pub(super) staging_resume_time: MonotonicTime,
 
@@ -90,6 +92,7 @@ impl Link {
             reply_senders: BTreeMap::new(),
             silence: None,
             stall_time: None,
+            progress_time: None,
             staging_resume_time: MonotonicTime::default(),
             ledger: Arc::default(),
             renewal_tag: None,
@@ -183,6 +186,12 @@ impl Link {
         self.silence_deadline = driver.get_time() + self.silence_timeout;
         let request = DataRequest::Attach { holder, generation: self.id.generation };
         driver.send_request(self.id, self.last_tag, &request, Vec::new());
+    }
+
+    pub(super) fn handle_progress(&mut self, now: MonotonicTime) {
+        self.progress_time = Some(now);
+        self.silence_deadline = now + self.silence_timeout;
+        self.silence.take_if(|_| !self.status.is_stalled);
     }
 
     pub(super) fn handle_reply(

@@ -134,6 +134,11 @@ impl DataEngine {
         self.update_connection(connection, |link| link.end_connection(cause, self.get_time()));
     }
 
+    /// Reports that a part of a long reply has arrived. Heartbeats wait behind that reply.
+    pub fn handle_progress(&self, connection: DataConnectionId) {
+        self.update_connection(connection, |link| link.handle_progress(self.get_time()));
+    }
+
     pub fn handle_reply(
         &self,
         connection: DataConnectionId,

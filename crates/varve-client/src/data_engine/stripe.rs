@@ -26,8 +26,6 @@ use super::{CopyError, CopyFailure, DataEngine, ObjectWrite, SpaceReservation};
 /// it is compared again.
 const COMPARISON_DELAYS: [Duration; 3] =
     [Duration::ZERO, Duration::from_millis(2), Duration::from_millis(10)];
-/// After this time, a read also goes to the next copy.
-const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(750);
 /// Whole units that one write transfers to one copy at a time.
 const MAX_CONCURRENT_UNIT_COUNT: usize = 4;
 
@@ -488,14 +486,22 @@ impl<'a> StripeAccess<'a> {
         let mut reads = FuturesUnordered::new();
         let read_copy = |index| async move { (index, self.read_copy(index, range, false).await) };
         loop {
-            reads.extend(indexes.next().map(read_copy));
-            // A disk may hang on one read while its server answers.
-            let timeout = if indexes.len() > 0 {
-                self.0.engine.get_time() + SLOW_READ_TIMEOUT
-            } else {
-                MonotonicTime::NEVER
+            let index = indexes.next();
+            reads.extend(index.map(read_copy));
+            let wait_for_slow_read = async {
+                match index.filter(|_| indexes.len() > 0) {
+                    Some(index) => {
+                        self.0.engine.wait_for_slow_read(self.0.get_id(index).server).await
+                    }
+                    None => std::future::pending().await,
+                }
             };
-            match self.0.engine.run_until(timeout, reads.next()).await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = reads.next() => Some(outcome),
+                () = wait_for_slow_read => None,
+            };
+            match outcome {
                 None => {}
                 Some(None) => break,
                 Some(Some((index, Err(CopyError { failure: CopyFailure::Silent(_), .. })))) => {

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use varve_proto::{
     AttributeChanges, Attributes, Change, ChangeOutput, ContentState, DataChange, DataState, Errno,
-    FileIntent, FileState, FileUse, MODE_SETGID, MODE_SETUID, MonotonicTime, Node, Sharing,
+    FileIntent, FileState, FileUse, MODE_SETGID, MODE_SETUID, MonotonicTime, Node, Query, Sharing,
     Timestamp,
 };
 
 use super::home::{FileHome, get_data};
 use super::open_file::OpenFile;
-use super::sharing::{complete_barrier, query_file_use};
+use super::sharing::{complete_barrier, query_file_use, use_file};
 use super::state::{AccessMode, ExclusiveLease};
+use crate::handle::extract_attributes;
 use crate::{Changed, Client, Error};
 
 /// Bound on the wait of a lookup for uncommitted writes. It exceeds the wait for a silent holder.
@@ -65,19 +66,40 @@ pub(crate) async fn fetch_uncommitted_writes(
     client: &Client,
     mut attributes: Attributes,
 ) -> Result<Attributes, Error> {
-    overlay_own_writes(client, &mut attributes);
-    if attributes.contents != ContentState::Provisional {
-        return Ok(attributes);
+    let deadline = client.compute_deadline();
+    let mut is_repetition = false;
+    loop {
+        overlay_own_writes(client, &mut attributes);
+        if attributes.contents != ContentState::Provisional {
+            return Ok(attributes);
+        }
+        let home = FileHome::new(client, attributes.node.get_inode())?;
+        let read_again = async {
+            // The writer may be the one that keeps changing the attributes. This makes it share the file.
+            if is_repetition {
+                use_file(home, FileIntent::Read, false, deadline).await?;
+            }
+            let state = stat_file(home).await?;
+            let output = client.query(Query::GetAttributes { node: attributes.node }).await?;
+            Ok((state, extract_attributes(output)?))
+        };
+        let (state, later_attributes) = match read_again.await {
+            // The file has been reclaimed since `attributes` were read, and their size may be too low.
+            Err(Error::Errno(Errno::ENOENT)) => return Err(Errno::ESTALE.into()),
+            result => result?,
+        };
+        let data = get_data(&state)?;
+        let contents = get_content_state(data, home);
+        let get_fixed_part = |it: &Attributes| (it.permissions, it.link_count, it.access_time);
+        if get_fixed_part(&later_attributes) == get_fixed_part(&attributes) {
+            let FileState { size, modify_time, change_time, .. } = state;
+            return Ok(Attributes { size, modify_time, change_time, contents, ..attributes });
+        } else if data.sharing.is_shared() {
+            return Ok(Attributes { contents, ..later_attributes });
+        }
+        home.check_deadline(deadline)?;
+        (attributes, is_repetition) = (later_attributes, true);
     }
-    let home = FileHome::new(client, attributes.node.get_inode())?;
-    let state = match stat_file(home).await {
-        // The file has been reclaimed since `attributes` were read, and their size may be too low.
-        Err(error) if error == Errno::ENOENT => return Err(Errno::ESTALE.into()),
-        result => result?,
-    };
-    let contents = get_content_state(get_data(&state)?, home);
-    let FileState { size, modify_time, change_time, .. } = state;
-    Ok(Attributes { size, modify_time, change_time, contents, ..attributes })
 }
 
 pub(super) fn get_content_state(data: &DataState, home: FileHome<'_>) -> ContentState {

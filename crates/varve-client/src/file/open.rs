@@ -89,7 +89,11 @@ async fn open_inode(
         }
     }
     let send_time = client.get_engine().get_time();
+    let start = known_file.as_ref().map(|file| file.start_query()).unwrap_or_default();
     let mut file_state = client.get_file_state(inode, access).await?;
+    if let Some(file) = known_file.take_if(|_| start.is_rolled_back(&file_state)) {
+        file.mark_stale();
+    }
     if file_state.data.is_none() {
         let layout = choose_layout(&service.engine).await.unwrap_or_default();
         let home = FileHome { client, service, inode };

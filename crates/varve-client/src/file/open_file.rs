@@ -80,7 +80,7 @@ impl OpenFile {
         self.repeated_write_count.load(Relaxed) > 0
     }
 
-    fn start_query(&self) -> QueryStart {
+    pub(super) fn start_query(&self) -> QueryStart {
         self.state.lock().cache.start_query()
     }
 
@@ -98,6 +98,9 @@ impl OpenFile {
         let file_state = reply.map_err(|error| self.convert_error(error))?;
         let data = file_state.data.clone().filter(|data| !data.is_reclaiming);
         let data = data.ok_or_else(|| self.mark_reclaimed())?;
+        if start.is_rolled_back(&file_state) {
+            return Err(self.mark_stale());
+        }
         self.state.lock().merge_file_state(file_state, start);
         Ok(data)
     }

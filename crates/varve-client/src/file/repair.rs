@@ -4,6 +4,7 @@
 //! that queue copy the bytes. Every step starts from the current inode, so a worker that is
 //! stopped, replaced or outdated at any point does no harm.
 
+mod additions;
 mod compare;
 mod file_repair;
 mod plan;
@@ -26,6 +27,7 @@ use varve_proto::{
     ReclaimBatch, ReclaimStep, ShardId,
 };
 
+use self::additions::RecentAdditions;
 use self::compare::{Throttle, VerifiedUnits};
 use self::queue::QueueCounts;
 use self::scan::ScanCounts;
@@ -79,6 +81,7 @@ struct Worker<'a> {
     servers: Mutex<Arc<ServerView>>,
     throttle: Throttle,
     verified_units: VerifiedUnits,
+    recent_additions: RecentAdditions,
     counts: Mutex<Counts>,
     /// Ends the pause before the next count of the queue.
     count_requests: Notify,
@@ -112,6 +115,7 @@ pub async fn run_repair_worker(
         servers: Mutex::new(Arc::new(servers)),
         throttle: Throttle::default(),
         verified_units: VerifiedUnits::default(),
+        recent_additions: RecentAdditions::default(),
         counts: Mutex::default(),
         count_requests: Notify::new(),
         busy_inodes: Mutex::default(),
@@ -143,6 +147,7 @@ impl Worker<'_> {
             repaired_file_count,
             copied_bytes,
             scanned_server_digest: scan.server_digest,
+            max_copy_count: scan.max_copy_count,
         }
     }
 
@@ -157,6 +162,7 @@ impl Worker<'_> {
                 shard.publish_down_servers(servers.list_down_servers());
             }
             *self.servers.lock() = Arc::new(servers);
+            self.recent_additions.remove_expired(self.service.engine.get_time());
         }
     }
 

@@ -312,8 +312,24 @@ impl FileUpdate<'_> {
             DataChange::ForgetCopies { epoch, ref copies } => {
                 forget_copies(self.data, epoch, copies)?
             }
-            DataChange::SetCopyCount { is_default: true, .. } if !self.caller.is_root() => {
+            DataChange::SetCopyCount { is_default: true, .. }
+            | DataChange::TrimObjects { .. }
+            | DataChange::InvalidateObjects { .. }
+                if !self.caller.is_root() =>
+            {
                 return Err(Errno::EPERM);
+            }
+            DataChange::TrimObjects { generation } => {
+                if (self.data.sharing, self.data.generation) != (Sharing::None, generation) {
+                    return Err(Errno::ESTALE);
+                }
+                self.data.truncate_objects(self.inode.size);
+            }
+            DataChange::InvalidateObjects { epoch } => {
+                if epoch <= self.data.epoch {
+                    return Err(Errno::ESTALE);
+                }
+                self.data.invalidate_objects(epoch, self.inode.size);
             }
             DataChange::SetCopyCount { copy_count, is_default } => {
                 self.inode.permissions.check_owner(self.caller)?;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use varve_proto::{
-    CopyChange, CopyId, CopyVersions, DataChange, DataError, DataState, Errno, InodeId,
-    RemovedCopy, Sharing,
+    CopyChange, CopyId, CopyVersions, DataChange, DataError, DataServerStatus, DataState, Errno,
+    InodeId, RemovedCopy, Sharing,
 };
 
 use super::Worker;
@@ -192,10 +192,11 @@ impl<'a> FileRepair<'a> {
         tracing::debug!(inode = %self.home.inode, ?changes, "changing a file's copies");
         // A copy that joins again, or whose server has restarted, is verified again.
         self.worker.verified_units.remove_file(self.home.inode);
-        self.home
-            .change_data(DataChange::ChangeCopies { epoch: data.epoch, changes })
-            .await
-            .map(drop)
+        let change = DataChange::ChangeCopies { epoch: data.epoch, changes: changes.clone() };
+        self.home.change_data(change).await?;
+        let now = self.home.get_engine().get_time();
+        self.worker.recent_additions.record_changes(self.home.inode, data, &changes, now);
+        Ok(())
     }
 
     async fn examine_copies(
@@ -225,6 +226,19 @@ impl<'a> FileRepair<'a> {
             reusable_copies: reusable_copies.into_iter().flatten().collect(),
             excluded_servers: self.failed_copies.iter().map(|id| id.server).collect(),
         };
+        let now = home.get_engine().get_time();
+        let is_delayed = |server: &_| {
+            let is_recent = |status: &DataServerStatus| {
+                self.worker.recent_additions.is_delayed(
+                    home.inode,
+                    (*server, status.incarnation),
+                    now,
+                )
+            };
+            data.sharing != Sharing::None && servers.get_status(*server).is_some_and(is_recent)
+        };
+        let removed_servers = data.removed_copies.iter().map(|copy| copy.id.server);
+        findings.excluded_servers.extend(removed_servers.filter(is_delayed));
         for ((_, copy), reply) in copies.into_iter().zip(replies) {
             match reply? {
                 Ok(()) => findings.confirmed_copies.push(copy.get_id()),

@@ -21,7 +21,7 @@ pub(super) struct Findings {
     pub(super) failed_copies: Vec<CopyId>,
     /// Removed copies whose objects still hold bytes.
     pub(super) reusable_copies: Vec<CopyId>,
-    /// They have refused a unit, and get no new copy.
+    /// They have refused a unit, or the writer cannot reach them. They get no new copy.
     pub(super) excluded_servers: Vec<DataServerId>,
 }
 

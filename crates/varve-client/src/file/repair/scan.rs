@@ -32,6 +32,7 @@ pub(super) struct ScanCounts {
     pub(super) degraded_file_count: u64,
     pub(super) moving_file_count: u64,
     pub(super) server_digest: u32,
+    pub(super) max_copy_count: Option<(u8, InodeId)>,
 }
 
 /// Calls `visit_page` with all files of the shard that have a data state.
@@ -150,6 +151,10 @@ impl Scan<'_> {
         }
         let mut affected_inodes = Vec::new();
         for (inode, data) in files {
+            if data.layout.policy.copy_count > 0 && !data.layout.is_empty() {
+                let copy_count = Some((data.layout.policy.copy_count, inode));
+                self.counts.max_copy_count = self.counts.max_copy_count.max(copy_count);
+            }
             if outdated_inodes.contains(&inode) || needs_change(&data, servers) {
                 affected_inodes.push(inode);
             } else {

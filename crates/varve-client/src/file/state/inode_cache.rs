@@ -16,6 +16,25 @@ const USAGE_REPORT_PERIOD: Duration = Duration::from_millis(400);
 #[derive(Clone, Copy, Default)]
 pub(crate) struct QueryStart {
     expiration_count: u64,
+    /// What the inode was known to have reached.
+    generation: FileGeneration,
+    epoch: DataEpoch,
+    size: u64,
+    layout_revision: u64,
+    contents_revision: u64,
+}
+
+impl QueryStart {
+    /// Returns whether the query's reply lacks changes that preceded it. Only a recovery that
+    /// loses data causes that.
+    pub(crate) fn is_rolled_back(&self, reply: &FileState) -> bool {
+        reply.data.as_ref().is_some_and(|data| {
+            data.generation < self.generation
+                || data.layout.revision < self.layout_revision
+                || (data.epoch, reply.size) < (self.epoch, self.size)
+                || (data.is_inline() && data.contents.revision < self.contents_revision)
+        })
+    }
 }
 
 #[derive(Default)]
@@ -57,7 +76,14 @@ impl InodeCache {
     }
 
     pub(crate) fn start_query(&self) -> QueryStart {
-        QueryStart { expiration_count: self.expiration_count }
+        QueryStart {
+            expiration_count: self.expiration_count,
+            generation: self.data.generation,
+            epoch: self.data.epoch,
+            size: self.size,
+            layout_revision: self.data.layout.revision,
+            contents_revision: self.data.contents.revision,
+        }
     }
 
     pub(super) fn is_usage_report_due(&self, intent: FileIntent, now: MonotonicTime) -> bool {
