@@ -116,6 +116,12 @@ impl DataState {
         if self.is_inline() { 0 } else { size }
     }
 
+    /// Returns a hash that changes with each committed write or truncation of a file of `size`.
+    pub fn compute_content_digest(&self, size: u64) -> u64 {
+        let content = (size, self.contents.revision, &self.copy_versions, self.truncations.last());
+        xxhash_rust::xxh3::xxh3_64(&crate::codec::encode_value(&content))
+    }
+
     /// Returns the most urgent background work that the file needs while it has links.
     pub fn get_queue_reason(&self) -> Option<QueueReason> {
         let stripes = &self.layout.stripes;
@@ -371,6 +377,8 @@ pub enum DataChange {
         holder: ClientId,
         generation: FileGeneration,
         eviction_count: u64,
+        /// Stands in for `generation` in a file without a writer, where a new time also raises that.
+        content_digest: u64,
         max_write_time: Timestamp,
         size: u64,
         acquires_lease: bool,

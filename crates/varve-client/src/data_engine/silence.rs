@@ -11,9 +11,9 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server reports a stall only after its own timeout. This lets it answer from its caches, and lets
 /// the other servers report a stall with the same cause.
 const STALLED_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
-/// A read also goes to the next copy once its server has sent no bytes of any file for this time.
+/// A read also goes to the next copy once this client has received no bytes of any file for this time.
 const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(750);
-/// The same if the server sends such bytes. A second read would add to the load that delays the first.
+/// The same while it receives such bytes. A second read would add to the load that delays the first.
 const BUSY_READ_TIMEOUT: Duration = Duration::from_secs(30);
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A longer gap between checks may be a pause of this client, whose replies are then unread.
@@ -42,13 +42,13 @@ impl DataEngine {
         }
     }
 
-    /// Returns once a read that was just sent to `server` may have met a disk that hangs on reads.
-    pub(super) async fn wait_for_slow_read(&self, server: DataServerId) {
+    /// Returns once a read that was just sent may have met a disk that hangs on reads.
+    pub(super) async fn wait_for_slow_read(&self) {
         let deadline = self.get_time() + BUSY_READ_TIMEOUT;
         loop {
             let start_time = self.get_time();
             self.sleep(SLOW_READ_TIMEOUT).await;
-            if self.update_link(server, |link| link.progress_time) < Some(start_time)
+            if self.links.lock().iter().all(|link| link.progress_time < Some(start_time))
                 || self.get_time() >= deadline
             {
                 return;

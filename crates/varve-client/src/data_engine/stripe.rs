@@ -486,31 +486,21 @@ impl<'a> StripeAccess<'a> {
         let mut reads = FuturesUnordered::new();
         let read_copy = |index| async move { (index, self.read_copy(index, range, false).await) };
         loop {
-            let index = indexes.next();
-            reads.extend(index.map(read_copy));
-            let wait_for_slow_read = async {
-                match index.filter(|_| indexes.len() > 0) {
-                    Some(index) => {
-                        self.0.engine.wait_for_slow_read(self.0.get_id(index).server).await
-                    }
-                    None => std::future::pending().await,
-                }
-            };
+            reads.extend(indexes.next().map(read_copy));
             let outcome = tokio::select! {
                 biased;
-                outcome = reads.next() => Some(outcome),
-                () = wait_for_slow_read => None,
+                outcome = reads.next() => outcome,
+                () = self.0.engine.wait_for_slow_read(), if indexes.len() > 0 => continue,
             };
             match outcome {
-                None => {}
-                Some(None) => break,
-                Some(Some((index, Err(CopyError { failure: CopyFailure::Silent(_), .. })))) => {
+                None => break,
+                Some((index, Err(CopyError { failure: CopyFailure::Silent(_), .. }))) => {
                     silent_indexes.push(index)
                 }
-                Some(Some((_, Err(error)))) if error.failure != CopyFailure::StaleEpoch => {
+                Some((_, Err(error))) if error.failure != CopyFailure::StaleEpoch => {
                     last_error = Some(error)
                 }
-                Some(Some((_, result))) => return result,
+                Some((_, result)) => return result,
             }
         }
         if silent_indexes.is_empty() {

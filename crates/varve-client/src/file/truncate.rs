@@ -139,6 +139,7 @@ impl OpenFile {
             let change = DataChange::Truncate {
                 holder,
                 generation: lease_generation.unwrap_or(generation),
+                content_digest: state.get_data().compute_content_digest(state.get_size()),
                 max_write_time: Timestamp(
                     latest_time.0.saturating_add(write_tolerance.as_nanos() as i64),
                 ),

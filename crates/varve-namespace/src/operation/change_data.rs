@@ -253,11 +253,16 @@ impl FileUpdate<'_> {
                 holder,
                 generation,
                 eviction_count,
+                content_digest,
                 max_write_time,
                 size,
                 acquires_lease,
             } => {
-                if (generation, eviction_count) != (self.data.generation, self.data.eviction_count)
+                let is_unchanged = generation == self.data.generation
+                    || (self.data.sharing == Sharing::None
+                        && content_digest == self.data.compute_content_digest(self.inode.size));
+                if !is_unchanged
+                    || eviction_count != self.data.eviction_count
                     || (self.data.sharing.is_shared() && self.get_time_floor() > max_write_time)
                 {
                     return Err(Errno::ESTALE);

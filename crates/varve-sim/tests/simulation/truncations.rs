@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use varve_client::{File, run_repair_worker};
-use varve_proto::{CopyChange, DataChange, STRIPE_UNIT_BYTES};
+use varve_proto::{AttributeChanges, CopyChange, DataChange, STRIPE_UNIT_BYTES, TimeChange};
 use varve_sim::{Cluster, Fault, Machine, SimulatedShardAccess};
 
 use crate::file_support::{
@@ -153,4 +153,21 @@ fn file_regains_its_copy_beside_a_loop_of_truncations() {
     assert!(data.layout.stripes.iter().all(|stripe| stripe.list_in_sync_copies().count() == 2));
     let size = cluster.run_task(1, async |client| client.stat("/file").await.unwrap().size);
     assert!(size > FILE_BYTES + 100, "the truncations have stopped at {size}");
+}
+
+#[test]
+fn truncation_of_a_distant_client_ends_beside_a_loop_that_sets_the_time() {
+    let (mut cluster, files) = open_shared_file();
+    let (source, destination) = (Machine::Client(1), get_home(&files[0]));
+    cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: 100 * MILLISECOND });
+    cluster.spawn_task(0, async |client| {
+        let changes = AttributeChanges { modify_time: Some(TimeChange::Now), ..Default::default() };
+        loop {
+            client.set_attributes("/file", changes).await.unwrap();
+        }
+    });
+    cluster.run_for(5 * SECOND);
+    let file = files[1].clone();
+    let truncation = cluster.spawn_task(1, async move |_| file.truncate(2).await.unwrap());
+    assert!(cluster.run_until(3 * SECOND, |_| truncation.is_finished()));
 }
