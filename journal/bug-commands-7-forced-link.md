@@ -13,6 +13,9 @@ the same file.
 names of one file. `rmdir` resolves its path inside its saved step. `layout FILE` works through the socket, which
 returns only the layout of the data state.
 
+**Related.** `mkdir -p` made its parents outside the request file too, and now saves each:
+`parents_of_a_directory_are_made_at_most_once_with_a_request_file`.
+
 **Failed attempt.** `mv` first always looked its target up, so it could not save its request while the target's server
 was stopped. A link count of 1 now suffices too.
 

@@ -90,18 +90,50 @@ pub(super) struct StepRunner<'a> {
 }
 
 impl StepRunner<'_> {
+    pub(super) fn has_request_file(&self) -> bool {
+        self.request_file.is_some()
+    }
+
+    /// Returns whether the request file has the next step, and so all that prepare it.
+    pub(super) fn is_next_step_saved(&self) -> bool {
+        self.request_file
+            .as_ref()
+            .is_some_and(|file| file.get_step(&self.create_next_key()).is_some())
+    }
+
+    fn create_next_key(&self) -> String {
+        format!("{}.{}", self.operand_index, self.step_count)
+    }
+
+    /// Like [`Self::apply_change`], for the change number `index` that prepares the next step.
+    pub(super) async fn apply_preparatory_change(
+        &mut self,
+        index: usize,
+        plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
+    ) -> anyhow::Result<()> {
+        self.apply_keyed_change(format!("{}.{index}", self.create_next_key()), plan).await.map(drop)
+    }
+
+    async fn apply_keyed_change(
+        &mut self,
+        key: String,
+        plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
+    ) -> anyhow::Result<ChangeOutput> {
+        match &mut self.request_file {
+            Some(request_file) => apply_saved_change(self.client, request_file, key, plan).await,
+            None => apply_unsaved_change(self.client, plan).await,
+        }
+    }
+
     /// Applies the change that `plan` returns, if any. A saved step replaces `plan`, whose
     /// lookups could give another change now; so `plan` may make only idempotent changes itself.
     pub(super) async fn apply_change(
         &mut self,
         plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
     ) -> anyhow::Result<()> {
-        let key = format!("{}.{}", self.operand_index, self.step_count);
+        let key = self.create_next_key();
         self.step_count += 1;
-        let output = match &mut self.request_file {
-            Some(request_file) => apply_saved_change(self.client, request_file, key, plan).await?,
-            None => apply_unsaved_change(self.client, plan).await?,
-        };
+        let output = self.apply_keyed_change(key, plan).await?;
         if let ChangeOutput::Created { node, permissions, .. } = output {
             self.created_node = Some((node, permissions));
         }

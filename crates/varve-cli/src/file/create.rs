@@ -76,14 +76,18 @@ async fn make_directory(
         let node = find_node(client, &path, Symlinks::Follow).await?;
         anyhow::Ok(node.is_some_and(|node| node.is_directory()))
     };
+    let (parent_mode, saves_parents) = (0o777 & !umask | 0o300, step.has_request_file());
+    if args.parents && saves_parents && !step.is_next_step_saved() {
+        make_saved_parents(step, operand, parent_mode).await?;
+    }
     let plan = async || {
         if args.parents && is_directory().await? {
             return Ok(None);
         }
         let layout = args.resolve_layout(client).await?;
         let path = resolver.resolve_entry(client, operand).await?;
-        if let Some(parent) = path.split_last().0.filter(|_| args.parents) {
-            client.mkdir_all(parent, 0o777 & !umask | 0o300, LayoutRequest::Default).await?;
+        if let Some(parent) = path.split_last().0.filter(|_| args.parents && !saves_parents) {
+            client.mkdir_all(parent, parent_mode, LayoutRequest::Default).await?;
         }
         Ok(Some(client.resolve_change(PathChange::Mkdir { path: &path.0, mode, layout }).await?))
     };
@@ -105,6 +109,32 @@ async fn make_directory(
     if (mode ^ permissions.mode) & (MODE_SETUID | MODE_SETGID) != 0 {
         let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
         step.apply_change(async || Ok(Some(Change::SetAttributes { node, changes }))).await?;
+    }
+    Ok(())
+}
+
+/// Makes each missing ancestor with a saved request, so that no delayed copy makes it again later.
+async fn make_saved_parents(
+    step: &mut StepRunner<'_>,
+    operand: &Operand,
+    mode: u16,
+) -> anyhow::Result<()> {
+    let StepRunner { client, resolver, .. } = *step;
+    let path = resolver.with_read_access().resolve_entry(client, operand).await?;
+    let ancestors: Vec<_> =
+        std::iter::successors(path.split_last().0, |path| path.split_last().0).collect();
+    for (index, ancestor) in ancestors.iter().enumerate().rev() {
+        let plan = async || {
+            if find_node(client, ancestor, Symlinks::NoFollow).await?.is_some() {
+                return Ok(None);
+            }
+            // This refuses an operand that must not be changed.
+            resolver.resolve_entry(client, operand).await?;
+            let mkdir =
+                PathChange::Mkdir { path: &ancestor.0, mode, layout: LayoutRequest::Default };
+            Ok(Some(client.resolve_change(mkdir).await?))
+        };
+        ignore_errno(step.apply_preparatory_change(index, plan).await, Errno::EEXIST, true)?;
     }
     Ok(())
 }

@@ -29,7 +29,8 @@ struct Contents {
     version: u32,
     /// The command's name and arguments, without the connection options.
     command: Value,
-    /// The key is the index of the operand, a dot, and the index of the step.
+    /// The key is the index of the operand, a dot, and the index of the step. A preparatory change
+    /// adds a dot and its own index.
     steps: BTreeMap<String, Step>,
 }
 

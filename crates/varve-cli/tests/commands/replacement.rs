@@ -167,3 +167,18 @@ fn missing_ancestors_are_created_with_requests_in_proportion_to_the_depth() {
         client.close().await;
     });
 }
+
+#[test]
+fn parents_of_a_directory_are_made_at_most_once_with_a_request_file() {
+    let cluster = TestCluster::start(PROGRAM, 1, 0);
+    let request = cluster.get_scratch_path("request");
+    let line = format!("mkdir -p varve:/a/b/c --request-file {}", request.display());
+    run_lines(&cluster, &[&line, "stat /a/b/c", "mv varve:/a varve:/archive"]);
+    // The file of a run that ended before its last step.
+    let mut contents: serde_json::Value =
+        serde_json::from_slice(&fs::read(&request).unwrap()).unwrap();
+    contents["steps"].as_object_mut().unwrap().remove("0.0").unwrap();
+    fs::write(&request, contents.to_string()).unwrap();
+    run_line(&cluster, &line).expect_failure(1, &["ENOENT"]);
+    assert_eq!(run_line(&cluster, "ls /").expect_success(), "archive\n");
+}
