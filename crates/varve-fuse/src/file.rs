@@ -15,9 +15,8 @@ use crate::attributes::read_attributes;
 use crate::caller::Caller;
 use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
-use crate::failed_write::{FailedWrite, RollbackAction};
 use crate::handle_table::HandleTable;
-use crate::page_cache::{FileReference, PageAccess, PageCache};
+use crate::page_cache::{FailedWrite, FileReference, PageAccess, PageCache};
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -219,14 +218,10 @@ impl OpenFiles {
         let open_file = self.handles.get_handle(handle)?;
         let file = open_file.file.clone();
         let failed_write = open_file.failed_write.lock().take();
-        if let Some(write) = failed_write.filter(|it| it.may_cause_rollback(caller.thread_id, size))
+        if let Some(write) = failed_write
+            && open_file.reference.file.check_rollback(write, caller.thread_id, size).await?
         {
-            let current = read_attributes(&self.client, Node::File(file.get_handle())).await?;
-            match write.choose_action(size, current.size) {
-                RollbackAction::Skip => return Ok(()),
-                RollbackAction::Refuse => return Err(Errno::EIO.into()),
-                RollbackAction::Apply => {}
-            }
+            return Ok(());
         }
         // The descriptor permits the truncation, whatever the mode is.
         let client = (is_unprivileged && open_file.keeps_privilege_bits)
@@ -310,7 +305,7 @@ impl OpenFiles {
         let range = offset..offset + data.len() as u64;
         let _change = cached_file.begin_change();
         // A signal may end this call at any `await`.
-        *open_file.failed_write.lock() = Some(FailedWrite::new(mode.thread_id, None));
+        *open_file.failed_write.lock() = Some(FailedWrite::new(mode.thread_id));
         let write = async {
             open_file.record_unprivileged_write(mode.unprivileged_writer);
             match mode.is_append {
@@ -323,10 +318,7 @@ impl OpenFiles {
         let result = cached_file.run_write(range, mode.is_append, mode.thread_id, write).await;
         let failed_write = match result {
             Ok(()) => None,
-            Err(_) => Some(FailedWrite::new(
-                mode.thread_id,
-                Box::pin(cached_file.try_refresh_pages()).await,
-            )),
+            Err(_) => Some(Box::pin(cached_file.record_failed_write(mode.thread_id)).await),
         };
         *open_file.failed_write.lock() = failed_write;
         result

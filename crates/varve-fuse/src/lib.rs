@@ -18,7 +18,6 @@ mod directory;
 mod dispatch;
 mod errno;
 mod exit_watchdog;
-mod failed_write;
 mod file;
 mod file_system;
 mod handle_table;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
+use rustix::mount::OpenTreeFlags;
 use varve_proto::Name;
 
 /// The largest READ request, in KiB.
@@ -48,6 +49,18 @@ impl MountPoint {
     pub(crate) fn raise_read_ahead(&self) {
         let (major, minor) = self.device;
         _ = std::fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READ_AHEAD_KIB);
+    }
+
+    /// Returns a second mount of the file system that is attached nowhere, so that it does not make
+    /// `umount` fail. It needs `CAP_SYS_ADMIN`.
+    pub(crate) fn clone_mount(&self) -> Result<OwnedFd, Errno> {
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+        let mount = rustix::mount::open_tree(CWD, &self.path, flags)?;
+        if read_device(&mount, Path::new(""))? == self.device {
+            Ok(mount)
+        } else {
+            Err(Errno::XDEV)
+        }
     }
 
     /// Returns false if the mount was detached from its path, or another one covers it.

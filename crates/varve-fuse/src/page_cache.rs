@@ -12,6 +12,7 @@
 //! the inode since the request, so only a `statx` by the mount can tell which size it has.
 
 mod cached_file;
+mod failed_write;
 mod inode_directory;
 mod kernel_size;
 mod leased_pages;
@@ -32,6 +33,7 @@ use varve_client::{Client, Error, File};
 use varve_proto::Errno;
 
 pub(crate) use self::cached_file::{CachedFile, PageAccess};
+pub(crate) use self::failed_write::FailedWrite;
 pub(crate) use self::inode_directory::{InodeDirectory, OwnEntry};
 use self::notifier::KernelNotifier;
 use self::recent_sizes::RecentSizes;
@@ -180,8 +182,13 @@ impl PageCache {
     pub(crate) async fn refresh_open_files(self: Arc<Self>) {
         loop {
             tokio::time::sleep(REFRESH_INTERVAL).await;
-            let files: Vec<_> =
-                self.table.lock().open_files.values().map(|(file, _)| file.clone()).collect();
+            let files: Vec<_> = {
+                let table = self.table.lock();
+                if table.open_files.is_empty() {
+                    self.context.inode_directory.release_mount();
+                }
+                table.open_files.values().map(|(file, _)| file.clone()).collect()
+            };
             if files.is_empty() {
                 self.open_signal.notified().await;
             }

@@ -92,7 +92,7 @@ RECORD_BYTES = 1 << 20
 def append_records(root, byte):
     descriptor, buffer = os.open(f"{root}/log", os.O_WRONLY | os.O_APPEND), mmap.mmap(-1, RECORD_BYTES + 16)
     buffer.write(byte * len(buffer))
-    for _ in range(8):
+    for _ in range(30):
         os.write(descriptor, memoryview(buffer)[16:])
 write_file("log", b"")
 for call in [start_process(append_records, FIRST, b"A"), start_process(append_records, SECOND, b"B")]:

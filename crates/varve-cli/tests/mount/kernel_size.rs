@@ -73,3 +73,22 @@ print(os.sendfile(os.memfd_create("copy"), local, 0, 8 << 20))
     );
     assert_eq!(output, "1048581\n");
 }
+
+#[test]
+fn size_follows_another_mount_after_the_mount_is_detached() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+MNT_DETACH = 2
+local, remote = (os.open(f"{root}/log", os.O_RDWR | os.O_APPEND | os.O_CREAT) for root in (FIRST, SECOND))
+assert LIBC.umount2(FIRST.encode(), MNT_DETACH) == 0
+os.write(remote, b"remote")
+fcntl.flock(local, fcntl.LOCK_EX)
+os.write(local, b"local")
+print(os.lseek(local, 0, os.SEEK_CUR))
+os.write(remote, b"remote")
+wait_until(lambda: os.sendfile(os.memfd_create("copy"), local, 0, 99) == 17)
+"#,
+    );
+    assert_eq!(output, "11\n");
+}

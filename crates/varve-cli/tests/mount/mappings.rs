@@ -79,7 +79,8 @@ for servers in (["data-0", "data-1"], ["mds-3"]):
     shared, private = (mmap.mmap(local, 0, flags) for flags in (mmap.MAP_SHARED, mmap.MAP_PRIVATE))
     private[-7:] = b"private"
     shared[-7:] = b"shared."
-    with pause_servers(*servers):
+    # The lookup fails if it cannot read the inode at all.
+    with pause_servers(*servers), contextlib.suppress(*[BlockingIOError] * (servers == ["mds-3"])):
         os.close(os.open(name, os.O_PATH))
     wait_until(lambda: os.path.exists(name) and os.path.exists(f"{SECOND}/{name}"))
     shared.flush()

@@ -183,6 +183,7 @@ impl CachedFile {
         file: &File,
         is_create: bool,
     ) -> Result<bool, Error> {
+        self.context.inode_directory.hold_mount().await;
         let (has_stale_pages, is_first_writable, has_size) = {
             let mut state = self.state.lock();
             let is_writable = !state.writable_files.is_empty();

@@ -3,16 +3,19 @@
 
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::OnceLock;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use fuser::{FileAttr, FileType, INodeNo};
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno as SystemErrno;
 use varve_proto::Errno;
 
 use crate::mount_point::MountPoint;
-use crate::own_thread::{is_own_thread, run_on_own_thread};
+use crate::own_thread::{is_own_thread, run_on_own_thread, run_with_descriptor};
 
 /// The lookup of a name with this suffix does not change the kernel's attributes.
 const CACHED_SUFFIX: &str = ".cached";
@@ -21,6 +24,8 @@ pub(crate) struct InodeDirectory {
     /// Random, so that it hides no real entry.
     name: String,
     mount_point: OnceLock<MountPoint>,
+    /// From `MountPoint::clone_mount`. It keeps the file system alive, so it is dropped when no file is open.
+    cloned_mount: Mutex<Option<Arc<OwnedFd>>>,
 }
 
 /// The result of a lookup by the mount.
@@ -34,7 +39,7 @@ impl InodeDirectory {
 
     pub(super) fn new() -> Self {
         let name = format!(".varve-inodes-{:016x}", RandomState::new().hash_one(()));
-        Self { name, mount_point: OnceLock::new() }
+        Self { name, mount_point: OnceLock::new(), cloned_mount: Mutex::default() }
     }
 
     pub(crate) fn attach_mount(&self, mount_point: MountPoint) {
@@ -45,6 +50,29 @@ impl InodeDirectory {
     pub(crate) fn cache_entry(&self) {
         let path = self.get_mount_point().path.join(&self.name);
         _ = run_on_own_thread(|_| rustix::fs::stat(&path).is_ok());
+    }
+
+    /// Keeps this directory reachable if the mount is detached, moved or covered.
+    pub(super) async fn hold_mount(&self) {
+        if self.cloned_mount.lock().is_some() || !rustix::process::geteuid().is_root() {
+            return;
+        }
+        let mount_point = self.get_mount_point().clone();
+        if let Ok(Ok(mount)) = tokio::task::spawn_blocking(move || mount_point.clone_mount()).await
+        {
+            let previous_mount = self.cloned_mount.lock().replace(Arc::new(mount));
+            Self::close_mount(previous_mount);
+        }
+    }
+
+    /// Undoes [`Self::hold_mount`].
+    pub(super) fn release_mount(&self) {
+        Self::close_mount(self.cloned_mount.lock().take());
+    }
+
+    /// The close of the last mount shuts the file system down, which blocks.
+    fn close_mount(mount: Option<Arc<OwnedFd>>) {
+        mount.map(|mount| tokio::task::spawn_blocking(|| drop(mount)));
     }
 
     fn get_mount_point(&self) -> &MountPoint {
@@ -91,7 +119,7 @@ impl InodeDirectory {
         is_own_thread(thread_id).then_some(entry)
     }
 
-    /// Returns the kernel's size of the file `number`, or `None` if the mount has been detached.
+    /// Returns the kernel's size of the file `number`, or `None` if the mount cannot reach itself.
     /// With `sends_request`, the kernel first asks for the attributes, as for any `stat`. If they
     /// change the size, it then waits for a running READ of the last page.
     pub(super) async fn read_size(
@@ -101,12 +129,16 @@ impl InodeDirectory {
     ) -> Result<Option<u64>, Errno> {
         let mount_point = self.get_mount_point().clone();
         let suffix = if sends_request { "" } else { CACHED_SUFFIX };
-        let path = mount_point.path.join(&self.name).join(format!("{}{suffix}", number.0));
-        let read_size = move |_| {
-            if !mount_point.is_attached() {
-                return Err(SystemErrno::NOENT);
-            }
-            let file = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let path = Path::new(&self.name).join(format!("{}{suffix}", number.0));
+        let cloned_mount = self.cloned_mount.lock().clone();
+        let read_size = move |cloned_mount: Option<&OwnedFd>| {
+            let (root, path) = match cloned_mount {
+                Some(mount) => (mount.as_fd(), path),
+                None if mount_point.is_attached() => (CWD, mount_point.path.join(path)),
+                None => return Err(SystemErrno::NOENT),
+            };
+            let file =
+                rustix::fs::openat(root, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
             let read_status =
                 |flags| rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE);
             if sends_request {
@@ -114,7 +146,11 @@ impl InodeDirectory {
             }
             Ok(read_status(AtFlags::STATX_DONT_SYNC)?.stx_size)
         };
-        match tokio::task::spawn_blocking(move || run_on_own_thread(read_size)).await {
+        let task = tokio::task::spawn_blocking(move || {
+            let mount = cloned_mount.as_deref();
+            run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |_| read_size(mount))
+        });
+        match task.await {
             Ok(Ok(Ok(size))) => Ok(Some(size)),
             Ok(Ok(Err(SystemErrno::NOENT | SystemErrno::ACCESS))) => Ok(None),
             _ => Err(Errno::EIO),

@@ -1,5 +1,10 @@
 //! What the mount knows of the size that the kernel has cached for a file.
 
+use std::collections::VecDeque;
+
+const MAX_LOGGED_SIZE_COUNT: usize = 64;
+
+#[derive(Default)]
 pub(super) struct KernelSize {
     /// The size once the kernel has applied the replies to all writes and truncations.
     expected: Option<u64>,
@@ -9,11 +14,14 @@ pub(super) struct KernelSize {
     change_count: u64,
     /// From the latest reply to that `statx`.
     own_reply_size: Option<u64>,
+    /// The latest sizes in replies, without repetitions in a row.
+    logged_sizes: VecDeque<u64>,
+    logged_count: u64,
 }
 
 impl KernelSize {
     pub(super) fn new(expected: Option<u64>) -> Self {
-        Self { expected, pending_thread_id: None, change_count: 0, own_reply_size: None }
+        Self { expected, ..Self::default() }
     }
 
     pub(super) fn get_expected(&self) -> Option<u64> {
@@ -33,6 +41,26 @@ impl KernelSize {
         self.own_reply_size
     }
 
+    pub(super) fn get_logged_count(&self) -> u64 {
+        self.logged_count
+    }
+
+    /// Returns whether a reply may have had `size` since `logged_count` was read.
+    pub(super) fn may_have_had(&self, size: u64, logged_count: u64) -> bool {
+        // A later reply may have repeated the last size before that.
+        let size_count = (self.logged_count - logged_count) as usize + 1;
+        size_count > MAX_LOGGED_SIZE_COUNT
+            || self.logged_sizes.iter().take(size_count).any(|it| *it == size)
+    }
+
+    fn log_size(&mut self, size: u64) {
+        if self.logged_sizes.front() != Some(&size) {
+            self.logged_sizes.truncate(MAX_LOGGED_SIZE_COUNT - 1);
+            self.logged_sizes.push_front(size);
+            self.logged_count += 1;
+        }
+    }
+
     /// A thread has applied its previous reply before its next request. The ID 0 is no thread.
     pub(super) fn record_request(&mut self, thread_id: u32) {
         self.pending_thread_id.take_if(|pending| *pending == thread_id && thread_id != 0);
@@ -40,6 +68,7 @@ impl KernelSize {
 
     /// Notes a reply with `size`, which the kernel may apply or discard.
     pub(super) fn record_reply(&mut self, size: u64) {
+        self.log_size(size);
         if self.expected != Some(size) {
             self.expected = None;
             self.change_count += 1;
@@ -47,6 +76,7 @@ impl KernelSize {
     }
 
     pub(super) fn record_own_reply(&mut self, size: u64) {
+        self.log_size(size);
         self.own_reply_size = Some(size);
         self.expected.take_if(|expected| *expected != size);
     }
@@ -60,6 +90,7 @@ impl KernelSize {
 
     /// Notes a reply that the kernel always applies.
     pub(super) fn record_change(&mut self, size: Option<u64>, thread_id: u32) {
+        size.into_iter().for_each(|size| self.log_size(size));
         self.expected = size;
         self.pending_thread_id = Some(thread_id);
         self.change_count += 1;

@@ -60,7 +60,7 @@ enum SizeTarget {
 }
 
 impl CachedFile {
-    async fn read_attributes(&self) -> Result<Attributes, Error> {
+    pub(super) async fn read_attributes(&self) -> Result<Attributes, Error> {
         let file = FileHandle { inode: InodeId(self.number.0), kind: FileKind::Regular };
         read_attributes(&self.context.client, Node::File(file)).await.map_err(report_stale_inode)
     }
@@ -140,8 +140,9 @@ impl CachedFile {
         Err(Errno::EIO.into())
     }
 
-    /// Gives the kernel pages and a size that are no older than this call. Returns the attributes.
-    async fn refresh_attributes(self: &Arc<Self>) -> Result<Attributes, Error> {
+    /// Gives the kernel pages and a size that are no older than this call. Returns the attributes,
+    /// and false if the mount cannot reach itself to correct the size.
+    async fn refresh_attributes(self: &Arc<Self>) -> Result<(Attributes, bool), Error> {
         let attributes = self.read_attributes().await?;
         if self.state.lock().pages.is_stale(attributes.contents) {
             Box::pin(self.drop_unleased_pages()).await?;
@@ -149,10 +150,9 @@ impl CachedFile {
         if self.state.lock().lease_state.as_ref().is_some_and(LeaseState::has_unusable_lease) {
             Box::pin(self.release_unusable_lease()).await?;
         }
-        if self.state.lock().size.get_expected() != Some(attributes.size) {
-            Box::pin(self.refresh_size(SizeTarget::Exactly(attributes.size))).await?;
-        }
-        Ok(attributes)
+        let has_size = self.state.lock().size.get_expected() == Some(attributes.size);
+        let target = SizeTarget::Exactly(attributes.size);
+        Ok((attributes, has_size || Box::pin(self.refresh_size(target)).await?))
     }
 
     /// Gives the kernel pages and a size that are no older than this call.
@@ -161,9 +161,11 @@ impl CachedFile {
     }
 
     /// Like [`Self::refresh_pages`], for a call that must not wait for the file's servers.
+    /// Returns the file's size, if the kernel has that or a later one.
     pub(crate) async fn try_refresh_pages(self: &Arc<Self>) -> Option<u64> {
         let result = timeout(OPTIONAL_REFRESH_TIMEOUT, self.refresh_attributes()).await;
-        Some(result.ok()?.ok()?.size)
+        let (attributes, has_size) = result.ok()?.ok()?;
+        has_size.then_some(attributes.size)
     }
 
     /// Runs [`Self::refresh_pages`] in the background, unless it is running there.
@@ -180,7 +182,7 @@ impl CachedFile {
 
     /// Answers the GETATTR of an `lseek`, which uses the kernel's size even if it discards the reply.
     pub(crate) async fn prepare_seek(self: &Arc<Self>) -> Result<FileAttr, Error> {
-        let attributes = self.refresh_attributes().await?;
+        let (attributes, _) = self.refresh_attributes().await?;
         self.state.lock().size.record_reply(attributes.size);
         Ok(convert_attributes(&attributes))
     }
