@@ -55,6 +55,8 @@ impl OpenFiles {
         let open_file = self.handles.get_handle(handle)?;
         let is_owned_by_handle = assign_handle_owner(&mut request, handle, thread_id).await;
         if request.mode.is_none() {
+            // The next holder needs the stores even if this node dies. The unlock syncs them.
+            open_file.reference.file.write_back_mappings().await?;
             return open_file.file.set_lock(request).await;
         }
         match interrupt {

@@ -169,3 +169,25 @@ fn paused_mount_does_not_write_pages_back_over_the_next_writer() {
     });
     assert_eq!(fs::read(&running_path).unwrap(), b"ww");
 }
+
+#[test]
+fn stores_before_an_unlock_outlast_their_mounts_silence() {
+    if !require_fuse() {
+        return;
+    }
+    let (_cluster, paused_mount, roots) = start_mounts();
+    let [paused_path, running_path] = roots.map(|root| root.join("file"));
+    fs::write(&running_path, b"..").unwrap();
+    wait_until("the mount is ready", || paused_path.exists());
+    run_with_private_descriptors(|| {
+        let file = File::options().read(true).write(true).open(&paused_path).unwrap();
+        let mapping = SharedMapping::new(&file, 2);
+        file.lock().unwrap();
+        mapping.store_bytes(0, b"m");
+        file.unlock().unwrap();
+        paused_mount.send_signal(libc::SIGSTOP);
+        let contents = fs::read(&running_path);
+        paused_mount.send_signal(libc::SIGCONT);
+        assert_eq!(contents.unwrap(), b"m.");
+    });
+}
