@@ -1,5 +1,7 @@
 # Mapped pages, and sizes that the kernel uses without asking
 
+[Direct I/O](direct-io.md) has replaced this design.
+
 ## Problem
 
 Directed programs lost stores to mappings while `msync`, `fsync` and `close` all succeeded, and read old bytes through `sendfile`

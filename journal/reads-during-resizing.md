@@ -1,5 +1,7 @@
 # Cached reads while another node changes the size
 
+[Direct I/O](direct-io.md) has replaced this design.
+
 [The independent check](independent-check-files.md#repeat-at-0dab515) found two wrong answers at the end of a file.
 
 ## Zeros after a truncation
