@@ -71,6 +71,7 @@ async fn check_file_is_current(path: &Path, config: &ClusterConfig) -> anyhow::R
 }
 
 pub(crate) fn run_grow(args: GrowArgs) -> anyhow::Result<()> {
+    let _lock = crate::replication::lock_cluster_file(&args.config)?;
     let mut config = ClusterConfig::load_file(&args.config)?;
     create_runtime()?.block_on(check_file_is_current(&args.config, &config))?;
     let mut report = String::new();

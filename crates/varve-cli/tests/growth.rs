@@ -193,3 +193,33 @@ fn closed_server_takes_no_new_directory_even_after_a_restart() {
     cluster.run_successfully(["open-server", "2"]);
     wait_for_placement(&runtime, &client, ShardSet::from_count(3));
 }
+
+#[test]
+fn concurrent_commands_keep_each_others_changes_of_the_cluster_file() {
+    let cluster = TestCluster::start(VARVE, 1, 8);
+    std::thread::scope(|scope| {
+        for index in 0..8 {
+            let (cluster, index) = (&cluster, index.to_string());
+            scope.spawn(move || {
+                cluster.run_successfully(["set-domain", "rack", "--data-servers", &index])
+            });
+        }
+    });
+    let data_servers = cluster.load_config().unwrap().data_servers;
+    assert!(data_servers.iter().all(|entry| entry.failure_domain.is_some()), "{data_servers:?}");
+}
+
+#[test]
+fn shards_are_not_added_while_an_added_server_has_never_run() {
+    let specification = varve_cluster::ClusterSpecification {
+        metadata_server_count: 4,
+        data_server_count: 0,
+        replica_count: 3,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(VARVE, specification);
+    cluster.start_all().unwrap();
+    let address = format!("127.0.0.1:{}", cluster.get_spare_port(0));
+    cluster.run_successfully(["grow", "--metadata-servers", &address]);
+    cluster.run_command(["set-shards", "20"]).expect_failure(1, &["server 4 has never run"]);
+}

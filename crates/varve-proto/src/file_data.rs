@@ -398,6 +398,16 @@ pub enum DataChange {
         sequence: u64,
         length: u64,
     },
+    /// Orders a write of the range `start..end` with the appends of `Sharing::SharedAppend`. Gives
+    /// `EBUSY` while an earlier one may overlap it. Later ones follow it, and the part beyond the size
+    /// is pending like an append. This ends the earlier append of `holder`.
+    ReserveWrite {
+        holder: ClientId,
+        epoch: DataEpoch,
+        sequence: u64,
+        start: u64,
+        end: u64,
+    },
     /// Makes `holder` the `mapping_holder`. Gives `EBUSY` if another client is, or is the writer.
     ClaimMapping {
         holder: ClientId,

@@ -91,3 +91,20 @@ fn unreachable_server_is_a_retryable_failure() {
     cluster.kill_server(MetadataServerId(2)).unwrap();
     cluster.run_command(["fsck"]).expect_failure(75, &["metadata server 2 is unreachable"]);
 }
+
+#[test]
+fn graceful_restart_gives_no_fault_status() {
+    let cluster = start_cluster(2);
+    std::thread::scope(|scope| {
+        let restarts = scope.spawn(|| {
+            for _ in 0..10 {
+                cluster.stop_server(MetadataServerId(1)).unwrap();
+                cluster.start_all().unwrap();
+            }
+        });
+        while !restarts.is_finished() {
+            let output = cluster.run_command(["fsck", "--timeout", "60"]);
+            assert!(matches!(output.exit_code, Some(0 | 75)), "{output:#?}");
+        }
+    });
+}

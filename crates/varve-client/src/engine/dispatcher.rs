@@ -145,10 +145,13 @@ impl Dispatcher {
             let delay = self.router.get_latency(shard, now).get_hedge_delay() * factor;
             self.calls.set_retry_time(index, now + delay, &mut self.router.driver);
         }
-        // Without this answer, the shard soon counts the client as silent.
+        // Without these, the shard counts the client as silent, or ends its holds.
         let is_urgent = matches!(
             self.calls[index].request,
-            CallRequest::Query(varve_proto::Query::ReportWrites { .. })
+            CallRequest::Query(
+                varve_proto::Query::ReportWrites { .. }
+                    | varve_proto::Query::RenewOpenLeases { .. }
+            )
         );
         if is_urgent {
             self.router.end_pause(shard);

@@ -248,6 +248,10 @@ impl Receiver<'_> {
         dispatcher.counters.refusal_count += 1;
         let call = &mut dispatcher.calls[index];
         if refusal == Refusal::Expired
+            && let CallRequest::Submit { id, .. } = call.request
+        {
+            dispatcher.links.get_or_create_link(shard).sessions.forget_session(id.session);
+        } else if refusal == Refusal::Expired
             && let CallRequest::Change { id, .. } = &mut call.request
             && let Some(expired) = id.take()
         {

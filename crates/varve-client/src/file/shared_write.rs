@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use varve_proto::{
     ChangeOutput, DataChange, DataCopy, DataState, Errno, FileHold, MonotonicTime, ObjectRange,
-    WriteSummary,
+    Sharing, WriteSummary,
 };
 
 use super::open_file::{LeasePurpose, OpenFile};
@@ -17,6 +17,9 @@ use super::state::{Abandonment, AccessMode, SharedCommit};
 use super::stripe::StripeIo;
 use crate::data_engine::{ObjectWrite, PendingWrite, split_into_units};
 use crate::{Cause, Client, Error};
+
+/// The pause of a write whose range an append has not written yet.
+const RESERVATION_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(20);
 
 /// One call's write, over all its attempts.
 pub(super) struct SharedWrite<'a> {
@@ -46,7 +49,7 @@ impl Drop for SharedWrite<'_> {
 }
 
 impl<'a> SharedWrite<'a> {
-    pub(super) fn new(file: &'a Arc<OpenFile>, client: &'a Client, bytes: &[u8]) -> Self {
+    fn new(file: &'a Arc<OpenFile>, client: &'a Client, bytes: &[u8]) -> Self {
         Self {
             file,
             client,
@@ -60,14 +63,54 @@ impl<'a> SharedWrite<'a> {
     }
 
     pub(super) async fn write_at(
-        mut self,
+        file: &'a Arc<OpenFile>,
+        client: &'a Client,
         mut data: Arc<DataState>,
         offset: u64,
+        bytes: &[u8],
     ) -> Result<(), Error> {
-        while !self.try_write(&data, offset).await? {
-            data = self.regain_sharing().await?;
+        // This guard outlives `write`, so that the next append sees its abandonment.
+        let mut order = None;
+        let mut write = Self::new(file, client, bytes);
+        loop {
+            if data.sharing == Sharing::SharedAppend && order.is_none() {
+                order = Some(file.append_order.lock().await);
+                data = match file.gain_write_access(client, write.deadline).await? {
+                    (AccessMode::Shared, data) => data,
+                    _ => write.regain_sharing().await?,
+                };
+            }
+            if write.reserve_range(&data, offset).await? && write.try_write(&data, offset).await? {
+                return Ok(());
+            }
+            data = write.regain_sharing().await?;
         }
-        Ok(())
+    }
+
+    /// Keeps appends out of the write's range. Returns false if that must be repeated.
+    async fn reserve_range(&mut self, data: &DataState, start: u64) -> Result<bool, Error> {
+        if data.sharing != Sharing::SharedAppend {
+            return Ok(true);
+        }
+        let service = &self.file.service;
+        let (sequence, end) = (service.allocate_sequence(), start + self.bytes.len() as u64);
+        self.abandonment.append_sequence = sequence;
+        let change = DataChange::ReserveWrite {
+            holder: service.holder,
+            epoch: data.epoch,
+            sequence,
+            start,
+            end,
+        };
+        match self.file.change_data(self.client, change).await {
+            Ok(_) => return Ok(true),
+            Err(error) if error == Errno::EBUSY => {
+                service.engine.sleep(RESERVATION_RETRY_DELAY).await
+            }
+            Err(error) if error == Errno::ESTALE => {}
+            Err(error) => return Err(error),
+        }
+        self.file.get_home(self.client).check_deadline(self.deadline).map(|()| false)
     }
 
     /// Returns a current state in which the file is write-shared. Under an exclusive lease, the

@@ -131,7 +131,7 @@ impl OpenFile {
                     self.write_exclusive(client, &data, offset, bytes).await?
                 }
                 (AccessMode::Shared, Some(offset)) => {
-                    let write = SharedWrite::new(self, client, bytes).write_at(data, offset);
+                    let write = SharedWrite::write_at(self, client, data, offset, bytes);
                     Box::pin(write).await.map_err(Error::into_outcome_unknown)?;
                     Some(offset)
                 }

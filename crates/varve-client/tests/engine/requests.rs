@@ -295,3 +295,40 @@ fn replies_that_waited_for_a_slow_peer_do_not_lengthen_the_frame_delay() {
     harness.advance_milliseconds(2);
     harness.expect_change(2);
 }
+
+#[test]
+fn session_in_which_a_prepared_request_has_expired_is_replaced() {
+    let mut harness = Harness::new();
+    let prepare_request = |harness: &mut Harness| {
+        let client = harness.client.clone();
+        let mut task =
+            Task::start_task(async move { client.prepare_request(create_unlink(2)).await });
+        harness.run_driver();
+        assert!(task.is_finished());
+        task.take_output().unwrap()
+    };
+    let (request, client) = (prepare_request(&mut harness), harness.client.clone());
+    let task = Task::start_task(async move { client.submit_request(&request).await });
+    let (tag, id) = harness.expect_change(2);
+    harness.send_reply(2, &ShardMessage::Refused { tag, refusal: Refusal::Expired });
+    assert!(matches!(task.take_output(), Err(Error::Expired { .. })));
+
+    let (request, client) = (prepare_request(&mut harness), harness.client.clone());
+    let _task = Task::start_task(async move { client.submit_request(&request).await });
+    assert_ne!(harness.expect_change(2).1.session, id.session);
+}
+
+#[test]
+fn renewal_of_holds_overtakes_queued_changes() {
+    let mut harness = Harness::new();
+    let _first = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    let _queued = [0; 3].map(|_| harness.start_change(create_unlink(2)));
+    let client = harness.client.clone();
+    let query =
+        Query::RenewOpenLeases { shard: ShardId(2), holder: ClientId(1), inodes: Vec::new() };
+    let _renewal = Task::start_task(async move { client.query(query).await });
+    harness.advance_milliseconds(50);
+    let messages = harness.take_messages(2);
+    assert!(matches!(messages[..], [Received::Query { .. }, _, _, _]), "{messages:?}");
+}

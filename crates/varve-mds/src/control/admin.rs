@@ -8,11 +8,9 @@ use varve_proto::codec::{decode_value, encode_value};
 
 use super::Control;
 use super::maintenance::Maintenance;
-use super::shard::{POLL_INTERVAL, ShardHandle};
+use super::shard::{POLL_INTERVAL, ShardHandle, Unavailable};
 use crate::inbox::Event;
 use crate::report::Report;
-
-const STOPPING_MESSAGE: &str = "the server is stopping";
 
 impl Control {
     pub(super) async fn serve_administrator(&self, mut connection: Connection) {
@@ -22,6 +20,10 @@ impl Control {
                 Ok(request) => self.answer_request(request, &mut maintenance).await,
                 Err(error) => Err(error.into()),
             };
+            // The end of the connection tells the administrator that the error is temporary.
+            if response.as_ref().is_err_and(|error| error.is::<Unavailable>()) {
+                break;
+            }
             let response =
                 response.unwrap_or_else(|error| AdminResponse::Failed(format!("{error:#}")));
             if connection.write_frame(&encode_value(&response)).await.is_err() {
@@ -39,13 +41,13 @@ impl Control {
                 let _ = reply.send(call(host));
             }))
         });
-        reply.await.context(STOPPING_MESSAGE)
+        reply.await.context(Unavailable::Stopping)
     }
 
     /// Returns the running shards, and the report that lacks them.
     async fn list_shards(&self) -> Result<(Vec<ShardHandle>, Report)> {
         let reply = self.inbox.request_reply(Event::GetReport).await;
-        let (shards, report) = reply.context(STOPPING_MESSAGE)?;
+        let (shards, report) = reply.context(Unavailable::Stopping)?;
         let create_handle = |led| ShardHandle { inbox: self.inbox.clone(), led };
         Ok((shards.into_iter().map(create_handle).collect(), report))
     }
@@ -101,7 +103,7 @@ impl Control {
                 );
                 tracing::warn!(?faults, "injecting faults");
                 let reply = self.inbox.request_reply(|reply| Event::SetFaults(faults, reply));
-                reply.await.context(STOPPING_MESSAGE)?;
+                reply.await.context(Unavailable::Stopping)?;
                 Ok(AdminResponse::Done)
             }
             AdminRequest::SetClosed(is_closed) => {

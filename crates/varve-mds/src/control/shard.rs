@@ -12,6 +12,15 @@ use crate::inbox::{Event, Inbox, LedShard};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+/// The cause of a call's failure that a restart or another leader ends.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Unavailable {
+    #[error("the server is stopping")]
+    Stopping,
+    #[error("the server has stopped leading shard {0}")]
+    NotLeading(ShardId),
+}
+
 /// Its calls fail once this server has stopped leading the shard, even if it leads it again.
 #[derive(Clone)]
 pub struct ShardHandle {
@@ -42,7 +51,7 @@ impl ShardHandle {
             let _ = sender.send(call(server));
         });
         let shard = self.led.leadership.shard;
-        receiver.await.with_context(|| format!("the server has stopped leading shard {shard}"))
+        receiver.await.context(Unavailable::NotLeading(shard))
     }
 
     pub(super) async fn wait_until(

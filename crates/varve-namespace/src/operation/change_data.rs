@@ -1,5 +1,7 @@
 //! Changes to a regular file's sharing, size, layout and epoch, and its reclamation.
 
+use std::ops::Range;
+
 use varve_proto::{
     Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataEpoch, DataLayout, DataState,
     Errno, FileGeneration, FileHandle, FileHold, FileIntent, FileKind, FileState, FileUse, InodeId,
@@ -301,6 +303,9 @@ impl FileUpdate<'_> {
             DataChange::ReserveAppend { holder, epoch, sequence, length } => {
                 return self.reserve_append(holder, epoch, sequence, length);
             }
+            DataChange::ReserveWrite { holder, epoch, sequence, start, end } => {
+                self.reserve_write(holder, epoch, sequence, start..end)?
+            }
             DataChange::ClaimMapping { holder } => self.claim_mapping(holder)?,
             DataChange::ReleaseMapping { holder } => {
                 self.data.mapping_holder.take_if(|it| *it == holder);
@@ -524,12 +529,9 @@ impl FileUpdate<'_> {
         sequence: u64,
         length: u64,
     ) -> Result<ChangeOutput, Errno> {
+        self.check_reservation(holder, epoch, sequence)?;
         let data = &mut *self.data;
-        let is_delayed_copy =
-            data.pending_appends.iter().any(|it| it.holder == holder && it.sequence >= sequence);
-        if epoch != data.epoch || data.barrier.is_some() || is_delayed_copy {
-            return Err(Errno::ESTALE);
-        } else if data.sharing == Sharing::Shared {
+        if data.sharing == Sharing::Shared {
             // The barrier commits the size, and makes all clients learn of the appends.
             data.set_sharing(Sharing::SharedAppend);
             data.raise_barrier(Barrier::KeepsWriteTimes);
@@ -543,6 +545,45 @@ impl FileUpdate<'_> {
         data.pending_appends.push(PendingAppend { holder, sequence, start });
         self.open_leases.renew_appends(self.id, holder);
         Ok(ChangeOutput::AppendReserved { offset: start })
+    }
+
+    fn check_reservation(
+        &self,
+        holder: ClientId,
+        epoch: DataEpoch,
+        sequence: u64,
+    ) -> Result<(), Errno> {
+        let data = &*self.data;
+        let is_delayed_copy =
+            data.pending_appends.iter().any(|it| it.holder == holder && it.sequence >= sequence);
+        let is_stale = epoch != data.epoch || data.barrier.is_some() || is_delayed_copy;
+        if is_stale { Err(Errno::ESTALE) } else { Ok(()) }
+    }
+
+    fn reserve_write(
+        &mut self,
+        holder: ClientId,
+        epoch: DataEpoch,
+        sequence: u64,
+        range: Range<u64>,
+    ) -> Result<(), Errno> {
+        self.check_reservation(holder, epoch, sequence)?;
+        let data = &mut *self.data;
+        if data.sharing != Sharing::SharedAppend {
+            return Err(Errno::ESTALE);
+        }
+        data.pending_appends.retain(|append| append.holder != holder);
+        if range.start < data.reserved_size
+            && data.pending_appends.iter().any(|it| it.start < range.end)
+        {
+            return Err(Errno::EBUSY);
+        } else if range.end > self.inode.size {
+            data.reserved_size = data.reserved_size.max(check_size(range.end)?);
+            let start = range.start.max(self.inode.size);
+            data.pending_appends.push(PendingAppend { holder, sequence, start });
+            self.open_leases.renew_appends(self.id, holder);
+        }
+        Ok(())
     }
 
     fn claim_mapping(&mut self, holder: ClientId) -> Result<(), Errno> {

@@ -293,3 +293,20 @@ fn read_beside_appends_returns_an_extending_write_whole() {
     let bytes = cluster.run_task(1, async move |_| reader.read_at(8, 100).await.unwrap());
     assert_eq!(bytes, b"PPPP"[..]);
 }
+
+#[test]
+fn delayed_append_does_not_replace_a_write_at_the_end_of_the_file() {
+    let (mut cluster, files) = open_shared_file();
+    for index in [0, 1, 0, 1] {
+        let file = files[index].clone();
+        cluster.run_task(index, async move |_| file.append(b".").await.unwrap());
+    }
+    let (source, destination) = (Machine::Client(0), Machine::DataServer(DataServerId(0)));
+    cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: MILLISECOND * 200 });
+    let [appender, writer] = files.clone();
+    let append = cluster.spawn_task(0, async move |_| appender.append(b"A").await.unwrap());
+    cluster.run_for(MILLISECOND * 50);
+    cluster.run_task(1, async move |_| writer.write_at(9, b"B").await.unwrap());
+    assert_eq!(cluster.finish_task(&append), 9);
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first....B");
+}
