@@ -1,6 +1,7 @@
 //! The work that a shard queues: deleting objects, confirming epochs, and ending the
 //! write-sharing of idle files.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -36,10 +37,11 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_millis(5);
 pub async fn run_reclaim_worker(
     client: &Client,
     shard: &impl ShardAccess,
-) -> Result<std::convert::Infallible, Error> {
+) -> Result<Infallible, Error> {
     let service = client.get_data_service()?;
     let engine = &service.engine;
     let mut cursor = None;
+    let mut remaining_files = Vec::new();
     let mut settings = DataSettings::default();
     loop {
         let mut entries = shard.scan_queue(cursor, MAX_PASS_ENTRY_COUNT).unwrap_or_else(|error| {
@@ -48,7 +50,11 @@ pub async fn run_reclaim_worker(
         });
         // Entries that wait for a dead server must not hide the ones after them.
         cursor = entries.get(MAX_PASS_ENTRY_COUNT - 1).map(|(inode, _)| *inode);
-        wait_for_hold_term(engine, shard).await;
+        tokio::select! {
+            biased;
+            () = wait_for_hold_term(engine, shard) => {}
+            never = repeat_deletions(client, engine, std::mem::take(&mut remaining_files)) => match never {},
+        }
         settings = fetch_settings(engine, &settings).await;
         entries.retain(|(_, reason)| *reason != QueueReason::RemovedCopy);
         let batch_count = entries.len().div_ceil(BATCH_FILE_COUNT).max(1) as u32;
@@ -60,11 +66,13 @@ pub async fn run_reclaim_worker(
             };
             let homes =
                 select_inodes(false).into_iter().map(|inode| FileHome { client, service, inode });
-            futures::join!(
+            let (files, ..) = futures::join!(
                 reclaim_files(client, engine, shard, &settings, select_inodes(true)),
                 join_all(Vec::from_iter(homes.map(settle_writes))),
                 engine.sleep(interval),
             );
+            remaining_files
+                .extend(files.into_iter().take(BATCH_FILE_COUNT - remaining_files.len()));
         }
     }
 }
@@ -87,6 +95,20 @@ async fn wait_for_hold_term(engine: &DataEngine, shard: &impl ShardAccess) {
     }
 }
 
+/// Repeats the deletion of the objects of closed `files`, which needs no shard. A data server that
+/// has crashed during a deletion counts that object as damaged until then.
+async fn repeat_deletions(
+    client: &Client,
+    engine: &DataEngine,
+    mut files: Vec<(InodeId, Vec<CopyId>)>,
+) -> Infallible {
+    loop {
+        engine.sleep(engine.get_driver().get_hold_term() / 2).await;
+        let deleted_inodes = delete_objects(engine, &files, client.compute_deadline()).await;
+        files.retain(|(inode, _)| !deleted_inodes.contains(inode));
+    }
+}
+
 async fn settle_writes(home: FileHome<'_>) -> Option<()> {
     let data = home.get_state().await.ok()?.data?;
     if data.sharing.is_shared() {
@@ -98,13 +120,14 @@ async fn settle_writes(home: FileHome<'_>) -> Option<()> {
     Some(())
 }
 
+/// Returns the closed files that still have objects.
 async fn reclaim_files(
     client: &Client,
     engine: &DataEngine,
     shard: &impl ShardAccess,
     settings: &DataSettings,
     inodes: Vec<InodeId>,
-) {
+) -> Vec<(InodeId, Vec<CopyId>)> {
     let mut files = Vec::new();
     for (inode, data) in apply_step(engine, shard, ReclaimStep::Begin, inodes).await {
         let mut copies = list_object_ids(&data);
@@ -112,7 +135,9 @@ async fn reclaim_files(
         files.push((inode, copies));
     }
     let deleted_inodes = delete_objects(engine, &files, client.compute_deadline()).await;
+    files.retain(|(inode, _)| !deleted_inodes.contains(inode));
     apply_step(engine, shard, ReclaimStep::Finish, deleted_inodes).await;
+    files
 }
 
 /// Returns the closed files.
