@@ -33,12 +33,6 @@ impl ObjectFiles {
     pub(crate) fn open_directory(directory: PathBuf) -> anyhow::Result<Self> {
         let open_bucket = |bucket_index| {
             let path = get_bucket_path(&directory, bucket_index);
-            // Its objects then count as missing, and are rebuilt from their other copies.
-            if !path.try_exists()? {
-                tracing::error!(?path, "a directory of objects is missing");
-                fs::create_dir(&path).with_context(|| format!("cannot create {path:?}"))?;
-                sync_directory(&directory)?;
-            }
             File::open(&path).with_context(|| format!("cannot open {path:?}"))
         };
         let buckets = (0..OBJECT_BUCKET_COUNT).map(open_bucket).collect::<Result<_, _>>()?;

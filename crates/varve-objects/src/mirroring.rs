@@ -282,8 +282,13 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         Ok(DataOutput::Written { status, stamps, grant })
     }
 
-    /// See [`varve_proto::DataRequest::RestoreUnit`].
-    pub(crate) fn restore_blocks(self, image: &UnitImage, payload: &Bytes) -> Result<(), Failure> {
+    /// See [`varve_proto::DataRequest::RestoreUnit`], or with `is_stale` `RestoreFromStaleUnit`.
+    pub(crate) fn restore_blocks(
+        self,
+        image: &UnitImage,
+        payload: &Bytes,
+        is_stale: bool,
+    ) -> Result<(), Failure> {
         let Self { mut object, index, row } = self;
         let mut blocks = read_unit(&mut object, index, &row)?;
         let mut payload = Payload::new(&image.ranges, payload, image.checksum);
@@ -292,7 +297,8 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
             for (block, bytes) in (offset / BLOCK_BYTES..).zip(bytes.chunks(BLOCK_BYTES as usize)) {
                 if blocks.is_bad(block)
                     && (image.stamp == row.stamp
-                        || Checksum::from_block(bytes) == row.checksums.get_checksum(block))
+                        || (is_stale
+                            && Checksum::from_block(bytes) == row.checksums.get_checksum(block)))
                 {
                     restored_blocks.push(block);
                 }

@@ -128,6 +128,7 @@ impl<D: Disk> Store<D> {
             | DataRequest::VerifyUnit { object, .. }
             | DataRequest::ReplaceUnit { object, .. }
             | DataRequest::RestoreUnit { object, .. }
+            | DataRequest::RestoreFromStaleUnit { object, .. }
             | DataRequest::ListUnits { object, .. }
             | DataRequest::DeleteCopy { object } => {
                 self.database.index.get_object_position(object.id)
@@ -342,8 +343,11 @@ impl<D: Disk> Store<D> {
                 let target = lock_unit(object, unit.index, Access::Exclusive)?;
                 target.replace_contents(unit, payload, source, Some((holder, reserved)))?
             }
-            DataRequest::RestoreUnit { ref object, ref unit } => {
-                lock_unit(object, unit.index, Access::Exclusive)?.restore_blocks(unit, payload)?;
+            DataRequest::RestoreUnit { ref object, ref unit }
+            | DataRequest::RestoreFromStaleUnit { ref object, ref unit } => {
+                let is_stale = matches!(request, DataRequest::RestoreFromStaleUnit { .. });
+                lock_unit(object, unit.index, Access::Exclusive)?
+                    .restore_blocks(unit, payload, is_stale)?;
                 DataOutput::Done
             }
             DataRequest::ListUnits { ref object, first_unit_index } => {

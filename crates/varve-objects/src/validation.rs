@@ -46,9 +46,9 @@ pub(crate) fn validate_request(
         DataRequest::ReplaceUnit {
             unit: UnitImage { bad_block_offset: Some(offset), .. }, ..
         } => Err(DataError::Failed(format!("the replacement has a bad block at offset {offset}"))),
-        DataRequest::ReplaceUnit { unit, .. } | DataRequest::RestoreUnit { unit, .. } => {
-            check_image(unit, payload_bytes)
-        }
+        DataRequest::ReplaceUnit { unit, .. }
+        | DataRequest::RestoreUnit { unit, .. }
+        | DataRequest::RestoreFromStaleUnit { unit, .. } => check_image(unit, payload_bytes),
         DataRequest::Delete { objects } => {
             check_limit("object count", objects.len(), MAX_LISTED_OBJECT_COUNT)
         }

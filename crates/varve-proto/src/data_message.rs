@@ -149,9 +149,11 @@ pub enum DataRequest {
     ReplaceUnit { object: ObjectReference, unit: UnitImage, source: ObjectStatus, reserved: Space },
     /// Like `ReadUnit`, for a joining or removed copy. It checks and changes no epoch.
     ReadStaleUnit { id: ObjectId, unit_index: u64 },
-    /// Rewrites the bad blocks that `unit` contains, if the stamps or the blocks' checksums are
-    /// equal. Returns `Done` if the unit is intact afterwards.
+    /// Rewrites the bad blocks that `unit` contains, if the stamps are equal. Returns `Done` if the
+    /// unit is intact afterwards.
     RestoreUnit { object: ObjectReference, unit: UnitImage },
+    /// Like `RestoreUnit`, but also takes a block of another stamp that has the expected checksum.
+    RestoreFromStaleUnit { object: ObjectReference, unit: UnitImage },
     /// Returns `Units`.
     ListUnits { object: ObjectReference, first_unit_index: u64 },
     /// Removes the objects of reclaimed files durably. Returns `Done`.

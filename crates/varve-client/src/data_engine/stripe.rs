@@ -468,7 +468,7 @@ impl<'a> StripeAccess<'a> {
                 _ => continue,
             };
             let object = self.0.locate_in_any_incarnation(index);
-            let request = DataRequest::RestoreUnit { object, unit };
+            let request = DataRequest::RestoreFromStaleUnit { object, unit };
             match self.0.send_request(index, &request, &[payload]).await? {
                 Err(DataError::DamagedObject { .. }) => {}
                 reply => return self.0.check_reply(index, reply).map(|_| true),

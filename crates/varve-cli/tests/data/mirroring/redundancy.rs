@@ -137,13 +137,13 @@ async fn damaged_settings_of_one_server_do_not_spread() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn server_starts_without_its_incarnations_and_a_bucket_and_is_repaired() {
+async fn server_starts_without_its_incarnations_and_is_repaired() {
     let cluster = start_mirrored_cluster(2, 600);
     let (client, contents) = (connect_client(&cluster).await, generate_bytes(1, 3 * MIB));
     write_file(&client, "/file", &contents).await.unwrap();
     cluster.stop_server(get_data_server(0)).unwrap();
     fs::remove_file(cluster.get_server_directory(get_data_server(0)).join("incarnations")).unwrap();
-    fs::remove_dir_all(list_server_objects(&cluster, 0)[0].parent().unwrap()).unwrap();
+    fs::remove_file(&list_server_objects(&cluster, 0)[0]).unwrap();
     cluster.start_all().unwrap();
     let is_refilled = async || sum_object_bytes(&cluster, 0) == contents.len() as u64;
     wait_until("the objects are rebuilt", is_refilled).await;
