@@ -375,6 +375,7 @@ impl DataServerMachine {
                         | DataRequest::DeleteCopy { .. }
                         | DataRequest::ReplaceUnit { .. }
                         | DataRequest::RestoreUnit { .. }
+                        | DataRequest::RestoreFromStaleUnit { .. }
                 );
                 if is_repair_request && std::mem::take(&mut self.crashes_after_repair_request) {
                     record_mark("data_server_crashed_after_a_repair_request");

@@ -251,6 +251,8 @@ impl Caller {
     ) -> Option<FileOperation> {
         let poll_limit = self.draw_poll_limit();
         let OpenFile { file, handle, .. } = self.open_file.as_ref().expect("a file is open");
+        // A stat uses `client`, and is judged by the timeout of `handle`.
+        let client = &client.with_timeout(client.get_timeout().filter(|_| handle.has_timeout));
         let index = self.history.start_call(*handle, operation.clone());
         let record_time = |time| self.history.record_modify_time(handle.inode, index, time);
         let result =
