@@ -5,6 +5,7 @@ use varve_proto::{Change, Credentials, RequestId};
 
 use crate::engine::{CallRequest, CallResponse};
 use crate::file::finish_attribute_change;
+use crate::file::set_id_bits::end_lease_for_set_id;
 use crate::proxy::request_authority::remove_signature;
 use crate::{Changed, Client, Error};
 
@@ -54,13 +55,15 @@ impl Client {
     /// shard had applied no submission when it refused this one.
     pub async fn submit_request(&self, request: &Request) -> Result<Changed, Error> {
         self.check_cluster(request)?;
-        if let Change::SetAttributes { node, .. } = request.change
+        if let Change::SetAttributes { node, changes } = request.change
             && let Ok(service) = self.get_data_service()
         {
             // A later commit of this client's writes would overwrite the time or the mode.
             Box::pin(service.sync_file(self, node.get_inode()))
                 .await
                 .map_err(Error::into_outcome_unknown)?;
+            let result = end_lease_for_set_id(self, node, changes, self.compute_deadline()).await;
+            result.map_err(Error::into_outcome_unknown)?;
         }
         let call = CallRequest::Submit { change: request.change.clone(), id: request.id };
         // A mount verifies the signature and then removes it.
@@ -72,8 +75,8 @@ impl Client {
             .run_change_call(call, self.compute_deadline(), CallResponse::into_changed)
             .await?;
         match request.change {
-            Change::SetAttributes { node, .. } => {
-                finish_attribute_change(self, node, changed).await
+            Change::SetAttributes { node, changes } => {
+                finish_attribute_change(self, node, changes, changed).await
             }
             _ => Ok(changed),
         }

@@ -152,3 +152,45 @@ async fn servers_refuse_a_link_to_a_protected_file_of_another_user() {
     user_client.create("/own", 0).await.unwrap();
     user_client.link("/own", "/link").await.unwrap();
 }
+
+#[test]
+fn buffered_write_clears_no_bit_that_another_mount_sets_afterwards() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let output = mounts.run_race(
+        r#"
+other = os.open(SECOND, os.O_PATH)
+os.chmod(".", 0o777)
+become_user()
+descriptor = os.open("tool", os.O_WRONLY | os.O_CREAT, 0o644)
+os.write(descriptor, b"contents")
+os.chmod("tool", 0o2775, dir_fd=other)
+os.close(descriptor)
+print(oct(os.stat("tool", dir_fd=other).st_mode & 0o7777))
+"#,
+    );
+    assert_eq!(output, "0o2775\n");
+}
+
+#[test]
+fn unprivileged_write_clears_setuid_before_it_returns() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_race(
+        r#"
+other = os.open(SECOND, os.O_PATH)
+os.chmod(".", 0o777)
+inherited = os.open("inherited", os.O_WRONLY | os.O_CREAT, 0o4755)
+os.write(inherited, b"by root")
+become_user()
+created = os.open("created", os.O_WRONLY | os.O_CREAT, 0o4755)
+descriptors = {"inherited": inherited, "created": created}
+for name, directory in (("local", None), ("remote", other)):
+    descriptors[name] = os.open(name, os.O_WRONLY | os.O_CREAT, 0o644)
+    os.write(descriptors[name], b"before")
+    os.chmod(name, 0o4755, dir_fd=directory)
+for name, descriptor in descriptors.items():
+    assert os.stat(name, dir_fd=other).st_mode & 0o4000, name
+    os.write(descriptor, b"after")
+    assert not os.stat(name, dir_fd=other).st_mode & 0o4000, name
+"#,
+    );
+}

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use varve_proto::{
     AttributeChanges, Attributes, Change, ChangeOutput, ContentState, DataChange, DataState, Errno,
-    FileIntent, FileState, FileUse, MODE_SETGID, MODE_SETUID, MonotonicTime, Node, Query, Sharing,
-    Timestamp,
+    FileIntent, FileState, FileUse, MonotonicTime, Node, Query, Sharing, Timestamp,
 };
 
 use super::home::{FileHome, get_data};
 use super::open_file::OpenFile;
+use super::set_id_bits::end_lease_for_set_id;
 use super::sharing::{complete_barrier, query_file_use, use_file};
 use super::state::{AccessMode, ExclusiveLease};
 use crate::handle::extract_attributes;
@@ -142,17 +142,12 @@ pub(crate) async fn change_attributes(
 ) -> Result<Changed, Error> {
     let inode = node.get_inode();
     let file = client.get_data_service().ok().and_then(|service| service.find_file(inode));
-    if let Some(file) = &file
-        && changes.mode.is_some_and(|mode| mode & (MODE_SETUID | MODE_SETGID) != 0)
-    {
-        // A later commit could clear the new bits.
-        Box::pin(file.wait_for_flush(client)).await.map_err(Error::into_not_applied)?;
-    }
+    end_lease_for_set_id(client, node, changes, deadline).await.map_err(Error::into_not_applied)?;
     let changed = match file.filter(|_| changes.modify_time.is_some()) {
         Some(file) => Box::pin(file.replace_modify_time(client, node, changes, deadline)).await?,
         None => client.change_until(Change::SetAttributes { node, changes }, deadline).await?,
     };
-    finish_attribute_change(client, node, changed).await
+    finish_attribute_change(client, node, changes, changed).await
 }
 
 /// Completes the barrier that a change of the attributes of `node` has raised, if any. A client
@@ -160,8 +155,11 @@ pub(crate) async fn change_attributes(
 pub(crate) async fn finish_attribute_change(
     client: &Client,
     node: Node,
+    changes: AttributeChanges,
     mut changed: Changed,
 ) -> Result<Changed, Error> {
+    let result = end_lease_for_set_id(client, node, changes, client.compute_deadline()).await;
+    result.map_err(Error::into_outcome_unknown)?;
     if changed.output == ChangeOutput::BarrierRaised
         && let Ok(home) = FileHome::new(client, node.get_inode())
     {

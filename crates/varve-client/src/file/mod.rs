@@ -26,6 +26,7 @@ mod reclaim;
 mod repair;
 mod server_choice;
 mod service;
+pub(crate) mod set_id_bits;
 mod shared_write;
 mod sharing;
 mod starvation;

@@ -171,6 +171,9 @@ pub(crate) async fn create_file(
         let mut state = file.shared.state.lock();
         if state.get_lease().is_none() && !state.cache.has_ever_expired() {
             state.accept_lease(FileGeneration(0));
+            if super::set_id_bits::has_set_id_bit(created.permissions.mode) {
+                state.record_set_id_bits();
+            }
         }
         if options.read && state.mapping.start_claim() {
             state.mapping.finish_claim(true);

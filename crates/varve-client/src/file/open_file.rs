@@ -232,7 +232,11 @@ impl OpenFile {
         };
         match self.change_data(client, change).await {
             Ok(ChangeOutput::Leased { generation }) => {
-                lock_granted_state(generation).accept_lease(generation);
+                let mut state = lock_granted_state(generation);
+                state.accept_lease(generation);
+                if client.get_effective_credentials().keeps_privilege_bits() {
+                    state.record_set_id_bits();
+                }
             }
             Ok(ChangeOutput::LeasedForMove { generation }) => {
                 let (caller, usage) = (&client.credentials, &self.service.buffer_usage);

@@ -93,7 +93,7 @@ impl DataService {
     }
 
     /// Returns whether the lease of `generation` has ended.
-    async fn return_lease(
+    pub(super) async fn return_lease(
         &self,
         client: &Client,
         inode: InodeId,

@@ -260,6 +260,22 @@ impl State {
         }
     }
 
+    /// Call this after `accept_lease`, if the grant may have left a setuid or setgid bit in place.
+    pub(super) fn record_set_id_bits(&mut self) {
+        self.lease.iter_mut().for_each(|lease| lease.may_have_set_id_bits = true);
+    }
+
+    /// Precedes a write by `client`. One that clears such a bit must be committed before it returns.
+    pub(super) fn order_set_id_clearing(&mut self, client: &crate::Client) {
+        if let Some(lease) = self.lease.as_mut().filter(|lease| lease.may_have_set_id_bits)
+            && (self.flush_queue.has_unprivileged_writer()
+                || !client.get_effective_credentials().keeps_privilege_bits())
+        {
+            lease.may_have_set_id_bits = false;
+            lease.require_write_through();
+        }
+    }
+
     pub(super) fn release_lease(&mut self) {
         self.lease.iter_mut().for_each(ExclusiveLease::start_release);
     }

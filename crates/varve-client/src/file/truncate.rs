@@ -171,6 +171,9 @@ impl OpenFile {
             if let Some(hold) = state.page_hold.as_mut().filter(|hold| hold.is_truncating) {
                 hold.generation = generation;
             }
+            if client.get_effective_credentials().keeps_privilege_bits() {
+                state.record_set_id_bits();
+            }
             self.request_flush(&mut state);
         }
         result

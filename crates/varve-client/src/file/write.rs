@@ -35,6 +35,7 @@ impl OpenFile {
         let Some(mut state) = lock_if_writable() else { return Ok(None) };
         let offset = offset.unwrap_or_else(|| state.get_size());
         check_range(offset, data.len())?;
+        state.order_set_id_clearing(client);
         if !state.try_reserve_space(&self.service.engine, offset..offset + data.len() as u64) {
             return Ok(None);
         }

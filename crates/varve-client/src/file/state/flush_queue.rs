@@ -95,6 +95,10 @@ impl FlushQueue {
         }
     }
 
+    pub(super) fn has_unprivileged_writer(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| !writer.keeps_privilege_bits())
+    }
+
     /// Adds `commit` to the next `CommitShared`, and returns the result of that.
     pub(crate) fn add_shared_write(
         &mut self,

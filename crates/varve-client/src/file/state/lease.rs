@@ -33,6 +33,8 @@ pub(crate) struct ExclusiveLease {
     write_through_error: Option<Arc<OnceLock<Error>>>,
     /// The next write gets no reservation.
     requires_write_through: bool,
+    /// Neither the grant nor a commit has cleared the setuid and setgid bits that the file may have.
+    pub(crate) may_have_set_id_bits: bool,
     /// The lease serves only to move inline contents to the data servers.
     is_for_move: bool,
 }
@@ -47,6 +49,7 @@ impl ExclusiveLease {
             batch: None,
             write_through_error: None,
             requires_write_through: false,
+            may_have_set_id_bits: false,
             is_for_move: false,
         }
     }

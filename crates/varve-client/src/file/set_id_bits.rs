@@ -1,0 +1,59 @@
+//! Orders a change that sets the setuid or setgid bit with the writes that clear it.
+//!
+//! The home clears the bits when an unprivileged writer acquires the exclusive lease, and at each of
+//! its commits. So no lease may span such a change: an earlier write would clear the bits afterwards,
+//! and a later one only at its commit.
+
+use varve_proto::{
+    AttributeChanges, Errno, FileIntent, FileKind, MODE_SETGID, MODE_SETUID, MonotonicTime, Node,
+    Sharing,
+};
+
+use super::flush::RETRY_DELAY;
+use super::home::FileHome;
+use super::sharing::query_file_use;
+use crate::{Client, Error};
+
+pub(super) fn has_set_id_bit(mode: u16) -> bool {
+    mode & (MODE_SETUID | MODE_SETGID) != 0
+}
+
+/// Ends the exclusive lease on `node`, if `changes` set such a bit. Call this before and after them.
+pub(crate) async fn end_lease_for_set_id(
+    client: &Client,
+    node: Node,
+    changes: AttributeChanges,
+    deadline: MonotonicTime,
+) -> Result<(), Error> {
+    let is_regular = matches!(node, Node::File(file) if file.kind == FileKind::Regular);
+    let Ok(home) = FileHome::new(client, node.get_inode()) else { return Ok(()) };
+    if !is_regular || !changes.mode.is_some_and(has_set_id_bit) {
+        return Ok(());
+    }
+    match Box::pin(end_exclusive_lease(home, deadline)).await {
+        Err(error) if error == Errno::ENOENT => Ok(()),
+        result => result,
+    }
+}
+
+async fn end_exclusive_lease(home: FileHome<'_>, deadline: MonotonicTime) -> Result<(), Error> {
+    let mut first_generation = None;
+    loop {
+        let Some(data) = home.get_state().await?.data else { return Ok(()) };
+        let Sharing::Exclusive(holder) = data.sharing else { return Ok(()) };
+        match first_generation.replace(data.generation) {
+            Some(generation) if generation != data.generation => return Ok(()),
+            Some(_) => {
+                home.check_deadline(deadline)?;
+                home.service.engine.sleep(RETRY_DELAY).await;
+            }
+            None => {}
+        }
+        if holder == home.service.holder {
+            home.service.return_lease(home.client, home.inode, data.generation).await;
+        } else if query_file_use(home, FileIntent::Read, true, deadline).await?.is_holder_silent {
+            // Only a writer waits for a silent holder, and evicts it after the hold term.
+            query_file_use(home, FileIntent::Write, true, deadline).await?;
+        }
+    }
+}
