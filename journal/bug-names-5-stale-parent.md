@@ -10,8 +10,10 @@
   `ESTALE` if the mount cannot reach its own mount point. A blocked move pauses other walks, so that the locks become free. The mount
   reads a private directory as its owner. A rename whose operand is an ancestor only in the kernel is repeated with aliases, so that the servers decide.
 - **Found afterwards** by the audit: if a move failed and the kernel forgot its destination, the directory was no longer checked.
+- **Regressions**, found by a second tester: only the mount's own walk could confirm a move, so `..` gave `ESTALE` below a bind mount or a
+  group's directory, or waited for an ancestor's server. Now the caller's next request confirms it too, the mount tries the directory's group,
+  and it walks a copy of the mount if another mount is in the way.
 - **Cost.** A relative path checks one lease for each ancestor. A blocked move pauses the node's path walks for up to 0.5 s in every 2 s.
-- **Limit.** A mount that leaves all permission checks to the servers gets no request before `..`.
-- **Tests.** In `crates/varve-cli/tests/mount/moved_directories.rs`: `parent_is_right_while_other_renames_hold_the_kernels_lock`,
-  `parent_is_right_after_a_move_that_other_moves_overtake`, `renames_use_the_true_ancestors_of_a_descriptor` and
-  `parent_follows_a_move_in_a_directory_that_squashed_root_cannot_search`.
+- **Open.** A mount that cannot read kernel stacks does not recognize the request before `..`. A wait in an unrecognized request could
+  hold the lock that the move needs. `parent_is_stale_without_kernel_stacks` in `crates/varve-cli/tests/mount/open_name_bugs.rs` shows it.
+- **Tests.** The `parent_*` tests and `renames_use_the_true_ancestors_of_a_descriptor` in `crates/varve-cli/tests/mount/moved_directories.rs`.

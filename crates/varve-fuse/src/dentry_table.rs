@@ -2,7 +2,7 @@
 //!
 //! The kernel resolves `..`, `getcwd` and a rename's cycle check from its dentries. A directory inode
 //! has one dentry, which a lookup under another name moves, unless a lock is busy. The mount does not
-//! see whether it did, so only a successful lookup by the mount's own thread confirms a position.
+//! see whether it did, so a lookup by the mount's own thread, or the caller's next request, must confirm that.
 //!
 //! A directory can have several node numbers. Lookups from the root return the *primary* one.
 
@@ -258,6 +258,17 @@ impl DentryTable {
         } else if dentry.key != key {
             dentry.version += 1;
             dentry.state = DentryState::Moving;
+        }
+    }
+
+    /// Notes a request on `number` that directly follows a lookup of it at `key`. After a failed move,
+    /// the kernel would have restarted that walk instead.
+    pub(crate) fn record_arrival(&mut self, number: INodeNo, key: &DentryKey) {
+        if let Some(dentry) = self.dentries.get_mut(&number)
+            && dentry.state == DentryState::Moving
+            && dentry.key == *key
+        {
+            dentry.state = DentryState::Detached;
         }
     }
 

@@ -35,7 +35,6 @@ mod reader_pool;
 mod recent_lookup;
 mod relocation;
 mod reply;
-mod running_removals;
 mod session;
 mod socket;
 mod system_call;

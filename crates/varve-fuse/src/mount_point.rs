@@ -25,6 +25,19 @@ pub(crate) fn open_subdirectory(parent: &OwnedFd, name: &Name) -> Result<OwnedFd
     rustix::fs::openat2(parent, name.as_bytes(), WALK_FLAGS, Mode::empty(), resolve_flags)
 }
 
+fn walk_from(root: OwnedFd, names: &[Name], mut end_step: impl FnMut()) -> Result<OwnedFd, Errno> {
+    let (last_name, parent_names) = names.split_last().expect("the root has no dentry");
+    let parent = parent_names
+        .iter()
+        .try_fold(root, |parent, name| open_subdirectory(&parent, name).inspect(|_| end_step()))?;
+    match open_subdirectory(&parent, last_name) {
+        // The lookup has succeeded, and found a mount point.
+        Ok(_) | Err(Errno::XDEV) => end_step(),
+        Err(errno) => return Err(errno),
+    }
+    Ok(parent)
+}
+
 /// Holds no descriptor, which would make `umount` fail with `EBUSY`.
 #[derive(Clone)]
 pub(crate) struct MountPoint {
@@ -79,16 +92,11 @@ impl MountPoint {
         if read_device(&root, Path::new(""))? != self.device {
             return Err(Errno::XDEV);
         }
-        let (last_name, parent_names) = names.split_last().expect("the root has no dentry");
-        let parent = parent_names.iter().try_fold(root, |parent, name| {
-            open_subdirectory(&parent, name).inspect(|_| end_step())
-        })?;
-        match open_subdirectory(&parent, last_name) {
-            // The lookup has succeeded, and found a mount point.
-            Ok(_) | Err(Errno::XDEV) => end_step(),
-            Err(errno) => return Err(errno),
+        match walk_from(root, names, &mut end_step) {
+            // A copy of the mount has no other mounts on its directories.
+            Err(Errno::XDEV) => walk_from(self.clone_mount()?, names, end_step),
+            result => result,
         }
-        Ok(parent)
     }
 
     /// Returns the working directories in the mount, also those below its bind mounts.

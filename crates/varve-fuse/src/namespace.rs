@@ -32,7 +32,6 @@ use crate::mount_point::MountPoint;
 use crate::prefetch::Prefetcher;
 use crate::recent_lookup::{RecentInode, RecentLookups, ThreadRecord};
 use crate::relocation::Relocator;
-use crate::running_removals::RunningRemovals;
 
 /// The execute bits of owner, group and others.
 const MODE_EXECUTE_ALL: u16 = 0o111;
@@ -54,7 +53,6 @@ pub struct Namespace {
     classifier: Arc<dyn CallClassifier>,
     inodes: Arc<Mutex<InodeTable>>,
     recent_lookups: Mutex<RecentLookups>,
-    removals: RunningRemovals,
     pub(crate) prefetcher: Prefetcher,
     /// Set once the file system is mounted.
     relocator: OnceLock<Arc<Relocator>>,
@@ -75,7 +73,6 @@ impl Namespace {
             classifier,
             inodes,
             recent_lookups: Mutex::default(),
-            removals: RunningRemovals::default(),
             relocator: OnceLock::new(),
             protects_dentries: AtomicBool::new(false),
         }
@@ -360,7 +357,7 @@ impl Namespace {
                 && client.get_permissions_of(Node::Directory(parent)).await.is_ok();
             return Err(if has_parent { report_stale_inode(error) } else { error });
         }
-        // The kernel always applies this reply, and decrements its link count at the next removal.
+        // The kernel always applies this reply, so it must not be older than the link.
         let attributes = self.read_changed_attributes(caller, number).await?;
         Ok(self.register_entry(key, attributes.into()))
     }

@@ -18,6 +18,7 @@ mod kernel_size;
 mod leased_pages;
 mod notifier;
 mod page_table;
+mod permission_refresh;
 mod range_set;
 mod recent_sizes;
 mod size_refresh;

@@ -20,6 +20,7 @@ mod locks;
 mod mappings;
 mod moved_directories;
 mod name_races;
+mod open_name_bugs;
 mod parallel_io;
 mod paused_mounts;
 mod permissions;

@@ -224,17 +224,58 @@ fn parent_follows_a_move_in_a_directory_that_squashed_root_cannot_search() {
     let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
     cluster.start_all().unwrap();
     cluster.run_successfully(["mkdir", "--admin", "varve:/project"]);
-    cluster.run_successfully(["chown", "--admin", "1002:1002", "varve:/project"]);
+    cluster.run_successfully(["chown", "--admin", "0:1002", "varve:/project"]);
+    cluster.run_successfully(["chmod", "--admin", "770", "varve:/project"]);
     let output = MountedCluster::mount_cluster(cluster, &[]).run_race(
         r#"
 other = os.open(SECOND, os.O_PATH)
 become_user()
-os.chmod("project", 0o700)
-os.makedirs("project/scratch/run"), os.makedirs("project/archive/marker")
+os.mkdir("project/archive", 0o700)
+os.makedirs("project/scratch/run"), os.mkdir("project/archive/marker")
 os.chdir("project/scratch/run")
 os.rename("project/scratch/run", "project/archive/moved", src_dir_fd=other, dst_dir_fd=other)
 print(*sorted(os.listdir("..")), os.getcwd().removeprefix(FIRST))
 "#,
     );
     assert_eq!(output, "marker moved /project/archive/moved\n");
+}
+
+#[test]
+fn parent_follows_a_move_below_a_bind_mount() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let output = mounts.run_race(
+        r#"
+import subprocess
+os.makedirs("archive/marker"), os.makedirs("scratch/run")
+job = os.open("scratch/run", os.O_RDONLY)
+subprocess.run(["mount", "--bind", "archive", "archive"], check=True)
+try:
+    os.rename(f"{SECOND}/scratch/run", f"{SECOND}/archive/run")
+    print(capture_errno(os.stat, "../marker", dir_fd=job), capture_errno(os.stat, "archive/run/../marker"))
+finally:
+    subprocess.run(["umount", "--lazy", "archive"], check=True)
+"#,
+    );
+    assert_eq!(output, "ok ok\n");
+}
+
+#[test]
+fn parent_of_a_directory_that_a_walk_has_found_needs_no_ancestor() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.cluster.run_successfully(["mkdir", "--servers", "3", "varve:/top"]);
+    for path in ["middle", "middle/old", "middle/old/run", "middle/new"] {
+        mounts.cluster.run_successfully(["mkdir", "--servers", "2", &format!("varve:/top/{path}")]);
+    }
+    let output = mounts.run_race(
+        r#"
+os.stat("top/middle/old/run"), create_file("top/middle/new/marker")
+middle, other = (os.open(f"{root}/top/middle", os.O_RDONLY) for root in (FIRST, SECOND))
+os.rename("old/run", "new/run", src_dir_fd=other, dst_dir_fd=other)
+with pause_servers("mds-3"):
+    # The leases of that server end.
+    time.sleep(1.5)
+    print(Call(lambda: os.stat("new/run/../marker", dir_fd=middle)).wait_for_result())
+"#,
+    );
+    assert_eq!(output, "ok\n");
 }

@@ -132,3 +132,34 @@ print({call.wait_for_result() for call in calls})
     );
     assert_eq!(output, "{'ok'}\n");
 }
+
+#[test]
+fn link_succeeds_while_this_mount_removes_the_links_of_another() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_race(
+        r#"
+create_file("file")
+def link_and_remove(index):
+    os.mkdir(f"index-{index}")
+    root = SECOND if index < 3 else FIRST
+    for _ in iterate_rounds(300):
+        os.link(f"{root}/file", f"{root}/index-{index}/link")
+        os.unlink(f"index-{index}/link")
+run_concurrently(*(lambda index=index: link_and_remove(index) for index in range(5)))
+"#,
+    );
+}
+
+#[test]
+fn rename_of_a_name_onto_itself_succeeds_while_its_type_changes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_race(
+        r#"
+os.mkdir("first"), create_file("second")
+exchange = lambda: exchange_names(f"{SECOND}/first", f"{SECOND}/second")
+with repeat_in_background(exchange, exchange, *[lambda: capture_errno(os.lstat, "first")] * 3):
+    for _ in iterate_rounds(500):
+        os.rename("first", "first")
+"#,
+    );
+}

@@ -194,3 +194,40 @@ for name, descriptor in descriptors.items():
 "#,
     );
 }
+
+#[test]
+fn mode_from_another_mount_applies_while_this_mount_writes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_race(
+        r#"
+create_file("file")
+descriptor = os.open("file", os.O_WRONLY)
+def write_forever():
+    while True:
+        os.pwrite(descriptor, b"x", 0)
+writer = Call(write_forever)
+try:
+    for index in iterate_rounds(100):
+        os.chmod(f"{SECOND}/file", 0o755 if index % 2 else 0o644)
+        # On an overloaded machine, one refresh may time out.
+        assert any(os.access("file", os.X_OK) == bool(index % 2) for _ in range(3)), index
+finally:
+    os.kill(writer.process_id, signal.SIGKILL)
+    writer.wait_for_result()
+"#,
+    );
+}
+
+#[test]
+fn new_owner_can_change_an_open_file_without_a_lookup() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_race(
+        r#"
+create_file("file")
+descriptor = os.open("file", os.O_RDONLY)
+os.chown(f"{SECOND}/file", 1002, 1002)
+become_user()
+wait_until(lambda: capture_errno(os.utime, descriptor, (1, 1)) == "ok")
+"#,
+    );
+}

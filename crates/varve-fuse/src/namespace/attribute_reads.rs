@@ -41,14 +41,13 @@ impl Namespace {
                 Ok(Attributes { contents: ContentState::Provisional, ..attributes })
             }
             (Node::Directory(directory), _) => {
+                if let Some(entry) = entry.as_ref().filter(|entry| entry.number == number) {
+                    self.inodes.lock().dentries.record_arrival(number, &entry.key);
+                }
                 self.prepare_walk(&client, caller, number, entry.is_some()).await?;
                 self.read_directory_attributes(&client, caller, number, directory).await
             }
-            (Node::File(_), _) => {
-                let result = read_attributes(&client, node).await;
-                self.removals.wait_for_decrement(node.get_inode(), caller.thread_id).await;
-                result
-            }
+            (Node::File(_), _) => read_attributes(&client, node).await,
         };
         let attributes = match result {
             Err(error) if error == Errno::ENOENT => {

@@ -2,7 +2,6 @@
 //! the servers apply them to names, which another node may have changed since.
 
 use fuser::INodeNo;
-use tokio::sync::watch;
 use varve_client::Error;
 use varve_proto::{Change, DirectoryHandle, Errno, Node};
 
@@ -41,13 +40,16 @@ impl Namespace {
         })
     }
 
-    fn begin_file_removal(
-        &self,
-        caller: Caller,
-        operand: Option<Operand>,
-    ) -> Option<watch::Sender<()>> {
-        let node = operand.map(|it| it.node).filter(|node| !node.is_directory())?;
-        Some(self.removals.begin_removal(node.get_inode(), caller.thread_id))
+    /// Returns whether the kernel would decrement the link count of a file that keeps other links. That
+    /// count may be stale, and at 0 the kernel fails `link` with `ENOENT`.
+    fn may_lose_link_count(&self, caller: Caller, key: &DentryKey) -> bool {
+        self.with_record(caller, |record| {
+            record.find_entry(key).is_some_and(|entry| {
+                !entry.node.is_directory()
+                    && entry.number.0 == entry.node.get_inode().0
+                    && entry.attributes.is_some_and(|attributes| attributes.link_count > 1)
+            })
+        })
     }
 
     /// Returns the directory that a removal of `operand` must remove. After a success, the kernel
@@ -62,7 +64,7 @@ impl Namespace {
     }
 
     /// Returns the error that makes the kernel repeat the call. Its lookups of `keys` then get aliases
-    /// that nobody else uses, so that it can neither mark a live directory as dead nor find a cycle.
+    /// that nobody else uses, so that what the kernel does to those inodes has no effect.
     pub(super) fn request_retry(&self, caller: Caller, keys: &[&DentryKey]) -> Error {
         let get_entry =
             |key: &&DentryKey| Some((self.get_directory(key.parent).ok()?, key.name.clone()));
@@ -80,9 +82,10 @@ impl Namespace {
     }
 
     pub(crate) async fn unlink_file(&self, caller: Caller, key: DentryKey) -> Result<(), Error> {
+        if self.may_lose_link_count(caller, &key) {
+            return Err(self.request_retry(caller, &[&key]));
+        }
         let client = caller.create_client(&self.client)?;
-        let [operand] = self.find_operands(caller, [&key]);
-        let _removal = self.begin_file_removal(caller, operand);
         client.unlink_at(self.get_directory(key.parent)?, key.name).await?;
         Ok(())
     }
@@ -127,7 +130,9 @@ impl Namespace {
         let (target_parent, target_name) =
             (self.get_directory(target.parent)?, target.name.clone());
         let operands @ [moved, replaced] = self.find_operands(caller, [&source, &target]);
-        let _removal = self.begin_file_removal(caller, replaced);
+        if self.may_lose_link_count(caller, &target) {
+            return Err(self.request_retry(caller, &[&target]));
+        }
         let expected_target = self.find_expected_directory(replaced).filter(|_| !no_replace);
         let change = match expected_target {
             Some(directory) => Change::ReplaceDirectory {

@@ -109,19 +109,18 @@ impl Namespace {
             Box::pin(self.check_rename_ancestors(caller, source, key, cached_number)).await?;
         }
         let result = self.read_entry_as(caller, parent, key, cached_number).await;
-        self.check_repeated_operand(caller, key, result.as_ref().ok().map(|it| it.attributes.node))
-            .await?;
-        let mut contents = result?;
+        let node = result.as_ref().ok().map(|contents| contents.attributes.node);
+        let earlier_attributes = self.find_changed_operand(caller, key, node).await;
+        let mut contents = earlier_attributes.map_or(result, |attributes| Ok(attributes.into()))?;
         let node = contents.attributes.node;
         if !node.is_directory() {
             self.prefetcher.record_file_lookup();
-            self.removals.wait_for_decrement(node.get_inode(), caller.thread_id).await;
         }
         let needs_alias = self.check_rename_operands(caller, source, parent, node).await?
+            || earlier_attributes.is_some()
             // The file's own inode may be in use, so it must not get a placeholder.
             || (contents.is_placeholder && !node.is_directory())
-            // The kernel marks a removed directory as dead, whichever one the servers have removed.
-            || (is_contended && node.is_directory() && !LookupOrigin::read_origin(caller.thread_id).await.is_walk);
+            || (is_contended && !LookupOrigin::read_origin(caller.thread_id).await.is_walk);
         let number = match needs_alias {
             true => self.inodes.lock().add_alias(key.clone(), &mut contents),
             false => self.register_lookup(caller, key, &mut contents).await,

@@ -4,7 +4,7 @@
 
 use fuser::INodeNo;
 use varve_client::Error;
-use varve_proto::{DirectoryHandle, Errno, Node};
+use varve_proto::{Attributes, DirectoryHandle, Errno, Node};
 
 use super::{Namespace, PermissionMode};
 use crate::call_stack::LookupOrigin;
@@ -52,25 +52,21 @@ impl Namespace {
         }
     }
 
-    /// Gives `ESTALE` if `key` is both operands of a rename, and no longer names the source but `node`.
-    pub(super) async fn check_repeated_operand(
+    /// Returns what the caller's previous lookup found, if that was of the operand `key` too, and had
+    /// another type than `node`. If `key` is both source and target, the kernel compares those types.
+    pub(super) async fn find_changed_operand(
         &self,
         caller: Caller,
         key: &DentryKey,
         node: Option<Node>,
-    ) -> Result<(), Error> {
-        let has_changed = self.with_record(caller, |record| {
-            record
-                .get_adjacent_entries()
-                .last()
-                .is_some_and(|it| it.key == *key && Some(it.node) != node)
-        });
-        if !has_changed {
-            return Ok(());
-        }
-        // A new lookup follows a failed revalidation, so a second revalidation is for the target.
-        let origin = LookupOrigin::read_origin(caller.thread_id).await;
-        if origin.is_operand && origin.is_revalidation { Err(Errno::ESTALE.into()) } else { Ok(()) }
+    ) -> Option<Attributes> {
+        let attributes = self.with_record(caller, |record| {
+            let previous = record.get_adjacent_entries().last().filter(|it| it.key == *key)?;
+            previous
+                .attributes
+                .filter(|it| node.is_none_or(|node| node.is_directory() != it.node.is_directory()))
+        })?;
+        LookupOrigin::read_origin(caller.thread_id).await.is_operand.then_some(attributes)
     }
 
     /// The kernel refuses a rename if one operand is an ancestor of the other's parent. Gives `ESTALE`

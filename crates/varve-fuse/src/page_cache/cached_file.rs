@@ -11,7 +11,7 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use varve_client::{Error, File};
-use varve_proto::Errno;
+use varve_proto::{Errno, Permissions};
 
 use super::MountContext;
 use super::kernel_size::KernelSize;
@@ -50,6 +50,9 @@ pub(super) struct FileState {
     /// That of a request that may wait while the kernel holds the file's lock.
     change_start_time: Option<Instant>,
     pub(super) is_truncating: bool,
+    /// The latest that the kernel is known to have had.
+    pub(super) applied_permissions: Option<Permissions>,
+    pub(super) has_had_write: bool,
 }
 
 impl FileState {
@@ -78,6 +81,8 @@ pub(crate) struct CachedFile {
     pub(super) change_order: Arc<RwLock<()>>,
     pub(super) lease_acquisition: tokio::sync::Mutex<()>,
     pub(super) is_refreshing: AtomicBool,
+    /// Held exclusively to delay new writes while the permissions are refreshed.
+    pub(super) write_gate: RwLock<()>,
 }
 
 /// Calls its function when it is dropped.
@@ -146,6 +151,8 @@ impl CachedFile {
             has_barrier: false,
             change_start_time: None,
             is_truncating: false,
+            applied_permissions: None,
+            has_had_write: false,
         };
         Self {
             number,
@@ -154,6 +161,7 @@ impl CachedFile {
             change_order: Arc::default(),
             lease_acquisition: Default::default(),
             is_refreshing: AtomicBool::new(false),
+            write_gate: RwLock::default(),
         }
     }
 
@@ -264,7 +272,13 @@ impl CachedFile {
         write: impl FnOnce() -> Result<bool, Error>,
     ) -> Result<bool, Error> {
         let mut state = self.state.lock();
-        if !state.pages.is_empty() || state.has_barrier || state.is_mapped() || !write()? {
+        state.has_had_write = true;
+        if self.write_gate.try_read().is_err()
+            || !state.pages.is_empty()
+            || state.has_barrier
+            || state.is_mapped()
+            || !write()?
+        {
             return Ok(false);
         }
         state.size.record_write(end, thread_id);
@@ -280,6 +294,8 @@ impl CachedFile {
         thread_id: u32,
         write: impl Future<Output = Result<(), Error>>,
     ) -> Result<(), Error> {
+        self.state.lock().has_had_write = true;
+        drop(self.write_gate.read().await);
         let barrier = self.raise_barrier().await;
         let leased_size =
             self.state.lock().lease_state.as_ref().and_then(LeaseState::get_leased_size);

@@ -12,7 +12,7 @@ use fuser::{FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno as SystemErrno;
-use varve_proto::Errno;
+use varve_proto::{Errno, MODE_MASK, Permissions};
 
 use crate::mount_point::MountPoint;
 use crate::own_thread::{is_own_thread, run_on_own_thread, run_with_descriptor};
@@ -32,6 +32,12 @@ pub(crate) struct InodeDirectory {
 pub(crate) enum OwnEntry {
     Directory,
     File { number: INodeNo, is_discarded: bool },
+}
+
+/// What the kernel has cached of a file.
+pub(super) struct KernelStatus {
+    size: u64,
+    pub(super) permissions: Permissions,
 }
 
 impl InodeDirectory {
@@ -127,6 +133,15 @@ impl InodeDirectory {
         number: INodeNo,
         sends_request: bool,
     ) -> Result<Option<u64>, Errno> {
+        Ok(self.read_status(number, sends_request).await?.map(|status| status.size))
+    }
+
+    /// Like [`Self::read_size`], with the kernel's permissions.
+    pub(super) async fn read_status(
+        &self,
+        number: INodeNo,
+        sends_request: bool,
+    ) -> Result<Option<KernelStatus>, Errno> {
         let mount_point = self.get_mount_point().clone();
         let suffix = if sends_request { "" } else { CACHED_SUFFIX };
         let path = Path::new(&self.name).join(format!("{}{suffix}", number.0));
@@ -144,14 +159,20 @@ impl InodeDirectory {
             if sends_request {
                 read_status(AtFlags::STATX_FORCE_SYNC)?;
             }
-            Ok(read_status(AtFlags::STATX_DONT_SYNC)?.stx_size)
+            let status = read_status(AtFlags::STATX_DONT_SYNC)?;
+            let permissions = Permissions {
+                mode: status.stx_mode & MODE_MASK,
+                uid: status.stx_uid,
+                gid: status.stx_gid,
+            };
+            Ok(KernelStatus { size: status.stx_size, permissions })
         };
         let task = tokio::task::spawn_blocking(move || {
             let mount = cloned_mount.as_deref();
             run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |_| read_size(mount))
         });
         match task.await {
-            Ok(Ok(Ok(size))) => Ok(Some(size)),
+            Ok(Ok(Ok(status))) => Ok(Some(status)),
             Ok(Ok(Err(SystemErrno::NOENT | SystemErrno::ACCESS))) => Ok(None),
             _ => Err(Errno::EIO),
         }

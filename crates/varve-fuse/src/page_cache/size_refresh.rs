@@ -8,7 +8,7 @@ use std::time::Duration;
 use fuser::FileAttr;
 use tokio::time::timeout;
 use varve_client::Error;
-use varve_proto::{Attributes, Errno, FileHandle, FileKind, InodeId, Node};
+use varve_proto::{Attributes, Errno, FileHandle, FileKind, InodeId, Node, Permissions};
 
 use super::OPTIONAL_REFRESH_TIMEOUT;
 use super::cached_file::{CachedFile, FileState};
@@ -140,6 +140,11 @@ impl CachedFile {
         Err(Errno::EIO.into())
     }
 
+    /// Makes the kernel request the attributes, whose reply it may discard.
+    pub(super) async fn send_attributes(self: &Arc<Self>) -> Result<(), Error> {
+        self.refresh_size(SizeTarget::AtLeast(0)).await.map(drop)
+    }
+
     /// Gives the kernel pages and a size that are no older than this call. Returns the attributes,
     /// and false if the mount cannot reach itself to correct the size.
     async fn refresh_attributes(self: &Arc<Self>) -> Result<(Attributes, bool), Error> {
@@ -172,8 +177,11 @@ impl CachedFile {
     pub(super) fn start_refresh(self: Arc<Self>) {
         if !self.is_refreshing.swap(true, Relaxed) {
             tokio::spawn(async move {
-                if let Err(error) = self.refresh_pages().await {
-                    tracing::debug!(number = self.number.0, %error, "cannot refresh an open file");
+                match self.refresh_attributes().await {
+                    Ok((attributes, _)) => self.refresh_permissions(attributes.permissions).await,
+                    Err(error) => {
+                        tracing::debug!(number = self.number.0, %error, "cannot refresh an open file")
+                    }
                 }
                 self.is_refreshing.store(false, Relaxed);
             });
@@ -194,6 +202,12 @@ impl CachedFile {
         reply: ReplyAttributes,
     ) -> FileAttr {
         let mut attributes = *reply;
+        let permissions = Permissions { mode: reply.perm, uid: reply.uid, gid: reply.gid };
+        if request.kind == RequestType::Change {
+            self.state.lock().applied_permissions = Some(permissions);
+        } else if self.state.lock().has_had_write {
+            self.refresh_permissions(permissions).await;
+        }
         let needs_refresh = {
             let mut state = self.state.lock();
             state.size.record_request(request.thread_id);

@@ -7,6 +7,9 @@ use varve_proto::{Credentials, DirectoryHandle, Errno, InodeId, Name, Node};
 use super::Relocator;
 use crate::dentry_table::DentryState;
 
+/// Owns no inode, because `chown` takes it for "no change".
+const UNUSED_USER_ID: u32 = u32::MAX;
+
 /// A directory, and the entry that the kernel has for it.
 pub(super) struct CachedEntry {
     pub(super) parent: DirectoryHandle,
@@ -15,7 +18,8 @@ pub(super) struct CachedEntry {
     pub(super) state: DentryState,
 }
 
-/// Runs a `read` in `directory` for the mount itself. With root squash, that takes the owner's identity.
+/// Runs a `read` in `directory` for the mount itself. With root squash, that takes the identity of
+/// its owner, or else of a member of its group.
 pub(crate) async fn run_with_access<T, F: Future<Output = Result<T, Error>>>(
     client: &Client,
     directory: DirectoryHandle,
@@ -26,8 +30,12 @@ pub(crate) async fn run_with_access<T, F: Future<Output = Result<T, Error>>>(
         result => return result,
     }
     let owner = client.get_permissions_of(Node::Directory(directory)).await?;
-    Box::pin(read(client.with_credentials(Credentials::new(owner.uid, owner.gid, Vec::new()))))
-        .await
+    let read_as =
+        |uid| Box::pin(read(client.with_credentials(Credentials::new(uid, owner.gid, Vec::new()))));
+    match read_as(owner.uid).await {
+        Err(error) if error == Errno::EACCES => read_as(UNUSED_USER_ID).await,
+        result => result,
+    }
 }
 
 impl Relocator {

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use varve_client::{Client, Error};
 use varve_proto::Errno;
 
+use super::position::CachedEntry;
 use super::{MOVE_TIMEOUT, RELOCATION_TIMEOUT, Relocator};
 use crate::dentry_table::DentryState;
 use crate::system_call::SystemCall;
@@ -31,11 +32,17 @@ impl Relocator {
 
     fn list_unconfirmed(&self, number: INodeNo, follows_lookup: bool) -> Vec<INodeNo> {
         if follows_lookup {
-            return Vec::from_iter((!self.is_confirmed(number)).then_some(number));
+            let is_right =
+                self.find_entry(number).is_none_or(|entry| self.has_leased_parent(&entry));
+            return Vec::from_iter((!is_right).then_some(number));
         }
         let mut numbers: Vec<_> = self.inodes.lock().dentries.list_ancestors(number).collect();
         numbers.retain(|&number| !self.is_confirmed(number));
         numbers
+    }
+
+    fn has_leased_parent(&self, entry: &CachedEntry) -> bool {
+        entry.state != DentryState::Moving && self.has_leased_entry(entry)
     }
 
     /// Precedes the next component of a walk of `thread_id` in `number`, which may be `..`. The
@@ -61,10 +68,7 @@ impl Relocator {
         };
         // Only `getcwd` needs the ancestors, and only `..` needs the parent.
         _ = tokio::time::timeout(RELOCATION_TIMEOUT, update_dentries).await;
-        let is_parent_leased = self.find_entry(number).is_none_or(|entry| {
-            entry.state != DentryState::Moving && self.has_leased_entry(&entry)
-        });
-        if is_parent_leased {
+        if self.find_entry(number).is_none_or(|entry| self.has_leased_parent(&entry)) {
             return Ok(());
         }
         if !has_parent_link

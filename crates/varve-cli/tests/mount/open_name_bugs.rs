@@ -1,0 +1,124 @@
+//! Open bugs of names, attributes and locks. Each script prints a result, which should be the expected one.
+
+use varve_cluster::testing::{expect_failure, expect_intermittent_failure};
+
+use crate::fixture::MountedCluster;
+use crate::permissions::start_shared_mounts;
+
+fn check_output(mounts: &MountedCluster, script: &str, expected: &str) -> anyhow::Result<()> {
+    let script = format!("VARVE = {:?}\n{script}", env!("CARGO_BIN_EXE_varve"));
+    let output = mounts.run_race(&script);
+    anyhow::ensure!(output.trim_end() == expected, "expected {expected:?}, got {output:?}");
+    Ok(())
+}
+
+#[test]
+fn parent_is_stale_without_kernel_stacks() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+import subprocess
+os.makedirs("old/run"), os.makedirs("new/marker")
+script = """exec 3< "$LOCAL/old/run"; mv "$SECOND"/{old,new}/run
+    if test -e /proc/self/fd/3/../marker; then echo new; else echo old; fi"""
+# The root of a user namespace can mount, but cannot read stacks.
+session = f"""{VARVE} mount --config "$CLUSTER/cluster.toml" "$LOCAL"; {script}"""
+subprocess.run(["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", session], check=True)
+"#;
+    expect_intermittent_failure("names-5", || check_output(&mounts, script, "new"));
+}
+
+#[test]
+fn new_owner_is_refused_on_a_descriptor() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+os.mkdir("directory")
+descriptor = os.open("directory", os.O_RDONLY)
+os.chown(f"{SECOND}/directory", 1002, 1002)
+become_user()
+print(capture_errno(os.fchmod, descriptor, 0o700))
+"#;
+    expect_intermittent_failure("names-7", || check_output(&mounts, script, "ok"));
+}
+
+#[test]
+fn getcwd_lags_behind_a_rename() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+os.mkdir("old"), os.chdir("old")
+os.rename(f"{SECOND}/old", f"{SECOND}/new")
+print(os.readlink("/proc/self/cwd").removeprefix(FIRST))
+"#;
+    expect_intermittent_failure("names-8", || check_output(&mounts, script, "/new"));
+}
+
+#[test]
+fn directory_lock_does_not_exclude_another_mount() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+print(*(capture_errno(fcntl.flock, os.open(root, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB) for root in (FIRST, SECOND)))
+"#;
+    expect_failure("names-9", || check_output(&mounts, script, "ok EAGAIN"));
+}
+
+#[test]
+fn path_descriptor_of_a_removed_file_is_stale() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+os.mknod(f"{SECOND}/file")
+descriptor = os.open("file", os.O_PATH)
+os.unlink(f"{SECOND}/file")
+os.stat(".")
+print(capture_errno(os.fstat, descriptor))
+"#;
+    expect_intermittent_failure("names-9", || check_output(&mounts, script, "ok"));
+}
+
+#[test]
+fn change_of_a_file_that_is_replaced_twice_is_stale() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+create_replacer = lambda path: lambda: (os.mknod(path), os.rename(path, f"{SECOND}/file"))
+with repeat_in_background(*(create_replacer(f"{SECOND}/{index}") for index in range(4))):
+    print({capture_errno(os.truncate, "file", 0) for _ in iterate_rounds(300, seconds=3)})
+"#;
+    expect_intermittent_failure("names-9", || check_output(&mounts, script, "{'ok'}"));
+}
+
+#[test]
+fn cached_attributes_of_a_directory_are_placeholders() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+import subprocess
+os.mkdir(f"{SECOND}/directory"), os.utime(f"{SECOND}/directory", (1000, 1000))
+subprocess.run(["stat", "--cached=always", "--format=%Y", "directory"], check=True)
+"#;
+    expect_intermittent_failure("names-9", || check_output(&mounts, script, "1000"));
+}
+
+#[test]
+fn running_program_is_writable_on_another_mount() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+import shutil, subprocess
+subprocess.run(["cp", shutil.which("cat"), f"{SECOND}/cat"], check=True)
+with subprocess.Popen([f"{FIRST}/cat"], stdin=subprocess.PIPE):
+    print(capture_errno(os.open, f"{SECOND}/cat", os.O_WRONLY))
+"#;
+    expect_failure("names-9", || check_output(&mounts, script, "ETXTBSY"));
+}
+
+#[test]
+fn link_waits_behind_a_write_to_a_paused_server() {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else { return };
+    let script = r#"
+create_file("file", b"input")
+with pause_servers("data-0", "data-1"):
+    writer = Call(lambda: os.write(os.open("file", os.O_WRONLY | os.O_SYNC), b"output"))
+    time.sleep(1)
+    link = Call(os.link, "file", "link")
+    time.sleep(2)
+    print(os.waitid(os.P_PID, link.process_id, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None)
+writer.wait_for_result(), link.wait_for_result()
+"#;
+    expect_intermittent_failure("names-9", || check_output(&mounts, script, "True"));
+}

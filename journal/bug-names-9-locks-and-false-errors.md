@@ -1,0 +1,16 @@
+# Directory locks, late unlocks, and false `ESTALE` and `EDEADLK`
+
+- **Found by** testers (models) of the mount and of real programs; the manual listed most as limits of FUSE.
+- **Fixed.** A directory's `flock` was granted twice on one node after another node had moved it, because the new path had an alias. It now
+  keeps its node number (`moved_directory_keeps_its_lock_and_its_working_directories`). Open file descriptions got `EDEADLK`; the mount
+  now reads the `fcntl` command, and omits them from the search (`open_file_descriptions_that_wait_for_each_other_get_no_edeadlk`).
+- **Open**, each with a test in `crates/varve-cli/tests/mount/open_name_bugs.rs`:
+
+| Effect | Why |
+|---|---|
+| Two nodes both hold a directory's lock | `fuse_dir_operations` has neither `flock` nor `lock`, so no request arrives that the mount could grant or refuse |
+| `fstat` of a removed file's `O_PATH` descriptor gives `ESTALE` | No request reports that descriptor, so the servers hold no inode for it |
+| A change by path gives `ESTALE` if the file is replaced twice | `retry_estale` repeats a call once. Changing the replacement instead would give its attributes to the old kernel inode |
+| `AT_STATX_DONT_SYNC` shows a directory's placeholder times | It sends no request, and exact attributes in a lookup would need every stripe |
+| Another node can overwrite a running program | `i_writecount` is local, and the servers have no hold that denies writes. Not attempted |
+| A `link` waits behind a write that waits for a data server | `vfs_link` takes the inode's lock. An alias would avoid it, but would detach mounts on the file for any user |
