@@ -15,6 +15,9 @@ pub use self::entry::{LogEntry, ReplicaBase};
 pub(crate) use self::restore::RestoredReplica;
 pub use self::restore::{LogRestorer, RestoreError, RestoredLog, StoreSummary};
 
+/// A key of `LogEntry::State` that the replicator does not use.
+const CONFIRMATION_KEY: u32 = u32::MAX;
+
 /// The start of a physical batch.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct BatchLocation {
@@ -85,12 +88,30 @@ pub(crate) struct SharedLog {
     trim_position: LogPosition,
     /// The value of `next_location` when `trim_position` was computed.
     trim_location: BatchLocation,
+    /// The start of the latest batch with records, until a later batch exists.
+    unconfirmed_position: Option<LogPosition>,
 }
 
 impl SharedLog {
     pub(crate) fn append_entry(&mut self, entry: LogEntry<'_>) {
         entry.append_encoded(&mut self.batch);
         self.index.add_entry(&entry, self.next_location);
+        self.unconfirmed_position = match entry {
+            LogEntry::Records { .. } => Some(self.next_location.position),
+            _ => self.unconfirmed_position.filter(|&it| it == self.next_location.position),
+        };
+    }
+
+    pub(crate) fn get_unconfirmed_position(&self) -> Option<LogPosition> {
+        self.unconfirmed_position
+    }
+
+    /// Starts a batch whose header shows that the previous one was durable. Damage to the last batch
+    /// cannot be told from a torn write.
+    pub(crate) fn confirm_last_batch(&mut self) {
+        if self.unconfirmed_position.is_some() && !self.has_batch() {
+            self.append_entry(LogEntry::State { key: CONFIRMATION_KEY, value: &[] });
+        }
     }
 
     /// Returns the physical position after all appended entries.

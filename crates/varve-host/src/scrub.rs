@@ -27,6 +27,10 @@ pub struct ScrubRead {
 }
 
 impl ScrubRead {
+    pub fn is_first(&self) -> bool {
+        self.start_key.is_empty()
+    }
+
     /// Returns the key at which the scrub continues, unless it has reached the end. `raw_store`
     /// must not check its lost ranges.
     pub fn execute(&self, raw_store: &dyn StoreReader) -> io::Result<Option<Bytes>> {
@@ -146,6 +150,8 @@ impl Scrubber {
             max_bytes: rate.div_ceil(READS_PER_SECOND.into()),
             bypasses_cache: self.verification.is_some(),
         };
+        // The log's old batches may be damaged too. Once it is written again, no start reads them.
+        context.logs.is_rewrite_due |= read.bypasses_cache && read.is_first();
         self.is_reading = true;
         context.jobs.push_back(Job::Scrub { store, read });
         context.now + Duration::from_secs(1) / READS_PER_SECOND

@@ -43,6 +43,8 @@ pub(crate) struct ShardLogs {
     pub(crate) orphaned: BTreeMap<ShardId, Vec<Batch>>,
     /// The physical end of each write of the replicator that is not durable.
     unsynced_writes: VecDeque<LogPosition>,
+    /// The next batch must hold everything that a start needs.
+    pub(crate) is_rewrite_due: bool,
 }
 
 impl ShardLogs {
@@ -53,6 +55,7 @@ impl ShardLogs {
             unreplicated: BTreeMap::new(),
             orphaned: BTreeMap::new(),
             unsynced_writes: VecDeque::new(),
+            is_rewrite_due: false,
         }
     }
 
@@ -201,6 +204,7 @@ impl ShardLogs {
         pinned_bytes: u64,
         is_disk_exhausted: bool,
     ) {
+        let is_forced = std::mem::take(&mut self.is_rewrite_due);
         let total_bytes: u64 =
             bases.iter().map(|&(shard, start)| self.count_log_bytes(shard, start)).sum();
         for &(shard, start) in bases {
@@ -210,7 +214,7 @@ impl ShardLogs {
                     self.count_log_bytes(shard, start) * bases.len() as u64 * REWRITE_COST_DIVISOR
                 }
             };
-            if self.physical.get_pinned_bytes(shard) >= pinned_bytes.max(cost) {
+            if is_forced || self.physical.get_pinned_bytes(shard) >= pinned_bytes.max(cost) {
                 self.physical.forget_records(shard);
                 let orphaned = self.orphaned.get(&shard).cloned();
                 for batch in orphaned.unwrap_or_else(|| self.get_batches(shard, start)) {

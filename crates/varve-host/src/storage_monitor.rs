@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use varve_core::{ShardStateMachine, StoreResult};
-use varve_proto::{MetadataServerId, MonotonicTime};
+use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
 use varve_replica::{StorageReport, StoreCondition};
 
 use crate::context::Context;
@@ -28,6 +28,8 @@ pub(crate) struct StorageMonitor {
     pub(crate) reclaimer: SpaceReclaimer,
     pub(crate) suspensions: Suspensions,
     next_check_time: MonotonicTime,
+    /// The log's last batch with records at the latest check.
+    unconfirmed_position: Option<LogPosition>,
     /// This server's free and total bytes at the latest check.
     disk_space: Option<(u64, u64)>,
     /// The free and total bytes that each led shard was last told.
@@ -43,6 +45,7 @@ impl StorageMonitor {
             reclaimer: SpaceReclaimer::default(),
             suspensions: Suspensions::default(),
             next_check_time: now,
+            unconfirmed_position: None,
             disk_space: None,
             shard_spaces: BTreeMap::new(),
             failed_reads: Vec::new(),
@@ -73,6 +76,10 @@ impl StorageMonitor {
         }
         self.next_check_time = context.now + CHECK_INTERVAL;
         self.disk_space = context.conditions.disk_space;
+        let position = context.logs.physical.get_unconfirmed_position();
+        if std::mem::replace(&mut self.unconfirmed_position, position) == position {
+            context.logs.physical.confirm_last_batch();
+        }
         self.suspensions.stop_failed_leaders(context);
         self.publish_report(stores, context);
         self.update_shard_spaces(shards, context);

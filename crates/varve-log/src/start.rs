@@ -67,7 +67,16 @@ impl<S: Storage> LogStart<S> {
         log: &mut LogWriter<S>,
         position: LogPosition,
     ) -> Result<(), LogError> {
-        if position <= self.position || !log.has_segment_below(position) {
+        if log.has_segment_below(position) { self.advance_position(log, position) } else { Ok(()) }
+    }
+
+    /// Like [`Self::trim_prefix`], but always makes replay begin at `position` or later.
+    pub fn advance_position(
+        &mut self,
+        log: &mut LogWriter<S>,
+        position: LogPosition,
+    ) -> Result<(), LogError> {
+        if position <= self.position {
             return Ok(());
         }
         let block = encode_block(&self.header, position);

@@ -243,8 +243,9 @@ impl EventLoop {
         if self.host.has_log_batch()
             && let Some(mut batch) = self.log_buffer.take()
         {
+            let is_rewrite = self.host.is_log_rewrite_due();
             let trim_position = self.host.take_log_batch(&mut batch);
-            self.log.send_command(LogCommand::Append { batch, trim_position });
+            self.log.send_command(LogCommand::Append { batch, trim_position, is_rewrite });
         }
         while let Some(job) = self.host.pop_job() {
             if let Job::StopShard(leadership) = job {

@@ -25,6 +25,8 @@ pub(crate) enum LogCommand {
     Append {
         batch: Vec<u8>,
         trim_position: LogPosition,
+        /// The trim is not postponed until it releases a segment.
+        is_rewrite: bool,
     },
     SetFaults(Faults),
 }
@@ -58,6 +60,7 @@ impl LogThread {
         let mut appender = Appender {
             log,
             trim_position: start.get_position(),
+            is_rewrite: false,
             start,
             commands: command_receiver,
             plans,
@@ -86,6 +89,7 @@ struct Appender {
     log: LogWriter<DirectoryStorage>,
     start: LogStart<DirectoryStorage>,
     trim_position: LogPosition,
+    is_rewrite: bool,
     commands: Receiver<LogCommand>,
     plans: Sender<SegmentPlan<DirectoryStorage>>,
     segments: Receiver<PreparedSegment>,
@@ -106,7 +110,8 @@ impl Appender {
                 false => self.commands.recv().map_err(RecvTimeoutError::from),
             };
             match command {
-                Ok(LogCommand::Append { batch, trim_position }) => {
+                Ok(LogCommand::Append { batch, trim_position, is_rewrite }) => {
+                    self.is_rewrite = is_rewrite;
                     pending_batch = Some(batch);
                     self.trim_position = trim_position;
                 }
@@ -145,6 +150,9 @@ impl Appender {
         self.inbox.push_event(Event::LogDurable { position, sync_duration, buffer: batch });
         self.metrics.log_sync_seconds.observe(sync_duration.as_secs_f64());
         self.metrics.log_batch_bytes.observe(batch_bytes as f64);
+        if self.is_rewrite {
+            self.start.advance_position(&mut self.log, self.trim_position)?;
+        }
         self.start.trim_prefix(&mut self.log, self.trim_position)?;
         Ok(None)
     }

@@ -256,6 +256,44 @@ fn session_that_was_unreadable_at_one_start_does_not_apply_its_request_again() {
     assert_eq!(cluster.run_successfully(["stat", "-c", "%i", "/archive/result"]), inode);
 }
 
+/// Flips a bit of the first `text` in each segment.
+fn damage_log_record(cluster: &TestCluster, server: MetadataServerId, text: &[u8]) {
+    for path in list_files(&cluster.get_server_directory(server).join("log"), "segment") {
+        if let Some(offset) = find_text(&fs::read(&path).unwrap(), text) {
+            flip_bit(&path, |_| offset as u64);
+        }
+    }
+}
+
+#[test]
+fn unread_damage_in_the_log_does_not_outlast_the_other_copies() {
+    let cluster = start_cluster(4);
+    wait_for_redundancy(&cluster, "all copies exist", is_healthy);
+    let server = get_first_targets(&cluster)[0];
+    cluster.run_successfully(["touch", "/damaged-record", "/later-record"]);
+    damage_log_record(&cluster, server, b"damaged-record");
+    cluster.run_successfully(["set-replicas", "1"]);
+    cluster.kill_server(server).unwrap();
+    cluster.start_server(server).unwrap();
+    cluster.run_successfully(["stat", "/damaged-record", "/later-record"]);
+}
+
+#[test]
+fn bad_block_below_the_page_cache_is_found_before_the_other_copies_are_deleted() {
+    let Some(disk) = FaultyDisk::create_volume() else { return };
+    let cluster = start_cluster_on_disk(&disk);
+    let servers = get_first_targets(&cluster);
+    create_files(&cluster, &servers);
+    // The read fills the page cache. No other file has the table's compressed bytes.
+    let path = find_table(&cluster, servers[0]).unwrap();
+    let table = fs::read(&path).unwrap();
+    disk.lock_faults().unreadable_text = Some(table[8192..12288].into());
+    cluster.run_successfully(["set-replicas", "1"]);
+    let is_found = count_log_lines(&cluster, servers[0], "the store of shard 0 is damaged") > 0;
+    assert!(is_found || !path.exists(), "the only copy has a bad block");
+    assert_files_exist(&cluster);
+}
+
 #[test]
 fn server_with_a_damaged_log_starts_and_loses_nothing() {
     let cluster = start_cluster(4);
@@ -265,12 +303,7 @@ fn server_with_a_damaged_log_starts_and_loses_nothing() {
     cluster.run_successfully(["touch", "/damaged-record"]);
     cluster.run_successfully(["touch", "/later-record"]);
     cluster.kill_server(server).unwrap();
-    for path in list_files(&cluster.get_server_directory(server).join("log"), "segment") {
-        let bytes = fs::read(&path).unwrap();
-        if let Some(offset) = bytes.windows(14).position(|window| window == b"damaged-record") {
-            flip_bit(&path, |_| offset as u64);
-        }
-    }
+    damage_log_record(&cluster, server, b"damaged-record");
     cluster.start_server(server).unwrap();
     wait_for_redundancy(&cluster, "the server leads again", is_healthy);
     assert!(count_log_lines(&cluster, server, "the update log is damaged") > 0);

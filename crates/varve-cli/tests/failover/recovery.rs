@@ -1,6 +1,6 @@
 //! `varve recover`: silent members, and rejected, damaged or old copies.
 
-use varve_cluster::testing::{TestCluster, wait_until};
+use varve_cluster::testing::{TestCluster, expect_intermittent_failure, wait_until};
 use varve_cluster::{ClusterSpecification, Redundancy, Signal};
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
@@ -183,4 +183,41 @@ fn disk_and_cluster_file_from_before_the_replicas_serve_no_client_that_knows_of_
     cluster.run_command(["ls", "--timeout", "2", "/directory"]).expect_failure(75, &[]);
     cluster.start_all().unwrap();
     assert_eq!(cluster.run_successfully(["ls", "/directory"]), "file\n");
+}
+
+#[test]
+fn outdated_sole_survivor_does_not_take_over_by_itself() {
+    expect_intermittent_failure("shards-20", || {
+        let cluster = start_settled_cluster(4);
+        let (survivor, all_servers) =
+            (MetadataServerId(3), cluster.list_metadata_servers().unwrap());
+        cluster.kill_server(survivor).unwrap();
+        cluster.run_successfully(["mkdir", "--stripe-count=-1", "/directory"]);
+        cluster.kill_running_servers(all_servers - survivor.into()).unwrap();
+        (all_servers - survivor.into()).iter().for_each(|it| cluster.erase_disk(it).unwrap());
+        cluster.start_metadata_servers(all_servers).unwrap();
+        // It returns once the failovers that need no operator have had their time.
+        cluster.run_command(["recover"]);
+        let shards = fetch_redundancy(&cluster).list_shards();
+        let count = shards.iter().filter(|shard| shard.leader.is_some()).count();
+        anyhow::ensure!(count == 0, "{count} shards serve from copies that lack changes");
+        Ok(())
+    });
+}
+
+#[test]
+fn only_copy_on_an_old_disk_does_not_serve_while_its_peers_are_down() {
+    expect_intermittent_failure("shards-21", || {
+        let (cluster, server) = (TestCluster::start(PROGRAM, 2, 0), MetadataServerId(0));
+        cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+        cluster.save_disk(server).unwrap();
+        cluster.start_server(server).unwrap();
+        cluster.run_successfully(["touch", "/directory/file"]);
+        cluster.kill_server(MetadataServerId(1)).unwrap();
+        cluster.restore_disk(server).unwrap();
+        cluster.start_server(server).unwrap();
+        let errors = cluster.run_command(["stat", "--timeout", "5", "/directory/file"]).stderr;
+        anyhow::ensure!(!errors.contains("ENOENT"), "{errors}");
+        Ok(())
+    });
 }

@@ -117,7 +117,13 @@ impl Host {
     }
 
     pub fn has_log_batch(&self) -> bool {
-        self.context.logs.physical.has_batch()
+        self.context.logs.physical.has_batch() || self.is_log_rewrite_due()
+    }
+
+    /// Returns whether the driver must store the result of the next [`Self::take_log_batch`] as the
+    /// log's start, even if that releases no segment.
+    pub fn is_log_rewrite_due(&self) -> bool {
+        self.context.logs.is_rewrite_due
     }
 
     /// Replaces the contents of `batch` with the pending entries. Once they are durable, the driver
@@ -126,7 +132,9 @@ impl Host {
         let is_disk_exhausted = self.context.is_disk_exhausted();
         let max_bytes = if is_disk_exhausted { FULL_DISK_PINNED_LOG_BYTES } else { u64::MAX };
         let pinned_bytes = self.context.config.settings.pinned_log_bytes.min(max_bytes);
-        if self.context.logs.physical.get_bytes_since_trim() >= pinned_bytes / TRIM_CHECK_COUNT {
+        if self.is_log_rewrite_due()
+            || self.context.logs.physical.get_bytes_since_trim() >= pinned_bytes / TRIM_CHECK_COUNT
+        {
             let bases =
                 Vec::from_iter(self.iterate_stores().map(|(it, position)| (it.shard, position)));
             self.context.logs.release_segments(&bases, pinned_bytes, is_disk_exhausted);

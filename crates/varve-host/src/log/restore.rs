@@ -95,6 +95,7 @@ impl LogRestorer {
             next_location: BatchLocation { position: start, padded_bytes: 0 },
             trim_position: start,
             trim_location: BatchLocation::default(),
+            unconfirmed_position: None,
         };
         Self {
             home: server.to_unreplicated_shard(),
@@ -400,5 +401,17 @@ mod tests {
             restore_replica(restorer, 100).unwrap(),
             (LeaderEpoch(0), "oldnew".into(), vec![COPIED])
         );
+    }
+
+    #[test]
+    fn only_a_batch_with_records_gets_a_batch_that_confirms_it() {
+        let mut log = read_entries(&[]).log;
+        log.append_entry(create_records(LeaderEpoch(1), 0, "ab"));
+        log.append_entry(create_base(FORMATTED, LeaderEpoch(0), 0));
+        for is_confirmed in [true, false] {
+            log.take_batch(&mut Vec::new());
+            log.confirm_last_batch();
+            assert_eq!(log.has_batch(), is_confirmed);
+        }
     }
 }

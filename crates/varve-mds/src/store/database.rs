@@ -158,6 +158,17 @@ impl Database {
         Ok(rocksdb::checkpoint::Checkpoint::new(&self.rocksdb)?.create_checkpoint(directory)?)
     }
 
+    /// Calls `access`, during which no table is deleted that was live at any time since its start.
+    pub(super) fn run_without_deletions<T>(
+        &self,
+        access: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.rocksdb.disable_file_deletions().map_err(convert_error)?;
+        let result = access();
+        self.rocksdb.enable_file_deletions().map_err(convert_error)?;
+        result
+    }
+
     /// RocksDB does not tell in which store, or why.
     pub(super) fn count_failed_compactions(&self) -> u64 {
         self.rocksdb.property_int_value(BACKGROUND_ERRORS).ok().flatten().unwrap_or(0)

@@ -168,7 +168,10 @@ impl Worker {
 
     pub(super) fn scrub_store(&self, store: Arc<Store>, read: &ScrubRead) {
         let result = match read.bypasses_cache {
-            true => store.read_uncached(|reader| read.execute(reader)),
+            true => {
+                let result = if read.is_first() { store.drop_page_cache() } else { Ok(()) };
+                result.and_then(|()| store.read_uncached(|reader| read.execute(reader)))
+            }
             false => read.execute(&Snapshot::new(store.clone()).without_caching().get_raw_reader()),
         };
         let result = result.map_err(|error| error.to_string());

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use rocksdb::{ErrorKind, IngestExternalFileOptions, IteratorMode};
+use varve_log::server_directory::sync_directory;
 use varve_namespace::StoreKey;
 
 use super::database::RocksDb;
@@ -37,9 +38,24 @@ fn read_chunk(path: &Path, offset: u64, max_bytes: u64) -> io::Result<(Bytes, bo
     Ok((bytes.into(), remaining_bytes <= max_bytes))
 }
 
+/// A table that a checkpoint may have written.
+struct CheckpointTable {
+    path: PathBuf,
+    byte_count: usize,
+    /// `None` if the file is missing, or its end is unreadable.
+    file_id: Option<Bytes>,
+    /// Stands for an unreadable `file_id`. It is from the manifest, and is not unique.
+    description: Bytes,
+}
+
+impl CheckpointTable {
+    fn get_id(&self) -> &Bytes {
+        self.file_id.as_ref().unwrap_or(&self.description)
+    }
+}
+
 impl Store {
-    /// Returns the file ID and the path of each ingested table whose ID can be read.
-    fn iterate_checkpoint_tables(&self) -> impl Iterator<Item = (Bytes, PathBuf)> {
+    fn iterate_checkpoint_tables(&self) -> impl Iterator<Item = CheckpointTable> {
         let state_key = StoreKey::ShardState.encode();
         let tables = self.database.rocksdb.live_files().into_iter().flatten();
         let tables = tables.filter(move |table| {
@@ -49,14 +65,23 @@ impl Store {
         tables.filter_map(|table| {
             let path = self.database.rocksdb.path().join(table.name.trim_start_matches('/'));
             let offset = (table.size as u64).saturating_sub(TAIL_BYTES);
-            let (tail, _) = read_chunk(&path, offset, TAIL_BYTES).ok()?;
+            let (tail, _) = read_chunk(&path, offset, TAIL_BYTES).unwrap_or_default();
+            let file_id = find_file_id(&tail);
             let is_ingested = tail.windows(WRITER_NAME.len()).any(|window| window == WRITER_NAME);
-            Some((find_file_id(&tail).filter(|_| is_ingested)?, path))
+            let description = [&table.size.to_be_bytes()[..], &table.start_key?].concat().into();
+            (is_ingested || file_id.is_none()).then_some(CheckpointTable {
+                path,
+                byte_count: table.size,
+                file_id,
+                description,
+            })
         })
     }
 
-    fn find_table_path(&self, file_id: &Bytes) -> Option<PathBuf> {
-        self.iterate_checkpoint_tables().find_map(|(id, path)| (id == file_id).then_some(path))
+    /// `id` is a file ID, or the description of a table that has one.
+    fn find_table_path(&self, id: &Bytes) -> Option<PathBuf> {
+        let mut tables = self.iterate_checkpoint_tables().filter(|it| it.file_id.is_some());
+        tables.find(|it| it.get_id() == id || it.description == id).map(|table| table.path)
     }
 
     /// Reads `contents` through a temporary database, because the binding cannot verify one file.
@@ -84,13 +109,16 @@ impl Store {
 
     /// Returns the file IDs of the checkpoints' tables that are damaged or unreadable.
     pub(super) fn find_damaged_tables(&self) -> io::Result<Vec<Bytes>> {
-        let mut file_ids = Vec::new();
-        for (file_id, path) in self.iterate_checkpoint_tables() {
-            if !fs::read(path).map_or(Ok(false), |contents| self.is_table_intact(&contents))? {
-                file_ids.push(file_id);
+        // A table that a compaction deletes meanwhile would count as missing.
+        self.database.run_without_deletions(|| {
+            let mut file_ids = Vec::new();
+            for table in self.iterate_checkpoint_tables() {
+                if !fs::read(&table.path).map_or(Ok(false), |it| self.is_table_intact(&it))? {
+                    file_ids.push(table.get_id().clone());
+                }
             }
-        }
-        Ok(file_ids)
+            Ok(file_ids)
+        })
     }
 
     /// Returns `None` if this store has no such table, or cannot read the chunk.
@@ -106,17 +134,28 @@ impl Store {
     /// If `contents` are an intact copy of one of this store's tables, overwrites that file and
     /// returns its path.
     pub(super) fn restore_table(&self, contents: &[u8]) -> io::Result<Option<PathBuf>> {
-        match find_file_id(contents).and_then(|file_id| self.find_table_path(&file_id)) {
-            Some(path) if self.is_table_intact(contents)? => {
-                // In place, because RocksDB keeps the file open. Only damaged bytes change, so
-                // neither a concurrent read nor a crash sees further damage.
-                let file = File::options().write(true).open(&path)?;
-                file.write_all_at(contents, 0)?;
-                file.sync_data()?;
-                Ok(Some(path))
+        let Some(file_id) = find_file_id(contents) else { return Ok(None) };
+        // RocksDB refuses a file whose unique ID is not the manifest's, so a wrong guess is harmless.
+        let guess_path = || {
+            let mut tables = self.iterate_checkpoint_tables();
+            let table = tables.find(|it| it.file_id.is_none() && it.byte_count == contents.len());
+            table.map(|table| table.path)
+        };
+        self.database.run_without_deletions(|| {
+            match self.find_table_path(&file_id).or_else(guess_path) {
+                Some(path) if self.is_table_intact(contents)? => {
+                    // In place, because RocksDB keeps the file open. Only damaged bytes change, so
+                    // neither a concurrent read nor a crash sees further damage.
+                    let file =
+                        File::options().write(true).create(true).truncate(false).open(&path)?;
+                    file.write_all_at(contents, 0)?;
+                    file.sync_data()?;
+                    sync_directory(self.database.rocksdb.path())?;
+                    Ok(Some(path))
+                }
+                _ => Ok(None),
             }
-            _ => Ok(None),
-        }
+        })
     }
 }
 
@@ -165,6 +204,44 @@ mod tests {
             }
             store.compact_tables().unwrap();
             assert_eq!(store.iterate_checkpoint_tables().count(), 0);
+        }
+    }
+
+    #[test]
+    fn missing_or_truncated_table_is_restored_from_another_replica() {
+        for is_missing in [false, true] {
+            let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let [source, store] = directories.each_ref().map(|it| create_store(it.path()));
+            let tables = [0, 1].map(|version| write_checkpoint(&source, version));
+            for table in &tables {
+                store.stage_table(table).and_then(|()| store.ingest_staged_writes()).unwrap();
+            }
+            let path = store.find_table_path(&find_file_id(&tables[1]).unwrap()).unwrap();
+            drop(store);
+            if is_missing { fs::remove_file(&path) } else { fs::write(&path, b"") }.unwrap();
+            let store = open_store(directories[1].path(), 1 << 20).unwrap();
+            let [id] = store.find_damaged_tables().unwrap().try_into().unwrap();
+            let (contents, _) = source.read_table_chunk(&id, 0, usize::MAX).unwrap();
+            assert_eq!(store.restore_table(&contents).unwrap(), Some(path));
+            assert_eq!(store.get_value(&0u32.to_be_bytes()).unwrap(), Some(vec![1]));
+        }
+    }
+
+    #[test]
+    fn wrongly_guessed_table_is_not_read() {
+        for is_reopened in [false, true] {
+            let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let [other, mut store] = directories.each_ref().map(|it| create_store(it.path()));
+            let [_, table] = [0, 1].map(|version| write_checkpoint(&store, version));
+            let path = store.find_table_path(&find_file_id(&table).unwrap()).unwrap();
+            fs::write(path, write_checkpoint(&other, 2)).unwrap();
+            if is_reopened {
+                drop(store);
+                store = open_store(directories[1].path(), 1 << 20).unwrap();
+            }
+            for index in 0..600u32 {
+                assert_ne!(store.get_value(&index.to_be_bytes()).ok(), Some(Some(vec![2])));
+            }
         }
     }
 }

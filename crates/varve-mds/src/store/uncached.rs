@@ -3,9 +3,11 @@
 //! RocksDB has no read option that bypasses cached blocks, indexes and footers, which would hide
 //! damage that their files have received since.
 
+use std::fs::File;
 use std::io;
 
 use rocksdb::{DEFAULT_COLUMN_FAMILY_NAME, Options, ReadOptions};
+use rustix::fs::{Advice, fadvise};
 use varve_core::{ScanVisitor, StoreReader};
 
 use super::database::RocksDb;
@@ -31,6 +33,19 @@ impl StoreReader for UncachedReader<'_> {
 }
 
 impl Store {
+    /// Makes later reads of the table files come from the disk.
+    pub(super) fn drop_page_cache(&self) -> io::Result<()> {
+        let rocksdb = &self.database.rocksdb;
+        let tables = rocksdb.live_files().map_err(convert_error)?;
+        for table in tables.iter().filter(|table| table.column_family_name == self.family_name) {
+            // A compaction may have deleted it. Otherwise the read reports the error.
+            if let Ok(file) = File::open(rocksdb.path().join(table.name.trim_start_matches('/'))) {
+                fadvise(file, 0, None, Advice::DontNeed)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Calls `read` with a reader of the table files, which ignores the lost ranges.
     pub(super) fn read_uncached<T>(
         &self,
@@ -44,13 +59,11 @@ impl Store {
         let mut names = vec![DEFAULT_COLUMN_FAMILY_NAME, &self.family_name];
         names.dedup();
         // A table that a compaction deletes during the read would count as damaged.
-        primary.disable_file_deletions().map_err(convert_error)?;
-        let rocksdb = RocksDb::open_cf_for_read_only(&options, primary.path(), names, false);
-        let result = rocksdb.map_err(convert_error).and_then(|rocksdb| {
+        self.database.run_without_deletions(|| {
+            let rocksdb = RocksDb::open_cf_for_read_only(&options, primary.path(), names, false)
+                .map_err(convert_error)?;
             let family = rocksdb.cf_handle(&self.family_name).expect("the family was opened");
             read(&UncachedReader { rocksdb: &rocksdb, family })
-        });
-        primary.enable_file_deletions().map_err(convert_error)?;
-        result
+        })
     }
 }

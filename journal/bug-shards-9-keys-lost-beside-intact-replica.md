@@ -1,0 +1,20 @@
+# shards-9: keys were lost although a replica had them intact (partly open)
+
+**Found by** the storage seeds, by random damage to real tables, and by reading.
+
+**How it showed.** Copies whose checkpoint tables were missing or truncated did not repair each other. The verification before
+`set-replicas` passed over a bad block below the page cache, and over damage in the log. Damage to an idle server's last batch was taken for
+a torn write. And a key is lost if only a replica that has missed log can read it.
+
+**Cause.** A table was requested by an ID near its end. The verification used the page cache, and never read the log. Only a later batch
+shows that one was durable. Copies merge only at one checkpoint.
+
+**Fix.** A table without an ID is requested by its size and first key; RocksDB refuses a wrong file. A verification drops the tables' cached
+pages, and writes the needed log again behind a new start position. An idle server appends one more batch. **Still open:** an outdated
+replica cannot supply a key. Without the log in between, nothing shows that the key has not changed since, and serving it could be a wrong
+answer. Such calls fail with `EIO`, and the outdated store stays on its disk.
+
+**Test.** `missing_or_truncated_table_is_restored_from_another_replica` and `wrongly_guessed_table_is_not_read` (`varve-mds`);
+`only_a_batch_with_records_gets_a_batch_that_confirms_it` (`varve-host`); `unread_damage_in_the_log_does_not_outlast_the_other_copies` and
+`bad_block_below_the_page_cache_is_found_before_the_other_copies_are_deleted` (`failover`). Expected to fail:
+`key_that_only_an_outdated_replica_can_read_is_repaired` (`varve-sim`).
