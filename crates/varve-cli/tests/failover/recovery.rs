@@ -129,6 +129,10 @@ fn old_copy_with_followers_on_new_disks_is_recovered() {
     cluster.restore_disk(survivor).unwrap();
     [first, second].into_iter().for_each(|server| cluster.erase_disk(server).unwrap());
     cluster.start_servers(&[first, second, survivor].map(Into::into)).unwrap();
+    wait_until("`recover` knows that the copy of shard 0 lacks changes", || {
+        let report = cluster.run_command(["recover"]).stdout;
+        report.lines().any(|it| it.starts_with("Shard 0 ") && it.contains("not an intact member"))
+    });
     wait_until("a recovery has restarted all shards", || {
         println!("{:?}", cluster.run_command(["recover", "--accept-data-loss"]));
         let redundancy = fetch_redundancy(&cluster);
