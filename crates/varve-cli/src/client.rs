@@ -8,6 +8,7 @@ use std::time::Duration;
 use clap::builder::Resettable;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{RwLock, RwLockReadGuard};
 use varve_client::{Client, ClientOptions, Connector, MountConnector};
 use varve_cluster::{MountTableEntry, read_visible_mounts};
 use varve_net::{ClusterConfig, Role};
@@ -18,6 +19,16 @@ const EXIT_FAILURE: u8 = 1;
 const EXIT_RETRYABLE: u8 = 75;
 /// Shells report a process that a signal ended as this value plus the signal's number.
 const EXIT_SIGNAL_BASE: u8 = 128;
+
+/// How long a signal waits for the guards of [`defer_interruption`].
+const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(10);
+
+static INTERRUPTION_LOCK: RwLock<()> = RwLock::const_new(());
+
+/// While the result lives, SIGINT and SIGTERM wait, so that a removal's result is still printed.
+pub(crate) async fn defer_interruption() -> RwLockReadGuard<'static, ()> {
+    INTERRUPTION_LOCK.read().await
+}
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection options")]
@@ -170,10 +181,20 @@ impl ClientArgs {
         let result = runtime.block_on(async {
             let mut interrupt = signal(SignalKind::interrupt())?;
             let mut terminate = signal(SignalKind::terminate())?;
+            let wait_for_interruption = async {
+                let signal_number = tokio::select! {
+                    _ = interrupt.recv() => libc::SIGINT,
+                    _ = terminate.recv() => libc::SIGTERM,
+                };
+                // The guard is never released, so no further removal starts.
+                std::mem::forget(
+                    tokio::time::timeout(INTERRUPTION_TIMEOUT, INTERRUPTION_LOCK.write()).await,
+                );
+                Interrupted(signal_number)
+            };
             let result = tokio::select! {
                 result = command(&workers) => result,
-                _ = interrupt.recv() => Err(Interrupted(libc::SIGINT).into()),
-                _ = terminate.recv() => Err(Interrupted(libc::SIGTERM).into()),
+                interruption = wait_for_interruption => Err(interruption.into()),
             };
             // Only a failed or interrupted command has buffered writes, and it does not wait for them.
             let close_client =

@@ -8,6 +8,7 @@ mod directory;
 pub(crate) mod du;
 pub(crate) mod find;
 mod output;
+mod removal;
 mod spool;
 mod visitor;
 

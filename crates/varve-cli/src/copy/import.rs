@@ -61,10 +61,11 @@ pub(super) fn import_trees(
         let client = &clients[0];
         let resolved = resolver.resolve_inode(client, target, Symlinks::Follow).await;
         let resolved = resolved.with_context(|| target.to_string())?;
-        let (mount_paths, target_path) =
+        let (mount_paths, mut target_path) =
             (resolver.list_inner_mount_points(&resolved), resolved.path.clone());
         let target_node = find_node(client, &target_path, Symlinks::Follow).await;
-        let target_directory = match target_node.with_context(|| target.to_string())? {
+        let target_node = target_node.with_context(|| target.to_string())?;
+        let target_directory = match target_node {
             None if !options.no_target_directory => {
                 resolved.check_dangling_link(client).await.map(|()| None)?
             }
@@ -73,6 +74,13 @@ pub(super) fn import_trees(
         };
         let parent = target_directory.filter(|_| !options.no_target_directory);
         ensure!(parent.is_some() || sources.len() == 1, "{target}: {}", Errno::ENOTDIR);
+        // As with cp(1), a link replaces the target's name, and not the file that this leads to.
+        if parent.is_none()
+            && (target_node.is_none()
+                || sources[0].symlink_metadata().is_ok_and(|it| !it.is_file() && !it.is_dir()))
+        {
+            target_path = resolver.resolve_path(client, target, Symlinks::NoFollow).await?;
+        }
         let mut paths = Vec::new();
         for &source in sources {
             let path = match (get_source_name(source), parent) {
@@ -99,7 +107,9 @@ pub(super) fn import_trees(
             );
             paths.push(path);
         }
-        for (&source, own_path) in sources.iter().zip(&paths) {
+        for (&source, own_path) in
+            sources.iter().zip(&paths).filter(|(source, _)| !source.is_symlink())
+        {
             for source_path in resolver.list_mounted_paths(client, source).await? {
                 ensure!(
                     !is_within(client, own_path, &source_path).await?,

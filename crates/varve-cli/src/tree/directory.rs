@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use varve_client::{Client, Error};
 use varve_proto::{Change, DirectoryHandle, Errno, Name, Node};
 
+use super::removal::RemovalGate;
 use crate::operand::Operand;
 use crate::text::VarvePath;
 
@@ -40,6 +41,7 @@ pub(crate) struct Directory {
     pub(super) has_failure: AtomicBool,
     /// Without that permission, the handles in its listing must not be used.
     pub(super) is_searchable: AtomicBool,
+    pub(super) removal_gate: RemovalGate,
 }
 
 impl Directory {
@@ -74,6 +76,7 @@ impl Directory {
             pending_count,
             has_failure,
             is_searchable: true.into(),
+            removal_gate: RemovalGate::default(),
         }
     }
 

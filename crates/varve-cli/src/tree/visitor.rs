@@ -6,6 +6,7 @@ use varve_client::{Client, Error};
 use varve_proto::{Attributes, Change, Errno, Name, Node};
 
 use super::directory::Directory;
+use crate::client::defer_interruption;
 use crate::entry_access::read_listed_attributes;
 use crate::operand::Operand;
 use crate::text::{VarvePath, describe_type};
@@ -79,15 +80,19 @@ impl Entry<'_> {
         client: &Client,
         expected_node: Option<Node>,
     ) -> Result<(), Error> {
-        let change = match self.origin {
+        match self.origin {
             Origin::Operand(_, path) => {
                 // Boxed to keep the common future small.
                 let (parent, name) = Box::pin(client.resolve_parent(path)).await?;
-                Change::RemoveEntry { parent, name, expected_node, expected_grandparent: None }
+                let change =
+                    Change::RemoveEntry { parent, name, expected_node, expected_grandparent: None };
+                let _guard = defer_interruption().await;
+                client.change(change).await.map(drop)
             }
-            Origin::Listing(parent, name) => parent.create_removal(name.clone(), expected_node),
-        };
-        client.change(change).await.map(drop)
+            Origin::Listing(parent, name) => {
+                parent.remove_entry(client, name.clone(), expected_node).await
+            }
+        }
     }
 
     /// Gives `ENOENT` unless the name still leads to `node`. A listing can be minutes old.

@@ -192,3 +192,35 @@ fn user_removes_their_own_copy_of_a_read_only_directory() {
     run_script(&setup.directory, &format!("{import}; rm -r tree/a; {import}"));
     assert_eq!(setup.list_names("/copy"), "");
 }
+
+#[test]
+fn root_does_not_nest_a_copy_in_a_users_unfinished_one() {
+    let script = format!(
+        "install {PROGRAM} varve; mkdir tree; install -m 600 /dev/null tree/private
+        chmod 755 .. ../cluster; chmod 644 ../cluster/client.pem"
+    );
+    let Some(setup) = Setup::create_trees(&script) else { return };
+    let config_path = setup.cluster.get_config_path();
+    run_script(
+        &setup.directory,
+        &format!(
+            "! setpriv --reuid=12 --regid=12 --clear-groups ./varve cp -a tree varve:/copy --config {config_path:?}"
+        ),
+    );
+    setup.run_command("cp -a tree varve:/copy").expect_failure(1, &["add -T"]);
+    setup.run_command("cp -aT tree varve:/copy").expect_success();
+    assert_eq!(setup.list_names("/copy"), "private ");
+    assert_eq!(run_script(&setup.directory, "getfattr -m - mount/copy"), "");
+}
+
+#[test]
+fn import_never_installs_another_runs_temporary_file() {
+    let Some(setup) = Setup::create_trees("mkdir tree; echo old > tree/file") else { return };
+    setup.run_command("cp -aT tree varve:/copy").expect_success();
+    run_script(&setup.directory, "printf %99999s > tree/file");
+    let script = "touch mount/partial; mv mount/partial mount/copy/.varve-import-*";
+    let output =
+        setup.run_during_command("cp -aT tree varve:/copy", "/copy --name .varve-*", script);
+    assert_eq!(setup.run_command("cat /copy/file").expect_success(), "old\n");
+    output.expect_failure(1, &["tree/file"]);
+}

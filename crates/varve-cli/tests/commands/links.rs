@@ -120,3 +120,19 @@ fn archiver_does_not_see_the_data_layout_of_a_directory() {
         "getfattr -m - output; getfattr --only-values -n user.varve.data_replica_count output";
     assert_eq!(run_script(&mount, script), "1");
 }
+
+#[test]
+fn imported_link_replaces_the_targets_name_and_not_the_file_behind_it() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    let (source, directory) = (cluster.get_scratch_path("latest"), mount.join("output"));
+    symlink("keep", &source).unwrap();
+    for options in ["-a", "-a", "-aT"] {
+        run_in_directory(
+            &cluster,
+            &directory,
+            &format!("cp {options} {} varve:latest", source.display()),
+        )
+        .expect_success();
+    }
+    assert!(directory.join("latest").is_symlink() && directory.join("keep").is_file());
+}

@@ -190,3 +190,46 @@ fn name_that_a_job_keeps_replacing_is_always_shown_with_a_link() {
         });
     });
 }
+
+#[test]
+fn interrupted_find_prints_every_name_that_it_has_removed() {
+    const FILE_COUNT: usize = 20_000;
+    let cluster = TestCluster::start(PROGRAM, 2, 0);
+    create_files(&cluster, 1, FILE_COUNT);
+    let mut find =
+        BackgroundCommand::spawn_line(&cluster, "find varve:/tree --delete --timeout 300");
+    let mut lines = BufReader::new(find.get_child().stdout.take().unwrap()).lines();
+    let first_count = lines.by_ref().take(100).count();
+    rustix::process::kill_process(rustix::process::Pid::from_child(find.get_child()), Signal::INT)
+        .unwrap();
+    let printed_count = first_count + lines.count();
+    find.wait_for_output();
+    let remaining_count = run_line(&cluster, "ls /tree/0").expect_success().lines().count();
+    assert_eq!(printed_count + remaining_count, FILE_COUNT);
+}
+
+#[test]
+fn few_removals_follow_the_move_of_a_higher_ancestor() {
+    const FILE_COUNT: u64 = 20_000;
+    let cluster = TestCluster::start(PROGRAM, 2, 0);
+    create_files(&cluster, 1, FILE_COUNT as usize);
+    let mut remover = BackgroundCommand::spawn_line(&cluster, "rm -rf varve:/tree --timeout 300");
+    let pid = rustix::process::Pid::from_child(remover.get_child());
+    run_with_client(&cluster, async |client| {
+        let Ok(node) = client.resolve_directory("/tree/0").await.map(Node::Directory) else {
+            return;
+        };
+        let count_files =
+            async || client.get_attributes_of(node).await.map_or(0, |attributes| attributes.size);
+        while count_files().await + 100 > FILE_COUNT {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        // The command has not been reaped, so the pid is still its own.
+        rustix::process::kill_process(pid, Signal::STOP).unwrap();
+        let is_moved = client.rename("/tree", "/archive").await.is_ok();
+        let archived_count = count_files().await;
+        rustix::process::kill_process(pid, Signal::CONT).unwrap();
+        tokio::task::spawn_blocking(|| remover.wait_for_output()).await.unwrap().expect_success();
+        assert!(!is_moved || count_files().await + 1024 >= archived_count, "{archived_count}");
+    });
+}

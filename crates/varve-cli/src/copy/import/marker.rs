@@ -16,6 +16,7 @@ use super::target::create_temporary_name;
 use crate::copy::local_file::{ADMINISTRATOR_MARKER_XATTR, USER_MARKER_XATTR};
 use crate::text::print_diagnostic;
 
+const MARKER_NAMES: [&[u8]; 2] = [ADMINISTRATOR_MARKER_XATTR, USER_MARKER_XATTR];
 const OWNER_WRITE_BIT: u16 = 0o200;
 const GROUP_AND_OTHER_WRITE_BITS: u16 = 0o022;
 
@@ -67,8 +68,8 @@ pub(super) async fn create_marked_directory(
     Ok(result.map(|_| directory)?)
 }
 
-/// Returns whether `directory` is the unfinished copy of `source`. Fails if `has_delete`, and the
-/// marker does not prove that its names may be removed.
+/// Returns whether `directory` is the unfinished copy of `source`. Fails if the marker is another
+/// user's, or if `has_delete` and the marker does not prove that the names may be removed.
 pub(super) async fn is_unfinished_copy(
     client: &Client,
     directory: DirectoryHandle,
@@ -76,25 +77,27 @@ pub(super) async fn is_unfinished_copy(
     has_delete: bool,
 ) -> anyhow::Result<bool> {
     let node = Node::Directory(directory);
-    let value = match client.get_xattr_of(node, get_xattr_name(client)).await {
-        Err(Error::Errno(_)) => return Ok(false),
-        result => result?,
-    };
-    let had_delete = value == encode_value(directory, source, true)?;
-    let permissions = client.get_permissions_of(node).await?;
-    let is_owner = permissions.uid == client.get_effective_credentials().uid;
-    if !had_delete && value != encode_value(directory, source, false)?
-        || !is_owner && !is_administrator(client)
-    {
-        return Ok(false);
+    for name in MARKER_NAMES {
+        let value = match client.get_xattr_of(node, name).await {
+            Err(Error::Errno(_)) => continue,
+            result => result?,
+        };
+        let had_delete = value == encode_value(directory, source, true)?;
+        if !had_delete && value != encode_value(directory, source, false)? {
+            continue;
+        }
+        let permissions = client.get_permissions_of(node).await?;
+        let is_owner = permissions.uid == client.get_effective_credentials().uid;
+        let is_own = name == get_xattr_name(client) && (is_owner || is_administrator(client));
+        let is_protected =
+            is_administrator(client) || permissions.mode & GROUP_AND_OTHER_WRITE_BITS == 0;
+        ensure!(
+            is_own && (!has_delete || had_delete && is_protected),
+            "the target seems to be an unfinished copy of {source:?}, by another user or command; add -T and name the copy itself"
+        );
+        return Ok(true);
     }
-    let is_protected =
-        is_administrator(client) || permissions.mode & GROUP_AND_OTHER_WRITE_BITS == 0;
-    ensure!(
-        !has_delete || had_delete && is_protected,
-        "the target is an unfinished copy of {source:?}; with --delete, add -T and name the copy itself"
-    );
-    Ok(true)
+    Ok(false)
 }
 
 /// Removes the marker of `directory`, if it has one.
@@ -102,10 +105,11 @@ pub(super) async fn remove_marker(
     client: &Client,
     directory: DirectoryHandle,
 ) -> Result<(), Error> {
-    let (node, name) = (Node::Directory(directory), get_xattr_name(client));
-    if !client.list_xattrs_of(node).await?.iter().any(|listed_name| listed_name == name) {
+    let node = Node::Directory(directory);
+    let names = client.list_xattrs_of(node).await?;
+    let Some(name) = names.iter().find(|name| MARKER_NAMES.contains(&name.as_slice())) else {
         return Ok(());
-    }
+    };
     let set_mode = async |mode| {
         client
             .set_attributes_of(node, AttributeChanges { mode: Some(mode), ..Default::default() })

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{
-    AttributeChanges, Attributes, DirectoryHandle, Errno, FileHandle, FileKind, LayoutRequest,
-    Name, Node, Permissions,
+    AttributeChanges, Attributes, Change, DirectoryHandle, Errno, FileHandle, FileKind,
+    LayoutRequest, Name, NewLink, Node, Permissions,
 };
 
 use super::is_within;
@@ -124,16 +124,19 @@ impl Target {
             name = create_temporary_name(parent, &name)?;
             self.remove_name(client, &name, None).await?;
         }
-        let create_and_rename = async {
+        let create_and_link = async {
             let file = create_file(name.clone()).await?;
             if self.old_node.is_some() {
+                // By handle, because another run may have put its own file under the temporary name.
+                let link = NewLink::Hard(file);
                 client
-                    .rename_at((parent, name.clone()), (parent, self.name.clone()), false)
+                    .change(Change::ReplaceWithLink { parent, name: self.name.clone(), link })
                     .await?;
+                self.remove_name(client, &name, Some(Node::File(file))).await?;
             }
             anyhow::Ok(file)
         };
-        let result = create_and_rename.await;
+        let result = create_and_link.await;
         if let (Err(error), Some(&file)) = (&result, created_file.get())
             && !find_client_error(error).is_some_and(Error::is_retryable)
         {
