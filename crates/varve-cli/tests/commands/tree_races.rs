@@ -233,3 +233,32 @@ fn few_removals_follow_the_move_of_a_higher_ancestor() {
         assert!(!is_moved || count_files().await + 1024 >= archived_count, "{archived_count}");
     });
 }
+
+#[test]
+fn removal_in_progress_spares_a_file_whose_higher_ancestor_moves() {
+    varve_cluster::testing::expect_intermittent_failure("commands-23", || {
+        let cluster = start_cluster();
+        run_lines(
+            &cluster,
+            &[
+                "mkdir --servers 0 /scratch /scratch/run /scratch/run/output",
+                "touch varve:/scratch/run/output/first",
+                "ln /remote/file varve:/scratch/run/output",
+            ],
+        );
+        cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
+        let command = BackgroundCommand::spawn_line(&cluster, "rm -r varve:/scratch --timeout 300");
+        wait_until("the command removes its first file", || {
+            run_line(&cluster, "stat /scratch/run/output/first").exit_code == Some(1)
+        });
+        run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
+        cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
+        command.wait_for_output().expect_success();
+        let names = run_line(&cluster, "ls /archive/output").expect_success();
+        anyhow::ensure!(
+            names == "file\n",
+            "a file was removed after its directory had left the tree"
+        );
+        Ok(())
+    });
+}
