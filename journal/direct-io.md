@@ -17,6 +17,7 @@ written the pages back and dropped them. A write-back without that lease gives `
 | An invalidation waits for locked pages, whose READs must wait for the invalidation | It skips the pages of waiting READs. After 2 ms, it admits those that overlap it, and repeats for them with twice the delay |
 | During a truncation the kernel writes nothing back, so pages cannot be dropped | The truncation keeps the lease |
 | The holder refaults before the other node has used the file | Both get a turn. Every 2^n-th turn is 2^n times as long, so slow calls finish too |
+| A write that a full disk refuses ends the lease, and dirty pages were then lost with `ESTALE` | A write that cannot be buffered first drops all pages |
 | SQLite never syncs its shared memory, so a dead node's commits would be missing from it | An unlock writes mapped pages back first |
 
 Older kernels write a page back from a temporary copy, which an invalidation does not wait for. If such a write-back arrives after the lease has been returned, it
@@ -25,7 +26,8 @@ fails with `ESTALE`. This is reasoned: shared mappings were tested only on Linux
 ## The kernel's size
 
 No notification sets the size, and the kernel discards a reply that another has overtaken. So the mount calls `statx` on itself, through a directory that only its own
-threads can look up, and reads back what the kernel has kept. A clone of the mount keeps that path usable after a detach.
+threads can look up, and reads back what the kernel has kept. If local writes keep overtaking that reply, they pause for the next attempt.
+A clone of the mount keeps that path usable after a detach.
 
 The kernel zeroes a page beyond its size at each write-back, and some time after each change of that size. Hence, for a file with leased pages:
 

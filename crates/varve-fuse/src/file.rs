@@ -32,6 +32,20 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
+    /// Returns false, and changes nothing, if the write would have to wait.
+    fn try_buffer_write(&self, offset: u64, data: &[u8], mode: WriteMode) -> Result<bool, Error> {
+        if mode.is_synchronous {
+            return Ok(false);
+        }
+        self.record_unprivileged_write(mode.unprivileged_writer);
+        let is_buffered = match mode.is_append {
+            true => self.file.try_append(data)?.is_some(),
+            false => self.file.try_write_at(offset, data)?,
+        };
+        self.record_unprivileged_write(mode.unprivileged_writer);
+        Ok(is_buffered)
+    }
+
     /// Notes a change of the contents by `writer`, who lacks `CAP_FSETID` and may not be the opener.
     fn record_unprivileged_write(&self, writer: Option<Caller>) {
         if let Some(Caller { uid, gid, .. }) = writer.filter(|_| self.keeps_privilege_bits) {
@@ -271,20 +285,15 @@ impl OpenFiles {
         mode: WriteMode,
     ) -> Result<bool, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let OpenFile { file, reference, .. } = &*open_file;
-        if mode.is_synchronous || mode.is_writeback {
+        if mode.is_writeback {
             return Ok(false);
         }
-        open_file.record_unprivileged_write(mode.unprivileged_writer);
-        let write = || match mode.is_append {
-            true => Ok(file.try_append(data)?.is_some()),
-            false => file.try_write_at(offset, data),
-        };
+        let write = || open_file.try_buffer_write(offset, data, mode);
         // The slow path repeats a write that has failed, and records the failure.
-        let result = reference.file.try_write(offset + data.len() as u64, mode.thread_id, write);
+        let result =
+            open_file.reference.file.try_write(offset + data.len() as u64, mode.thread_id, write);
         let is_written = result.unwrap_or(false);
         if is_written {
-            open_file.record_unprivileged_write(mode.unprivileged_writer);
             *open_file.failed_write.lock() = None;
         }
         Ok(is_written)
@@ -315,7 +324,9 @@ impl OpenFiles {
             open_file.record_unprivileged_write(mode.unprivileged_writer);
             if mode.is_synchronous { file.sync().await } else { Ok(()) }
         };
-        let result = cached_file.run_write(range, mode.is_append, mode.thread_id, write).await;
+        let try_buffer = || open_file.try_buffer_write(offset, &data, mode);
+        let result =
+            cached_file.run_write((range, mode.is_append), mode.thread_id, try_buffer, write).await;
         let failed_write = match result {
             Ok(()) => None,
             Err(_) => Some(Box::pin(cached_file.record_failed_write(mode.thread_id)).await),

@@ -92,3 +92,20 @@ wait_until(lambda: os.sendfile(os.memfd_create("copy"), local, 0, 99) == 17)
     );
     assert_eq!(output, "11\n");
 }
+
+/// Each write makes the kernel discard the reply to the mount's `statx`.
+#[test]
+fn locks_succeed_beside_continuous_writes_after_another_mounts_changes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+appender, local = (os.open("log", os.O_WRONLY | os.O_CREAT | flags) for flags in (os.O_APPEND, 0))
+with repeat_calls(*[lambda: os.write(appender, b"x")] * 2):
+    for index in iterate_for(5):
+        if index % 1000 == 0:
+            os.truncate(f"{SECOND}/log", 0)
+        fcntl.flock(local, fcntl.LOCK_EX)
+        fcntl.flock(local, fcntl.LOCK_SH)
+"#,
+    );
+}

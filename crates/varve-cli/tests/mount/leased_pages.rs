@@ -1,6 +1,59 @@
 //! Pages that may become dirty exist only under the exclusive lease.
 
+use std::path::PathBuf;
+use std::process::Command;
+
+use varve_cluster::ClusterSpecification;
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, require_root};
+use varve_net::ServerAddress;
+
 use crate::fixture::MountedCluster;
+
+/// A small `tmpfs`, which is detached when this is dropped.
+struct SmallVolume(PathBuf);
+
+impl Drop for SmallVolume {
+    fn drop(&mut self) {
+        CommandOutput::capture(Command::new("umount").arg("-l").arg(&self.0));
+    }
+}
+
+/// The refusal of a write ends the exclusive lease.
+#[test]
+fn stores_survive_a_write_that_finds_the_disk_full() {
+    if !require_fuse() || !require_root() {
+        return;
+    }
+    let specification = ClusterSpecification {
+        metadata_server_count: 1,
+        data_server_count: 1,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
+    let server = ServerAddress::from_data_index(0);
+    let volume = SmallVolume(cluster.get_server_directory(server));
+    let mut command = Command::new("mount");
+    command.args(["-t", "tmpfs", "-o", "size=96m,mode=0700", "none"]).arg(&volume.0);
+    CommandOutput::capture(&mut command).expect_success();
+    cluster.format_server(server).unwrap();
+    cluster.start_all().unwrap();
+    let mounts = MountedCluster::mount_cluster(cluster, &["--timeout", "120"]);
+    let _volume = volume;
+    let output = mounts.run_contents_script(
+        r#"
+block = b"." * (1 << 20)
+descriptor = os.open("file", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+os.write(descriptor, block)
+mapping, result = mmap.mmap(descriptor, PAGE_BYTES), "ok"
+while result == "ok":
+    mapping[0] = value = (mapping[0] + 1) % 256
+    result = get_errno_name(os.write, descriptor, block)
+mapping.flush()
+print(result, os.pread(os.open(f"{SECOND}/file", os.O_RDONLY), 1, 0)[0] == value)
+"#,
+    );
+    assert_eq!(output, "ENOSPC True\n");
+}
 
 #[test]
 fn stat_beside_a_growing_mapping_changes_no_byte() {

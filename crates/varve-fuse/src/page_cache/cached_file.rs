@@ -81,7 +81,7 @@ pub(crate) struct CachedFile {
     pub(super) change_order: Arc<RwLock<()>>,
     pub(super) lease_acquisition: tokio::sync::Mutex<()>,
     pub(super) is_refreshing: AtomicBool,
-    /// Held exclusively to delay new writes while the permissions are refreshed.
+    /// Held exclusively to delay new writes, whose replies make the kernel discard other attributes.
     pub(super) write_gate: RwLock<()>,
 }
 
@@ -285,13 +285,13 @@ impl CachedFile {
         Ok(true)
     }
 
-    /// Runs `write` while the kernel has no page that it changes. `range` is the kernel's, which is
-    /// not that of an append.
+    /// Runs `try_buffer`, or else `write`, while the kernel has no page that they change. `range` is
+    /// the kernel's, which is not that of an append.
     pub(crate) async fn run_write(
         self: &Arc<Self>,
-        range: Range<u64>,
-        is_append: bool,
+        (range, is_append): (Range<u64>, bool),
         thread_id: u32,
+        try_buffer: impl FnOnce() -> Result<bool, Error>,
         write: impl Future<Output = Result<(), Error>>,
     ) -> Result<(), Error> {
         self.state.lock().has_had_write = true;
@@ -299,12 +299,15 @@ impl CachedFile {
         let barrier = self.raise_barrier().await;
         let leased_size =
             self.state.lock().lease_state.as_ref().and_then(LeaseState::get_leased_size);
-        match leased_size {
-            Some(size) if is_append => barrier.drop_pages(size..u64::MAX).await?,
-            Some(size) => barrier.drop_pages(range.start.min(size)..range.end).await?,
-            None => barrier.drop_all_pages().await?,
+        if let Some(size) = leased_size {
+            let pages = if is_append { size..u64::MAX } else { range.start.min(size)..range.end };
+            barrier.drop_pages(pages).await?;
         }
-        write.await?;
+        // The failure of a write that is not buffered ends the lease, which dirty pages need.
+        if leased_size.is_none() || !try_buffer()? {
+            barrier.drop_all_pages().await?;
+            write.await?;
+        }
         self.state.lock().size.record_write(range.end, thread_id);
         Ok(())
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fuser::FileAttr;
+use futures::future::OptionFuture;
 use tokio::time::timeout;
 use varve_client::Error;
 use varve_proto::{Attributes, Errno, FileHandle, FileKind, InodeId, Node, Permissions};
@@ -19,6 +20,7 @@ use crate::errno::report_stale_inode;
 
 /// Each attempt fails if a write or another reply overtakes it.
 const MAX_REFRESH_ATTEMPT_COUNT: usize = 1000;
+const TRUNCATION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Ends the deadlock of a `statx` that needs the root's lock with an `lseek` that its holder waits for.
 const SIZE_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -112,7 +114,13 @@ impl CachedFile {
     /// Makes the kernel request the attributes until its size meets `target`, or is a later one.
     /// Returns false if the mount has been detached.
     async fn refresh_size(self: &Arc<Self>, target: SizeTarget) -> Result<bool, Error> {
-        for _ in 0..MAX_REFRESH_ATTEMPT_COUNT {
+        for attempt in 0..MAX_REFRESH_ATTEMPT_COUNT {
+            // The kernel discards all attributes during a truncation.
+            while attempt > 0 && self.state.lock().is_truncating {
+                tokio::time::sleep(TRUNCATION_POLL_INTERVAL).await;
+            }
+            let pauses_writes = attempt > 0 && !self.state.lock().is_mapped();
+            let _pause = OptionFuture::from(pauses_writes.then(|| self.write_gate.write())).await;
             let (is_mapped, change_count) = {
                 let state = self.state.lock();
                 (state.is_mapped(), state.size.get_change_count())
