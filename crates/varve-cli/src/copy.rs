@@ -28,6 +28,11 @@ use crate::text::{StdoutClosed, escape_bytes};
 const CHUNK_BYTES: usize = STRIPE_UNIT_BYTES as usize;
 /// Threads for TLS, which limits one connection to 1 or 2 GB/s.
 const THREAD_COUNT: usize = 4;
+/// The types of a mount, and of the file systems that can show a mount's files.
+const STACKED_FILE_SYSTEMS: [rustix::fs::FsWord; 3] =
+    [libc::FUSE_SUPER_MAGIC, libc::OVERLAYFS_SUPER_MAGIC, libc::NFS_SUPER_MAGIC];
+/// An overlay may put the index of a layer into the highest bits of an inode number.
+const OVERLAY_LAYER_BITS: u32 = 10;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: varve cp input.nc varve:/scratch/")]
@@ -198,7 +203,8 @@ impl Stream {
         Ok(target)
     }
 
-    /// A local file is a file of the cluster if it is on one of its mounts.
+    /// A local file is a file of the cluster if it is on one of its mounts. A file system on top of a
+    /// mount cannot be told from another of its type, so there the inode number decides.
     fn is_same_file(&self, resolver: &OperandResolver, other: &Self) -> anyhow::Result<bool> {
         match (self, other) {
             (Self::Cluster(file), Self::Cluster(other)) => {
@@ -207,9 +213,9 @@ impl Stream {
             (Self::Cluster(file), Self::Local(local))
             | (Self::Local(local), Self::Cluster(file)) => {
                 let metadata = local.metadata()?;
-                Ok(metadata.ino() == file.get_handle().inode.0
-                    && rustix::fs::fstatfs(local)?.f_type == libc::FUSE_SUPER_MAGIC
-                    && resolver.may_be_cluster_device(metadata.dev())?)
+                Ok((metadata.ino() ^ file.get_handle().inode.0) << OVERLAY_LAYER_BITS == 0
+                    && STACKED_FILE_SYSTEMS.contains(&rustix::fs::fstatfs(local)?.f_type)
+                    && !resolver.is_other_cluster(metadata.dev())?)
             }
             (Self::Local(_), Self::Local(_)) => Ok(false),
         }

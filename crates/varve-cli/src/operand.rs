@@ -123,6 +123,10 @@ impl ResolvedOperand {
         Ok(())
     }
 
+    pub(crate) fn is_mounted(&self) -> bool {
+        self.local_path.is_some()
+    }
+
     /// A mount point names its mount's root, and not that directory's entry in the cluster.
     pub(crate) fn get_entry_path(&self) -> VarvePath {
         if self.is_mount_point { self.path.join_name(b".") } else { self.path.clone() }
@@ -148,11 +152,11 @@ impl OperandResolver {
         Ok(Self { config_path: config_path.into(), mounts, access })
     }
 
-    /// Returns false only if the FUSE file system `device` is known not to be this cluster.
-    pub(crate) fn may_be_cluster_device(&self, device: u64) -> anyhow::Result<bool> {
+    /// Returns whether the file system `device` is known to be another Varve cluster.
+    pub(crate) fn is_other_cluster(&self, device: u64) -> anyhow::Result<bool> {
         let mount = read_mount_table()?.into_iter().find(|mount| mount.device == device);
-        let may_be_same = |path: PathBuf| is_same_cluster(&self.config_path, &path) != Some(false);
-        Ok(mount.is_none_or(|mount| mount.config_path.is_some_and(may_be_same)))
+        let config_path = mount.and_then(|mount| mount.config_path);
+        Ok(config_path.is_some_and(|path| is_same_cluster(&self.config_path, &path) == Some(false)))
     }
 
     /// Returns a resolver for the paths that a changing command only inspects.

@@ -14,8 +14,8 @@ use varve_proto::{
 use super::change_runner::{ChangeArgs, StepRunner};
 use super::layout::{check_stripe_count, count_servers, parse_stripe_count};
 use super::mode::{ModeChange, read_umask};
-use super::{find_node, has_errno, ignore_errno};
-use crate::operand::Operand;
+use super::{find_node, has_errno, ignore_errno, ignore_unresolvable};
+use crate::operand::{Operand, OperandResolver};
 use crate::text::VarvePath;
 
 #[derive(clap::Args, Serialize)]
@@ -81,6 +81,9 @@ async fn make_directory(
         make_saved_parents(step, operand, parent_mode).await?;
     }
     let plan = async || {
+        if args.parents && !saves_parents {
+            make_left_directories(client, resolver, operand, parent_mode).await?;
+        }
         if args.parents && is_directory().await? {
             return Ok(None);
         }
@@ -109,6 +112,36 @@ async fn make_directory(
     if (mode ^ permissions.mode) & (MODE_SETUID | MODE_SETGID) != 0 {
         let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
         step.apply_change(async || Ok(Some(Change::SetAttributes { node, changes }))).await?;
+    }
+    Ok(())
+}
+
+/// Makes each directory that `operand` leaves through `..`, without which it cannot be resolved.
+async fn make_left_directories(
+    client: &Client,
+    resolver: &OperandResolver,
+    operand: &Operand,
+    mode: u16,
+) -> anyhow::Result<()> {
+    let prefixes: Vec<_> =
+        std::iter::successors(Some(operand.0.clone()), |path| path.split_last().0).collect();
+    for prefix in prefixes.iter().rev() {
+        let (Some(parent), b"..") = prefix.split_last() else { continue };
+        let parent = Operand(parent);
+        let result =
+            resolver.with_read_access().resolve_operand(client, &parent, Symlinks::NoFollow).await;
+        if let Some(resolved) = ignore_unresolvable(result)?
+            && resolved.is_mounted()
+            && find_node(client, &resolved.path, Symlinks::NoFollow).await?.is_none()
+        {
+            client
+                .mkdir_all(
+                    resolver.resolve_entry(client, &parent).await?,
+                    mode,
+                    LayoutRequest::Default,
+                )
+                .await?;
+        }
     }
     Ok(())
 }

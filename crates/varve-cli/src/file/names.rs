@@ -1,5 +1,8 @@
 //! `varve mv` and `varve ln`.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
@@ -82,17 +85,25 @@ impl Operands {
                 if node.is_none() && symlinks == Symlinks::Follow {
                     resolved.check_dangling_link(client).await?;
                 }
-                node.map(|node| (resolved.path, node))
+                node.map(|node| (resolved, node))
             }
         };
         match destination {
-            Some((path, Node::Directory(_))) => {
+            Some((directory, Node::Directory(_))) => {
                 let name = source.get_name();
                 // Otherwise the second source would replace the first.
                 let is_repeated = |other: &&Operand| other.get_name() == name;
                 let first_source = self.sources.iter().find(is_repeated).unwrap_or(source);
                 ensure!(first_source == source, "'{first_source}' has the same last component");
-                Ok(path.join_name(name))
+                let path = directory.path.join_name(name);
+                let is_same_path = |other: &VarvePath| {
+                    Path::new(OsStr::from_bytes(&other.0)) == Path::new(OsStr::from_bytes(&path.0))
+                };
+                ensure!(
+                    !resolver.list_inner_mount_points(&directory).iter().any(is_same_path),
+                    Error::from(Errno::EBUSY)
+                );
+                Ok(path)
             }
             _ if self.sources.len() == 1 => resolver.resolve_entry(client, &self.destination).await,
             Some(_) => Err(Error::from(Errno::ENOTDIR).into()),

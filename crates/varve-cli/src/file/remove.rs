@@ -55,6 +55,7 @@ pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
             let resolver = step.resolver;
             let plan = async || plan_removal(client, resolver, &walker, &args, operand).await;
             let result = ignore_errno(step.apply_change(plan).await, Errno::ENOENT, args.force);
+            let result = ignore_errno(result, Errno::ENOTDIR, args.force);
             walker.check_result(result.with_context(|| format!("cannot remove '{operand}'")));
         }
         Ok(runner.failures.get_exit_code())

@@ -90,6 +90,8 @@ rm -r b/to-a
 rm -r a/..
 rmdir c
 rmdir a/kept
+rm -rf a/kept/below
+mkdir -p n/../m
 mkdir -p e/f/g
 rmdir -p e/f/g
 rm -r c/p a/kept

@@ -99,3 +99,21 @@ fn bind_mount_of_a_file_is_read() {
         "data\n"
     );
 }
+
+#[test]
+fn file_that_another_mount_shows_is_neither_truncated_nor_replaced() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    for (script, expected_message) in [
+        (
+            "mkdir lower merged; mount -t overlay none -o lowerdir=mount:lower merged; $0 cp merged/output/keep varve:/output/",
+            "same file",
+        ),
+        (
+            "touch mount/keep; mount --bind -o ro mount/output/keep mount/output/keep; $0 mv mount/keep mount/output",
+            "EBUSY",
+        ),
+    ] {
+        run_in_namespace(&cluster, mount.parent().unwrap(), script)
+            .expect_failure(1, &[expected_message]);
+    }
+}
