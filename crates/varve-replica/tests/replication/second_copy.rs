@@ -202,25 +202,25 @@ fn set_of_two_survives_a_power_loss_after_which_one_member_never_returns() {
 
 #[test]
 fn member_of_a_set_of_two_does_not_take_over_alone_on_an_old_disk() {
-    // Without a recorder that stores the later watermarks, the oracle finds nothing that it lacks.
-    for (age_milliseconds, hung_count) in [(30, 0), (90, 0), (1000, 0), (300, 3), (300, 4)] {
+    for (age_milliseconds, blocked_count) in [(30, 0), (90, 0), (1000, 0), (300, 3), (300, 4)] {
         let (mut cluster, members @ [leader, second]) = start_set_of_two(6);
         let mut recorders = cluster.list_servers();
         recorders.retain(|server| !members.contains(server));
-        let hung = &recorders[..hung_count];
-        hung.iter().for_each(|&server| cluster.get_server(server).is_disk_hung = true);
+        cluster.split_network(&[leader], &recorders[..blocked_count]);
         cluster.run_for(Duration::from_millis(20));
         let old_disk = cluster.get_server(second).disk.clone();
         cluster.run_for(Duration::from_millis(age_milliseconds));
         cluster.crash_all();
-        hung.iter().for_each(|&server| cluster.get_server(server).is_disk_hung = false);
+        recorders.iter().for_each(|&it| cluster.world.network.drop_messages(leader, it));
+        cluster.world.network.unblock_all();
         cluster.get_server(second).disk = old_disk;
         // The only recorder with the latest watermark may be the last to return.
         start_all_except(&mut cluster, &[leader, recorders[3]]);
         cluster.run_for(5 * SECOND);
         cluster.start_server(recorders[3]);
         cluster.run_for(5 * SECOND);
-        assert!(hung_count == 4 || !cluster.is_served(GroupId(0)), "{}", cluster.format_state());
+        // Without any recorder, no later record has become durable.
+        assert_eq!(cluster.is_served(GroupId(0)), blocked_count == 4, "{}", cluster.format_state());
         cluster.start_all();
         cluster.run_until("all have rejoined", Cluster::is_balanced);
     }
