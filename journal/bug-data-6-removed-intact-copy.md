@@ -9,4 +9,7 @@
 **Fix.** Joining and removed copies are sources too. A block of another stamp is accepted if it has the checksum in the damaged copy's index. A removed copy is deleted
 only after a remaining one was read in full without a bad block, which costs one more read of each rebuilt stripe.
 
+**Failed attempt.** A tester of this fix truncated the file inside the bad block, which discards its checksum. A stale unit that lacks only a truncation
+is now accepted too, and a truncation first reads that block if the stripe lacks a copy (`truncation_inside_a_bad_block_keeps_it_restorable`).
+
 **Test.** `mirroring::redundancy::removed_copy_restores_a_bad_block_of_the_remaining_one` (`data` suite).

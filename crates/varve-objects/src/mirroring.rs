@@ -292,11 +292,22 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         let Self { mut object, index, row } = self;
         let mut blocks = read_unit(&mut object, index, &row)?;
         let mut payload = Payload::new(&image.ranges, payload, image.checksum);
+        // A truncation changes only the length in a stamp.
+        let is_longer_version = is_stale
+            && image.stamp.length > row.stamp.length
+            && row.stamp == UnitStamp { length: row.stamp.length, ..image.stamp };
+        if is_longer_version {
+            for (offset, bytes) in &mut payload.parts {
+                bytes.truncate(row.get_end(index).saturating_sub(*offset) as usize);
+            }
+            payload.parts.retain(|(_, bytes)| !bytes.is_empty());
+        }
         let mut restored_blocks = Vec::new();
         for (offset, bytes) in &payload.parts {
             for (block, bytes) in (offset / BLOCK_BYTES..).zip(bytes.chunks(BLOCK_BYTES as usize)) {
                 if blocks.is_bad(block)
                     && (image.stamp == row.stamp
+                        || is_longer_version
                         || (is_stale
                             && Checksum::from_block(bytes) == row.checksums.get_checksum(block)))
                 {

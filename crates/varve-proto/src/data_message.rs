@@ -152,7 +152,8 @@ pub enum DataRequest {
     /// Rewrites the bad blocks that `unit` contains, if the stamps are equal. Returns `Done` if the
     /// unit is intact afterwards.
     RestoreUnit { object: ObjectReference, unit: UnitImage },
-    /// Like `RestoreUnit`, but also takes a block of another stamp that has the expected checksum.
+    /// Like `RestoreUnit`, but also takes a block of another stamp that has the expected checksum, or
+    /// that lacks only a truncation.
     RestoreFromStaleUnit { object: ObjectReference, unit: UnitImage },
     /// Returns `Units`.
     ListUnits { object: ObjectReference, first_unit_index: u64 },

@@ -392,6 +392,7 @@ pub enum DataChange {
     },
     /// Reserves `length` bytes at the end of a write-shared file, and returns `AppendReserved`.
     /// This ends the earlier append of `holder`. With `Sharing::Shared`, it only starts `SharedAppend`.
+    /// Gives `EBUSY` while a `ReserveWrite` with `may_be_applied` leaves the end undecided.
     ReserveAppend {
         holder: ClientId,
         epoch: DataEpoch,
@@ -401,12 +402,16 @@ pub enum DataChange {
     /// Orders a write of the range `start..end` with the appends of `Sharing::SharedAppend`. Gives
     /// `EBUSY` while an earlier one may overlap it. Later ones follow it, and the part beyond the size
     /// is pending like an append. This ends the earlier append of `holder`.
+    ///
+    /// With `may_be_applied`, a truncation may have erased an earlier attempt, so that the write does
+    /// not extend the file. Later appends then wait for its commit.
     ReserveWrite {
         holder: ClientId,
         epoch: DataEpoch,
         sequence: u64,
         start: u64,
         end: u64,
+        may_be_applied: bool,
     },
     /// Makes `holder` the `mapping_holder`. Gives `EBUSY` if another client is, or is the writer.
     ClaimMapping {

@@ -101,6 +101,7 @@ impl<'a> SharedWrite<'a> {
             sequence,
             start,
             end,
+            may_be_applied: !self.unit_writes.is_empty(),
         };
         match self.file.change_data(self.client, change).await {
             Ok(_) => return Ok(true),
@@ -162,9 +163,12 @@ impl<'a> SharedWrite<'a> {
                 }
                 never = renew_append(file, &expiry) => match never {},
             },
-            Err(error) if error != Errno::ESTALE => Err(error),
-            _ => {
+            Err(error) if error != Errno::ESTALE && error != Errno::EBUSY => Err(error),
+            result => {
                 write.abandonment = Abandonment::default();
+                if result == Err(Errno::EBUSY.into()) {
+                    file.service.engine.sleep(RESERVATION_RETRY_DELAY).await;
+                }
                 file.expire_state();
                 Ok(None)
             }

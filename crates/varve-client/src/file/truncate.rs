@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use varve_proto::{
-    ChangeOutput, DataChange, Errno, FileIntent, STRIPE_UNIT_BYTES, Sharing, Timestamp,
+    ChangeOutput, DATA_BLOCK_BYTES, DataChange, DataCopy, Errno, FileIntent, STRIPE_UNIT_BYTES,
+    Sharing, Timestamp,
 };
 
 use super::check_range;
 use super::home::FileHome;
 use super::open_file::OpenFile;
+use super::placement::is_connected;
 use super::sharing::{complete_barrier, confirm_epoch};
 use super::starvation::StarvationGuard;
 use super::state::Abandonment;
@@ -59,6 +61,9 @@ impl OpenFile {
         let deadline = client.compute_deadline();
         let home = self.get_home(client);
         let old_size = self.state.lock().get_size();
+        if size < old_size && !size.is_multiple_of(DATA_BLOCK_BYTES) {
+            self.restore_last_block(client, size).await.map_err(Error::into_not_applied)?;
+        }
         let start_time = self.get_time();
         let mut write_tolerance = Duration::ZERO;
         let mut starvation_guard = StarvationGuard::for_truncation();
@@ -100,6 +105,32 @@ impl OpenFile {
                 let home = FileHome { client: &client, service: &service, inode };
                 let _ = confirm_epoch(home, &data, client.compute_deadline()).await;
             });
+        }
+        Ok(())
+    }
+
+    /// Reads the block that a truncation to `size` divides, if its stripe lacks a copy. That rewrites
+    /// a bad block, whose checksum the truncation would discard, from the copy that misses it.
+    async fn restore_last_block(self: &Arc<Self>, client: &Client, size: u64) -> Result<(), Error> {
+        let (data, engine) = (self.get_data(), &self.service.engine);
+        if data.layout.is_empty() || data.is_inline() {
+            return Ok(());
+        }
+        let (stripe_index, _) = data.layout.locate_offset(size - 1);
+        let copies = &data.layout.stripes[stripe_index].copies;
+        let is_down = |copy: &DataCopy| copies.len() > 1 && engine.has_failed(copy.server);
+        let lacks_copy = copies.iter().any(|copy| copy.is_joining || is_down(copy))
+            || data
+                .removed_copies
+                .iter()
+                .any(|copy| usize::from(copy.stripe_index) == stripe_index);
+        if lacks_copy && is_connected(engine, &data.layout).await {
+            // A block that no copy has must not prevent the truncation.
+            if let Err(error) = Box::pin(self.read_range(client, size - 1..size, 0)).await
+                && error.is_retryable()
+            {
+                return Err(error);
+            }
         }
         Ok(())
     }

@@ -303,8 +303,8 @@ impl FileUpdate<'_> {
             DataChange::ReserveAppend { holder, epoch, sequence, length } => {
                 return self.reserve_append(holder, epoch, sequence, length);
             }
-            DataChange::ReserveWrite { holder, epoch, sequence, start, end } => {
-                self.reserve_write(holder, epoch, sequence, start..end)?
+            DataChange::ReserveWrite { holder, epoch, sequence, start, end, may_be_applied } => {
+                self.reserve_write(holder, epoch, sequence, start..end, may_be_applied)?
             }
             DataChange::ClaimMapping { holder } => self.claim_mapping(holder)?,
             DataChange::ReleaseMapping { holder } => {
@@ -538,6 +538,8 @@ impl FileUpdate<'_> {
             return Ok(ChangeOutput::BarrierRaised);
         } else if data.sharing != Sharing::SharedAppend {
             return Err(Errno::ESTALE);
+        } else if has_undecided_end(data, holder) {
+            return Err(Errno::EBUSY);
         }
         let start = self.inode.size.max(data.reserved_size);
         data.reserved_size = check_size(start.saturating_add(length))?;
@@ -566,6 +568,7 @@ impl FileUpdate<'_> {
         epoch: DataEpoch,
         sequence: u64,
         range: Range<u64>,
+        may_be_applied: bool,
     ) -> Result<(), Errno> {
         self.check_reservation(holder, epoch, sequence)?;
         let data = &mut *self.data;
@@ -573,13 +576,19 @@ impl FileUpdate<'_> {
             return Err(Errno::ESTALE);
         }
         data.pending_appends.retain(|append| append.holder != holder);
-        if range.start < data.reserved_size
-            && data.pending_appends.iter().any(|it| it.start < range.end)
+        if (range.start < data.reserved_size
+            && data.pending_appends.iter().any(|it| it.start < range.end))
+            || (range.end > self.inode.size.max(data.reserved_size)
+                && has_undecided_end(data, holder))
         {
             return Err(Errno::EBUSY);
         } else if range.end > self.inode.size {
-            data.reserved_size = data.reserved_size.max(check_size(range.end)?);
-            let start = range.start.max(self.inode.size);
+            let mut start = range.start.max(self.inode.size);
+            if may_be_applied && check_size(range.end)? > data.reserved_size {
+                start = start.max(data.reserved_size);
+            } else {
+                data.reserved_size = data.reserved_size.max(check_size(range.end)?);
+            }
             data.pending_appends.push(PendingAppend { holder, sequence, start });
             self.open_leases.renew_appends(self.id, holder);
         }
@@ -612,6 +621,12 @@ impl FileUpdate<'_> {
             permissions.mode &= !(MODE_SETUID | if clears_setgid { MODE_SETGID } else { 0 });
         }
     }
+}
+
+/// Returns whether a client other than `holder` has a pending write that may or may not extend the
+/// file. Only such a write starts at or beyond the reserved size.
+fn has_undecided_end(data: &DataState, holder: ClientId) -> bool {
+    data.pending_appends.iter().any(|it| it.holder != holder && it.start >= data.reserved_size)
 }
 
 fn check_size(size: u64) -> Result<u64, Errno> {

@@ -171,3 +171,25 @@ fn truncation_of_a_distant_client_ends_beside_a_loop_that_sets_the_time() {
     let truncation = cluster.spawn_task(1, async move |_| file.truncate(2).await.unwrap());
     assert!(cluster.run_until(3 * SECOND, |_| truncation.is_finished()));
 }
+
+#[test]
+fn append_leaves_no_hole_for_a_write_that_a_truncation_has_erased() {
+    let (mut cluster, files) = open_shared_file();
+    for index in [0, 1, 0, 1] {
+        let file = files[index].clone();
+        cluster.run_task(index, async move |_| file.append(b"+").await.unwrap());
+    }
+    let (source, destination) =
+        (Machine::DataServer(varve_proto::DataServerId(0)), Machine::Client(0));
+    let block_replies = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
+    cluster.apply_fault(block_replies(true));
+    let [writer, appender] = files;
+    let write =
+        cluster.spawn_task(0, async move |_| writer.write_at(100, b"erased").await.unwrap());
+    cluster.run_for(50 * MILLISECOND);
+    let file = appender.clone();
+    cluster.run_task(1, async move |_| file.truncate(0).await.unwrap());
+    cluster.apply_fault(block_replies(false));
+    cluster.finish_task(&write);
+    assert_eq!(cluster.run_task(1, async move |_| appender.append(b"+").await), Ok(0));
+}

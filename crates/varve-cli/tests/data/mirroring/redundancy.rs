@@ -162,3 +162,29 @@ async fn added_server_is_rebuilt_after_a_restart_with_an_older_cluster_file() {
     cluster.start_all().unwrap();
     wait_for_servers(&client, "/file", |servers| servers.len() == 2 && !servers.contains(&2)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn truncation_inside_a_bad_block_keeps_it_restorable() {
+    let cluster = start_mirrored_cluster(3, 600);
+    let client = connect_client(&cluster).await;
+    let mut contents = generate_bytes(1, 100_000);
+    write_file(&client, "/file", &contents).await.unwrap();
+    let copies = read_data_state(&client, "/file").await.layout.stripes[0].copies.clone();
+    corrupt_objects(&cluster, copies[0].server.0, 5000);
+    cluster.kill_server(get_data_server(copies[1].server.0)).unwrap();
+    let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+    file.write_at(0, b"head").await.unwrap();
+    file.sync().await.unwrap();
+    contents.splice(..4, *b"head");
+    let mut truncation = tokio::spawn(async move {
+        file.truncate(6000).await.unwrap();
+        file.write_at(0, b"head").await.unwrap();
+        file.close().await.unwrap();
+    });
+    let early_result = tokio::time::timeout(2 * SHORT_TIMEOUT, &mut truncation).await;
+    cluster.start_all().unwrap();
+    if early_result.is_err() {
+        truncation.await.unwrap();
+    }
+    assert_same_bytes(&read_file(&client, "/file").await.unwrap(), &contents[..6000], 0);
+}

@@ -1,4 +1,4 @@
-# data-15: `fsync` never returned on a node that alone could not reach a data server
+# data-23: `fsync` never returned on a node that alone could not reach a data server
 
 **Found by** a tester of the core, a model.
 

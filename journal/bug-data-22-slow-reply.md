@@ -1,4 +1,4 @@
-# data-14: reads never completed once a reply took 5 s
+# data-22: reads never completed once a reply took 5 s
 
 **Found by** a tester of the core, a model.
 

@@ -1,4 +1,4 @@
-# data-13: a client that was paused while reconnecting removed a healthy copy
+# data-21: a client that was paused while reconnecting removed a healthy copy
 
 **Found by** the simulator test `paused_client_removes_no_copy`, once other fixes had changed its schedule.
 

@@ -1,4 +1,4 @@
-# data-16: `stat` of a file with a writer mixed two instants
+# data-24: `stat` of a file with a writer mixed two instants
 
 **Found by** a tester of the core, a model.
 

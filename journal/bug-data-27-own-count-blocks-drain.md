@@ -1,4 +1,4 @@
-# data-19: a file's own copy count blocked a drain without naming a cause
+# data-27: a file's own copy count blocked a drain without naming a cause
 
 **Found by** a tester of the operator's tools, a model.
 

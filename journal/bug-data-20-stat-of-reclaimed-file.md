@@ -1,4 +1,4 @@
-# data-12: a delayed `stat` returned an old size of a reclaimed file
+# data-20: a delayed `stat` returned an old size of a reclaimed file
 
 **Found by** the file simulator, in seed 2000000001216, once other fixes had changed its schedule.
 

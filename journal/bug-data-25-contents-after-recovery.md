@@ -1,4 +1,4 @@
-# data-17: discarded writes reappeared after a recovery that lost data
+# data-25: discarded writes reappeared after a recovery that lost data
 
 **Found by** a tester of the operator's tools, a model.
 

@@ -1,4 +1,4 @@
-# data-18: an added data server was forgotten at a restart with older cluster files
+# data-26: an added data server was forgotten at a restart with older cluster files
 
 **Found by** a tester of the operator's tools, a model.
 
