@@ -128,7 +128,7 @@ impl DataEngine {
 
     /// Returns whether the latest connection to `server`, or attempt at one, has failed, or its
     /// disk is stalled.
-    pub(super) fn has_failed(&self, server: DataServerId) -> bool {
+    pub(crate) fn has_failed(&self, server: DataServerId) -> bool {
         self.update_link(server, |link| {
             !link.is_first_attempt() && link.get_status().map_or(true, |it| it.is_stalled)
         })
