@@ -282,13 +282,16 @@ fn buffered_write_outlasts_a_close_while_another_program_has_its_space() {
 fn read_beside_appends_returns_an_extending_write_whole() {
     let (mut cluster, files) = open_shared_file();
     append_alternately(&mut cluster, &files, b"a");
-    // The write reaches the data server, but its size is not committed.
+    // The write is reserved and reaches the data server, but its size is not committed.
+    block_data_link(&mut cluster, 0, true);
+    let [writer, reader] = files;
+    let _write = cluster.spawn_task(0, async move |_| writer.write_at(8, b"PPPP").await);
+    cluster.run_for(20 * MILLISECOND);
     for destination in cluster.get_all_servers().iter().map(Machine::Server) {
         let source = Machine::Client(0);
         cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
     }
-    let [writer, reader] = files;
-    let _write = cluster.spawn_task(0, async move |_| writer.write_at(8, b"PPPP").await);
+    block_data_link(&mut cluster, 0, false);
     cluster.run_for(20 * MILLISECOND);
     let bytes = cluster.run_task(1, async move |_| reader.read_at(8, 100).await.unwrap());
     assert_eq!(bytes, b"PPPP"[..]);
