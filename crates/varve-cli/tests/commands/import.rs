@@ -162,7 +162,7 @@ fn user_who_cannot_keep_the_group_gives_no_other_group_access() {
     let Some(import) = Import::create_tree(script) else { return };
     run_line(&import.cluster, "chmod 777 /").expect_success();
     let program = import.cluster.get_scratch_path("varve");
-    fs::copy(PROGRAM, &program).unwrap();
+    CommandOutput::capture(Command::new("install").arg(PROGRAM).arg(&program)).expect_success();
     let mut command = Command::new("setpriv");
     command.args(["--reuid=12", "--regid=12", "--clear-groups"]).arg(program);
     command.args(["cp", "-a"]).arg(&import.tree).arg("varve:/copy");

@@ -208,30 +208,41 @@ fn interrupted_find_prints_every_name_that_it_has_removed() {
     assert_eq!(printed_count + remaining_count, FILE_COUNT);
 }
 
-#[test]
-fn few_removals_follow_the_move_of_a_higher_ancestor() {
-    const FILE_COUNT: u64 = 20_000;
+/// Moves a tree while `rm -r` is stopped in it. Returns its count of files then and after the
+/// command, unless the command had removed it.
+fn move_tree_during_removal(file_count: u64) -> Option<(u64, u64)> {
     let cluster = TestCluster::start(PROGRAM, 2, 0);
-    create_files(&cluster, 1, FILE_COUNT as usize);
-    let mut remover = BackgroundCommand::spawn_line(&cluster, "rm -rf varve:/tree --timeout 300");
-    let pid = rustix::process::Pid::from_child(remover.get_child());
+    create_files(&cluster, 1, file_count as usize);
     run_with_client(&cluster, async |client| {
-        let Ok(node) = client.resolve_directory("/tree/0").await.map(Node::Directory) else {
-            return;
+        let node = Node::Directory(client.resolve_directory("/tree/0").await.unwrap());
+        let count_files = async || match client.get_attributes_of(node).await {
+            Err(error) if error == Errno::ENOENT => 0,
+            result => result.unwrap().size,
         };
-        let count_files =
-            async || client.get_attributes_of(node).await.map_or(0, |attributes| attributes.size);
-        while count_files().await + 100 > FILE_COUNT {
+        let mut remover =
+            BackgroundCommand::spawn_line(&cluster, "rm -rf varve:/tree --timeout 300");
+        let pid = rustix::process::Pid::from_child(remover.get_child());
+        while count_files().await + 100 > file_count {
+            assert!(remover.get_child().try_wait().unwrap().is_none() || count_files().await == 0);
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        // The command has not been reaped, so the pid is still its own.
+        // A process that has not been reaped keeps its pid.
+        remover.get_child().try_wait().unwrap().is_none().then_some(())?;
         rustix::process::kill_process(pid, Signal::STOP).unwrap();
         let is_moved = client.rename("/tree", "/archive").await.is_ok();
         let archived_count = count_files().await;
         rustix::process::kill_process(pid, Signal::CONT).unwrap();
         tokio::task::spawn_blocking(|| remover.wait_for_output()).await.unwrap().expect_success();
-        assert!(!is_moved || count_files().await + 1024 >= archived_count, "{archived_count}");
-    });
+        is_moved.then_some((archived_count, count_files().await))
+    })
+}
+
+#[test]
+fn few_removals_follow_the_move_of_a_higher_ancestor() {
+    let mut attempts = (0..10).filter_map(|_| move_tree_during_removal(20_000));
+    let (archived_count, final_count) =
+        attempts.find(|&(count, _)| count > 2048).expect("rm was ahead in all attempts");
+    assert!(final_count + 1024 >= archived_count, "{final_count} of {archived_count}");
 }
 
 #[test]
