@@ -364,6 +364,8 @@ pub enum DataChange {
         epoch: DataEpoch,
         writes: WriteSummary,
         append_sequence: u64,
+        /// The sender has made `writes`, and not only read them. They advance the modification time.
+        is_from_writer: bool,
     },
     /// Evicts the expired holder of the exclusive lease, or starts `Sharing::Ending`.
     EndWriting {

@@ -142,6 +142,8 @@ async fn writes_succeed_while_connections_fill_the_open_file_limit() {
         .spawn();
     let _server = ServerProcess(server.unwrap());
     let clients = futures::future::join_all((0..8).map(|_| connect_client(&cluster))).await;
+    // A client that loses its connection must outlast the idle ones, which end after 120 s.
+    let clients = Vec::from_iter(clients.iter().map(|it| it.with_timeout(300 * SHORT_TIMEOUT)));
     let connector = Connector::new(config).unwrap();
     let mut idle_connections = Vec::new();
     let table = connector.get_server_table();

@@ -157,6 +157,9 @@ async fn hung_disk_does_not_delay_the_deletion_of_objects_on_other_servers() {
         return;
     }
     let cluster = create_cluster(2);
+    let mut config = cluster.load_config().unwrap();
+    config.hold_term_seconds = 8.try_into().ok();
+    config.save_file(&cluster.get_config_path()).unwrap();
     let directory = cluster.get_server_directory(get_data_server(0));
     let disk = LoopDisk::replace_directory(&directory, cluster.get_scratch_path("img"), 256 * MIB);
     cluster.start_all().unwrap();

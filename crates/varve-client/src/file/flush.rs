@@ -144,7 +144,7 @@ impl<'a> Batch<'a> {
 
     async fn commit_shared(&self, commit: &SharedCommit) -> Result<(), Error> {
         let SharedCommit { epoch, writes, append_sequence, result } = commit;
-        if self.file.commit_shared(&self.writer, *epoch, writes, *append_sequence).await? {
+        if self.file.commit_shared(&self.writer, *epoch, writes, *append_sequence, true).await? {
             result.get_or_init(|| Ok(()));
         }
         Ok(())
@@ -158,7 +158,7 @@ impl<'a> Batch<'a> {
             file.expire_state();
         }
         if append_sequence > 0 {
-            file.commit_shared(writer, self.epoch, &WriteSummary::default(), append_sequence)
+            file.commit_shared(writer, self.epoch, &WriteSummary::default(), append_sequence, true)
                 .await?;
         }
         Ok(())

@@ -326,10 +326,16 @@ impl OpenFile {
         epoch: DataEpoch,
         writes: &WriteSummary,
         append_sequence: u64,
+        is_from_writer: bool,
     ) -> Result<bool, Error> {
         let holder = self.service.holder;
-        let change =
-            DataChange::CommitShared { holder, epoch, writes: writes.clone(), append_sequence };
+        let change = DataChange::CommitShared {
+            holder,
+            epoch,
+            writes: writes.clone(),
+            append_sequence,
+            is_from_writer,
+        };
         if self.change_data(client, change).await? == ChangeOutput::StaleEpoch {
             return Ok(false);
         }

@@ -291,7 +291,9 @@ impl OpenFile {
         }
         // With the reader's credentials, the commit would clear setuid.
         let client = client.with_credentials(Credentials::default());
-        self.commit_shared(&client, data.epoch, writes, 0).await.map_err(Error::into_not_applied)
+        self.commit_shared(&client, data.epoch, writes, 0, false)
+            .await
+            .map_err(Error::into_not_applied)
     }
 }
 

@@ -241,13 +241,29 @@ impl FileUpdate<'_> {
                 self.check_lease(holder, generation)?;
                 self.data.abort_lease(self.inode.size);
             }
-            DataChange::CommitShared { holder, epoch, ref writes, append_sequence } => {
+            DataChange::CommitShared {
+                holder,
+                epoch,
+                ref writes,
+                append_sequence,
+                is_from_writer,
+            } => {
                 if *writes != WriteSummary::default() && epoch != self.data.epoch {
                     return Ok(ChangeOutput::StaleEpoch);
                 }
                 let appends = &mut self.data.pending_appends;
                 appends
                     .retain(|append| append.holder != holder || append.sequence > append_sequence);
+                // The writer's clock may be behind that of an earlier write to another stripe.
+                let time_floor = self.get_time_floor();
+                if is_from_writer
+                    && writes.size > 0
+                    && writes.time <= time_floor
+                    && self.data.sharing.is_shared()
+                    && self.data.time_floor.is_none()
+                {
+                    self.set_write_time(Timestamp(time_floor.0.saturating_add(1)));
+                }
                 self.commit_shared(writes)?;
             }
             DataChange::EndWriting { generation } => self.end_writing(generation)?,
@@ -415,29 +431,17 @@ impl FileUpdate<'_> {
 
     fn commit_writes(&mut self, writes: &WriteSummary) -> Result<(), Errno> {
         self.inode.size = self.inode.size.max(check_size(writes.size)?);
-        let mut time = writes.time;
-        // The writer's clock may be behind that of an earlier write to another stripe.
-        if self.data.sharing.is_shared()
-            && self.data.time_floor.is_none()
-            && self.has_new_write(writes)
-        {
-            time = time.max(Timestamp(self.get_time_floor().0.saturating_add(1)));
-        }
         self.data.commit_versions(&writes.copy_versions);
-        if time > self.get_time_floor() {
-            self.data.time_floor = None;
-            self.inode.times.modify = time;
-            self.inode.times.change = self.inode.times.change.max(time);
+        if writes.time > self.get_time_floor() {
+            self.set_write_time(writes.time);
         }
         Ok(())
     }
 
-    /// Returns whether `writes` raise the disk version of a primary.
-    fn has_new_write(&self, writes: &WriteSummary) -> bool {
-        let mut primaries = self.data.layout.stripes.iter().map(|it| it.get_primary().get_id());
-        primaries.any(|id| {
-            writes.copy_versions.get_version(id) > self.data.copy_versions.get_version(id)
-        })
+    fn set_write_time(&mut self, time: Timestamp) {
+        self.data.time_floor = None;
+        self.inode.times.modify = time;
+        self.inode.times.change = self.inode.times.change.max(time);
     }
 
     fn get_time_floor(&self) -> Timestamp {

@@ -80,7 +80,13 @@ fn write_changes_the_time_after_a_write_from_a_faster_clock() {
     let time = Timestamp(get_time(&mut cluster).0 + 60_000_000_000);
     let writes = WriteSummary { size: 5, time, ..WriteSummary::default() };
     let (holder, epoch) = (ClientId(1), data.epoch);
-    let commit = DataChange::CommitShared { holder, epoch, writes, append_sequence: 0 };
+    let commit = DataChange::CommitShared {
+        holder,
+        epoch,
+        writes,
+        append_sequence: 0,
+        is_from_writer: true,
+    };
     change_data(&mut cluster, &files[0], commit);
     let file = files[0].clone();
     cluster.run_task(0, async move |_| file.write_at(0, b"later").await.unwrap());
