@@ -10,3 +10,6 @@
 | `--repair` never ends clean after a lossy recovery of a root shard | One round removed a duplicate from one copy of the root, and added it to the other | An entry that a round removes is not copied | `second_entry_of_a_directory_in_one_copy_of_the_root` |
 
 By reading, a file whose inode changed during each of four attempts also counted as intact. It is now reported if each attempt found lost bytes. No test shows that case.
+
+A tester of the fix, a model, found that it reported `lost_data` for copies with different bad blocks in one unit, which a read combines. Such a unit is now
+checked block by block: `comparison_accepts_copies_with_different_bad_blocks_in_one_unit`.

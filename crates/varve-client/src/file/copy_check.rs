@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use varve_proto::{
-    DataCopy, DataError, DataOutput, DataRequest, DataServerId, DataState, Errno, InodeId,
-    ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, Sharing, UnitSummary,
+    DATA_BLOCK_BYTES, DataCopy, DataError, DataOutput, DataRequest, DataServerId, DataState, Errno,
+    InodeId, ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, Sharing, UnitSummary,
 };
 
 use super::home::{FileHome, get_data};
@@ -109,8 +109,13 @@ impl CopyChecker<'_> {
             let bad_units = listed_copies.iter().map(list_bad_units);
             let intact_count = bad_units.clone().filter(BTreeSet::is_empty).count();
             report.is_degraded |= intact_count < data.layout.get_copy_count().into();
-            if bad_units.reduce(|left, right| &left & &right).is_none_or(|units| !units.is_empty())
-            {
+            let common_bad_units = bad_units.reduce(|left, right| &left & &right);
+            let mut is_readable = common_bad_units.is_some();
+            for unit_index in common_bad_units.into_iter().flatten() {
+                is_readable =
+                    is_readable && can_combine_unit(home, &listed_copies, unit_index).await?;
+            }
+            if !is_readable {
                 report.awaited_servers.extend(down_copies.iter().map(|copy| copy.server));
                 report
                     .losing_servers
@@ -128,6 +133,37 @@ impl CopyChecker<'_> {
         }
         Ok(report)
     }
+}
+
+/// Returns whether each block of a unit that is damaged in all `copies` is intact in one of them.
+async fn can_combine_unit(
+    home: FileHome<'_>,
+    copies: &[ListedCopy],
+    unit_index: u64,
+) -> Result<bool, Error> {
+    let units =
+        copies.iter().filter_map(|copy| copy.units.iter().find(|it| it.index == unit_index));
+    let stamps = Vec::from_iter(units.map(|unit| unit.stamp));
+    if stamps.len() < 2 || stamps.iter().any(|stamp| *stamp != stamps[0]) {
+        return Ok(false);
+    }
+    for start in (0..stamps[0].length).step_by(DATA_BLOCK_BYTES as usize) {
+        let range = ObjectRange {
+            offset: unit_index * STRIPE_UNIT_BYTES + u64::from(start),
+            length: (stamps[0].length - start).min(DATA_BLOCK_BYTES as u32),
+        };
+        let read_block = |copy: &ListedCopy| {
+            send_request(
+                home,
+                copy.server,
+                DataRequest::Read { object: copy.object.clone(), range },
+            )
+        };
+        if try_join_all(copies.iter().map(read_block)).await?.iter().all(Option::is_none) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Reads all units of `copies`, and marks those that cannot be read as having bad blocks. Returns

@@ -58,3 +58,13 @@ fn server_with_a_hung_disk_fails_over_within_two_seconds_under_load() {
 fn rate_returns_within_five_seconds_after_a_power_loss() {
     check_scenario(Scenario::PowerLoss);
 }
+
+#[test]
+fn slow_network_costs_only_waiting_at_the_default_size() {
+    varve_cluster::testing::expect_intermittent_failure("shards-10", || {
+        let shape = LoadShape { server_count: 8, scale: 20, ..SHAPE };
+        let violations = Scenario::SlowNetwork.run_scenario(shape, |window| println!("{window}"));
+        anyhow::ensure!(violations.is_empty(), "{violations:?}");
+        Ok(())
+    });
+}

@@ -1,7 +1,9 @@
 //! The commands that set the count of copies, and that move copies between data servers.
 
 use varve_client::{Client, Connector, Error, ObjectClient};
+use varve_cluster::testing::expect_failure;
 use varve_net::Role;
+use varve_proto::MetadataServerId;
 use varve_proto::{
     Change, DataServerId, DataSettings, Errno, LayoutProposal, Name, NewFile, ProposedServer,
 };
@@ -262,4 +264,21 @@ async fn drain_names_a_file_whose_own_count_needs_the_server() {
     output.expect_failure(1, &[&format!("inode {inode} requires 3 copies")]);
     cluster.run_successfully(["layout", "/file", "--set-data-replicas", "2"]);
     cluster.run_successfully(["remove-data-server", "2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_that_has_reached_no_data_server_refuses_a_removed_one() {
+    let cluster = start_cluster(2);
+    cluster.run_successfully(["remove-data-server", "0"]);
+    cluster.kill_server(get_data_server(0)).unwrap();
+    cluster.kill_servers(&cluster.list_servers().unwrap()).unwrap();
+    for index in 0..2 {
+        cluster.start_server(MetadataServerId(index)).unwrap();
+    }
+    let result = create_with_layout(&create_client(&cluster), &[0], 1).await;
+    expect_failure("data-2", || {
+        assert!(matches!(result, Ok(()) | Err(Error::Errno(Errno::ESTALE))), "{result:?}");
+        anyhow::ensure!(result.is_err(), "the file has its only copy on the removed server");
+        Ok(())
+    });
 }

@@ -35,6 +35,15 @@ async fn comparison_reports_a_unit_that_no_copy_can_read() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn comparison_accepts_copies_with_different_bad_blocks_in_one_unit() {
+    let cluster = start_mirrored_cluster(2, 600);
+    write_file(&connect_client(&cluster).await, "/file", &generate_bytes(1, MIB)).await.unwrap();
+    corrupt_objects(&cluster, 0, 5000);
+    corrupt_objects(&cluster, 1, 500_000);
+    assert_eq!(list_faults(&cluster, &["--compare-contents"]), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn scrub_covers_data_servers_that_the_cluster_file_lacks() {
     let cluster = start_cluster(1);
     let old_config = fs::read(cluster.get_config_path()).unwrap();
