@@ -21,6 +21,7 @@ mod links;
 mod lost_disk;
 mod mirrored_io;
 mod mirroring;
+mod open_file_bugs;
 mod overload;
 mod progress;
 mod races;

@@ -15,7 +15,7 @@ use crate::file_support::{
 use crate::support::{MILLISECOND, SECOND};
 
 /// Returns a write-shared file of five bytes, with stripes on two servers.
-fn open_write_shared_file(copy_count: u8) -> (Cluster, [Rc<File>; 2], DataState) {
+pub(crate) fn open_write_shared_file(copy_count: u8) -> (Cluster, [Rc<File>; 2], DataState) {
     let mut cluster = Cluster::start_cluster(create_config(1, 2, copy_count));
     cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
     let files = open_on_both_clients(&mut cluster);
