@@ -237,7 +237,9 @@ fn session_that_was_unreadable_at_one_start_does_not_apply_its_request_again() {
     cluster.start_server(peer).unwrap();
     write_checkpoint("session-is-in-this-table");
     let session_tables = list_tables();
-    write_checkpoint("keys-of-the-rename-are-in-this-table");
+    // The keys that the replay of the rename needs are in a later table.
+    cluster.run_successfully(["touch", "/source/later"]);
+    write_checkpoint("result");
     run_move("100").expect_success();
     let inode = cluster.run_successfully(["stat", "-c", "%i", "/archive/result"]);
 
