@@ -54,14 +54,18 @@ pub(super) async fn recover_shards(
     operator: &Operator,
     options: &RecoveryOptions,
 ) -> anyhow::Result<()> {
-    let (redundancy, lost_shards) = find_lost_shards(operator).await?;
-    if let Some(cause) = redundancy.describe_missing_quorum() {
-        anyhow::bail!("{cause}; format and start the lost ones first");
-    }
-    if lost_shards.is_empty() {
-        return write_stdout("Every shard has a leader, so there is nothing to recover.\n");
-    }
-    let redundancy = verify_copies(operator, redundancy, lost_shards).await?;
+    let (redundancy, lost_shards) = loop {
+        let (redundancy, lost_shards) = find_lost_shards(operator).await?;
+        if let Some(cause) = redundancy.describe_missing_quorum() {
+            anyhow::bail!("{cause}; format and start the lost ones first");
+        }
+        if lost_shards.is_empty() {
+            return write_stdout("Every shard has a leader, so there is nothing to recover.\n");
+        }
+        if let Some(redundancy) = verify_copies(operator, redundancy, lost_shards).await? {
+            break (redundancy, lost_shards);
+        }
+    };
     let mut recoveries = Vec::new();
     let (mut unplanned_shards, mut damaged_shards) = (Vec::new(), Vec::new());
     for shard in lost_shards.iter() {
@@ -136,11 +140,12 @@ fn is_unreadable(redundancy: &Redundancy, server: MetadataServerId, group: Group
 }
 
 /// Has the running servers read their whole stores of `shards`, and returns their reports after that.
+/// Returns `None` if one of the shards gets a new leader meanwhile.
 async fn verify_copies(
     operator: &Operator,
     mut redundancy: Redundancy,
     shards: ShardSet,
-) -> anyhow::Result<Redundancy> {
+) -> anyhow::Result<Option<Redundancy>> {
     let id = ClusterId::generate_random().0;
     let list_epochs = |redundancy: &Redundancy| {
         Vec::from_iter(
@@ -167,14 +172,13 @@ async fn verify_copies(
             }
         }
         if is_complete {
-            return Ok(redundancy);
+            return Ok(Some(redundancy));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
         redundancy = operator.fetch_redundancy().await?;
-        ensure!(
-            list_epochs(&redundancy) == epochs,
-            "nothing was changed: a shard has got a new leader meanwhile. Run the command again"
-        );
+        if list_epochs(&redundancy) != epochs {
+            return Ok(None);
+        }
     }
 }
 

@@ -213,6 +213,11 @@ fn old_cluster_file_does_not_let_a_server_erase_the_log_of_the_only_copy() {
 
 #[test]
 fn session_that_was_unreadable_at_one_start_does_not_apply_its_request_again() {
+    assert!((0..4).any(|_| check_unreadable_session()), "each attempt's table was compacted");
+}
+
+/// Returns false if the set-up has left no table to damage.
+fn check_unreadable_session() -> bool {
     let cluster = TestCluster::start(PROGRAM, 2, 0);
     let [home, peer] = [0, 1].map(MetadataServerId);
     let list_tables = || list_files(&cluster.get_server_directory(home).join("store"), ".sst");
@@ -256,15 +261,20 @@ fn session_that_was_unreadable_at_one_start_does_not_apply_its_request_again() {
     cluster.start_server(home).unwrap();
     run_move("100");
     assert_eq!(cluster.run_successfully(["stat", "-c", "%i", "/archive/result"]), inode);
+    !tables.is_empty()
 }
 
 /// Flips a bit of the first `text` in each segment.
 fn damage_log_record(cluster: &TestCluster, server: MetadataServerId, text: &[u8]) {
-    for path in list_files(&cluster.get_server_directory(server).join("log"), "segment") {
-        if let Some(offset) = find_text(&fs::read(&path).unwrap(), text) {
-            flip_bit(&path, |_| offset as u64);
-        }
-    }
+    wait_until("the log has the record", || {
+        let paths = list_files(&cluster.get_server_directory(server).join("log"), "segment");
+        let flipped = paths.iter().filter_map(|path| {
+            let offset = find_text(&fs::read(path).unwrap(), text)?;
+            flip_bit(path, |_| offset as u64);
+            Some(())
+        });
+        flipped.count() > 0
+    });
 }
 
 #[test]

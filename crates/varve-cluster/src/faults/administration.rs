@@ -80,10 +80,15 @@ pub(super) fn recover_after_power_loss(
     cluster.kill_running_servers(servers)?;
     cluster.start_metadata_servers(started_servers)?;
     match run_line(cluster, "recover --accept-data-loss") {
-        Err(error) if may_have_damage && format!("{error:#}").contains("--accept-damage") => {}
-        result => result.and_then(|()| check_progress(cluster))?,
+        Err(error) if may_have_damage && format!("{error:#}").contains("--accept-damage") => {
+            cluster.start_metadata_servers(servers)?;
+            wait_for_intact_stores(cluster)
+        }
+        result => {
+            result.and_then(|()| check_progress(cluster))?;
+            cluster.start_metadata_servers(servers)
+        }
     }
-    cluster.start_metadata_servers(servers)
 }
 
 /// Makes and removes a striped directory.
@@ -128,6 +133,18 @@ pub(super) fn wait_for_copies(
         "copies are missing or misplaced {PROGRESS_TIMEOUT:?} after the last fault: {:?}",
         cluster.fetch_redundancy()?.map(|redundancy| redundancy.list_shards())
     );
+    Ok(())
+}
+
+/// Waits until the servers have repaired all damage that they have found.
+fn wait_for_intact_stores(cluster: &LocalCluster) -> anyhow::Result<()> {
+    let is_repaired = wait_until(|| {
+        Ok(cluster.fetch_redundancy()?.is_none_or(|redundancy| {
+            redundancy.is_settled()
+                && redundancy.statuses.iter().flatten().all(|it| it.storage.conditions.is_empty())
+        }))
+    })?;
+    ensure!(is_repaired, "a damaged store was not repaired within {PROGRESS_TIMEOUT:?}");
     Ok(())
 }
 
