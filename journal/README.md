@@ -64,6 +64,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [intermittent-failures](intermittent-failures.md) | Why did tests with real processes sometimes fail? |
 | | [changed-tests](changed-tests.md) | Did a changed test become less strict? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
+| | `bug-ID-name.md`, one file for each later bug | Who found it, how did it show, what caused it, how was it fixed or why is it open, and which test shows it? The ID names the area: `bytes` and `names` on a mount, `commands`, `data` and `files` for contents, `shards` for metadata servers. `B9` is about imports |
 | Speed | [roofline](roofline.md) | What does the hardware allow? |
 | | [baseline](baseline.md) | How fast was the first complete version? |
 | | [server-speed](server-speed.md) | Why is the rate half the target, and where does the tail come from? |

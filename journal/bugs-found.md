@@ -2,6 +2,7 @@
 
 One line for each bug in landed code: what was wrong, how it was found, and the test that now fails
 without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs` unless a path is given.
+A test of code that has since been replaced may be gone. Later bugs have their own `bug-*.md` files.
 
 | Bug | Found by | Fix | Test |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-# shards-8: an old cluster file let a server erase log blocks of the only copy
+# shards-15: an old cluster file let a server erase log blocks of the only copy
 
 **Found by** a tester of the metadata servers, a model, by reading.
 
