@@ -69,6 +69,20 @@ with repeat_calls(lambda: os.stat("file"), lambda: os.stat("file")):
             mapping.flush()
 os.close(descriptor)
 assert read_file(f"{SECOND}/file") == b"x" * (index + 1) * PAGE_BYTES
+
+# Unlike `mmap.mmap`, this keeps no descriptor.
+LIBC.mmap.restype, FILE_BYTES, MS_SYNC = ctypes.c_void_p, 1 << 20, 4
+for index in iterate_for(4):
+    descriptor = os.open(str(index), os.O_RDWR | os.O_CREAT)
+    with repeat_calls(lambda: os.stat(str(index))):
+        os.ftruncate(descriptor, FILE_BYTES)
+        protection = mmap.PROT_READ | mmap.PROT_WRITE
+        address = ctypes.c_void_p(LIBC.mmap(None, FILE_BYTES, protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0)))
+        os.close(descriptor)
+        ctypes.memset(address, ord("x"), FILE_BYTES)
+        assert LIBC.msync(address, FILE_BYTES, MS_SYNC) == 0
+    assert LIBC.munmap(address, FILE_BYTES) == 0
+    assert 0 not in read_file(f"{SECOND}/{index}"), index
 "#,
     );
 }
@@ -169,19 +183,22 @@ fn direct_read_into_a_mapping_survives_stat() {
     let Some(mounts) = MountedCluster::start() else { return };
     mounts.run_contents_script(
         r#"
-FILE_BYTES, BLOCK_BYTES = 8 << 20, 1 << 20
-write_file(f"{SECOND}/input", b"i" * FILE_BYTES)
-source = os.open("input", os.O_RDONLY | os.O_DIRECT)
-write_file("output", b"")
-with repeat_calls(lambda: os.stat("output")):
-    for _ in iterate_for(5):
-        with open("output", "w+b") as file:
-            file.truncate(FILE_BYTES)
-            with mmap.mmap(file.fileno(), 0) as mapping, memoryview(mapping) as view:
-                for offset in range(0, FILE_BYTES, BLOCK_BYTES):
-                    os.preadv(source, [view[offset:offset + BLOCK_BYTES]], offset)
-                    mapping.flush()
-        assert 0 not in read_file(f"{SECOND}/output")
+from concurrent.futures import ThreadPoolExecutor
+write_file(f"{SECOND}/input", b"i" * (1 << 20))
+source, target = os.open("input", os.O_RDONLY | os.O_DIRECT), os.open("output", os.O_RDWR | os.O_CREAT)
+os.ftruncate(target, 2 * PAGE_BYTES)
+mapping = mmap.mmap(target, 0)
+mapping[0] = 0
+with pause_servers("data-0", "data-1"):
+    read = ThreadPoolExecutor().submit(os.preadv, source, [memoryview(mapping)[:PAGE_BYTES]], 0)
+    time.sleep(0.5)
+    # The write-back changes the file's time.
+    mapping[PAGE_BYTES] = 1
+    calls = Call(lambda: (mapping.flush(), os.stat("output")))
+    time.sleep(0.5)
+assert read.result() == PAGE_BYTES and calls.wait_for_result() == "ok"
+mapping.flush()
+assert read_file(f"{SECOND}/output")[:PAGE_BYTES] == b"i" * PAGE_BYTES
 "#,
     );
 }
@@ -260,8 +277,9 @@ write_file("file", bytes(FILE_BYTES + 1))
 def store_bytes():
     with open("file", "r+b") as file, mmap.mmap(file.fileno(), FILE_BYTES) as mapping:
         mapping[:] = b"m\0" * (FILE_BYTES // 2)
+        write_durably(f"{SECOND}/file", b"w", FILE_BYTES)
         mapping.flush()
-with repeat_calls(lambda: (write_durably(f"{SECOND}/file", b"w", FILE_BYTES), time.sleep(0.2))):
+with repeat_calls(lambda: (write_durably(f"{SECOND}/file", b"w", FILE_BYTES), time.sleep(0.05))):
     assert Call(store_bytes).wait_for_result() == "ok"
 assert read_file(f"{SECOND}/file")[:FILE_BYTES] == b"m\0" * (FILE_BYTES // 2)
 "#,
