@@ -8,5 +8,5 @@
 
 **Fix.** The mount stores nothing. It [makes the kernel ask](direct-io.md#the-kernels-size) for the size, as any `stat` does.
 
-**Tests.** `direct_io::write_beside_stat_keeps_its_last_byte_after_another_mounts_extension` failed before.
-`leased_pages::stat_beside_a_growing_mapping_changes_no_byte` covers the mapped form, but its one run on the old code passed.
+**Tests.** `direct_io::write_beside_stat_keeps_its_last_byte_after_another_mounts_extension` and
+`leased_pages::stat_beside_a_growing_mapping_changes_no_byte`.

@@ -15,5 +15,5 @@ pinned pages. Every `read` from a mount is now direct. So a read into a shared m
 the call: by a recall, by a truncation, or by the kernel itself at each `mmap` of that file. A READ does not name its buffer, and no reply
 makes the kernel repeat it. Failing all reads that overlap a write-back would fail ordinary programs.
 
-**Tests.** `leased_pages::appends_to_a_mapped_last_page_keep_their_bytes`. `leased_pages::direct_read_into_a_mapping_survives_stat` passed
-its one run on the old code too. Expected to fail: `fuse_limits::read_into_a_mapping_survives_another_mapping_of_that_file`.
+**Tests.** `leased_pages::appends_to_a_mapped_last_page_keep_their_bytes`. `leased_pages::read_into_a_mapping_survives_stat_unlock_chmod_and_utime`.
+Expected to fail: `fuse_limits::read_into_a_mapping_survives_another_mapping_of_that_file`.

@@ -9,8 +9,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use fuser::{
-    AccessFlags, FileAttr, FileHandle as HandleNumber, FileType, Filesystem, INodeNo, InitFlags,
-    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner,
+    AccessFlags, FileAttr, FileHandle as HandleNumber, FileType, Filesystem, FopenFlags, INodeNo,
+    InitFlags, IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner,
     RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
     ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
     SecurityContext, SetAttr, WriteFlags, XattrFlags,
@@ -32,8 +32,8 @@ use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
 use crate::own_thread::is_own_thread;
-use crate::page_cache::{AttributeRequest, InodeDirectory, OwnEntry, RequestType};
-use crate::reply::{PermanentEntryReply, Reply, XattrReply};
+use crate::page_cache::{AttributeRequest, InodeDirectory, OWN_HANDLE, OwnEntry, RequestType};
+use crate::reply::{Opened, PermanentEntryReply, Reply, XattrReply};
 use crate::socket::connect_caller;
 use crate::usage::{read_usage, wait_for_usage};
 use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
@@ -165,6 +165,9 @@ impl Filesystem for Adapter {
         config.add_capabilities(capabilities).map_err(|missing| {
             io::Error::other(format!("the kernel lacks {missing:?}; Linux 5.11 or later is needed"))
         })?;
+        if capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
+            self.file_system.files.page_cache.allow_shared_mappings();
+        }
         if config.kernel_abi() < FIRST_ABI_THAT_KEEPS_DENTRIES {
             self.file_system.namespace.protect_dentries();
         }
@@ -433,6 +436,10 @@ impl Filesystem for Adapter {
 
     fn open(&self, request: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let FileSystem { client, namespace, files, .. } = self.file_system;
+        if is_own_thread(request.pid()) {
+            let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            return reply.send_value(Opened { handle: OWN_HANDLE, flags });
+        }
         let caller = Caller::from(request);
         // The kernel repeats a path walk only once, so a file that is replaced again and again
         // has to be opened as the lookup found it.

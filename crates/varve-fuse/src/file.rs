@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{FileAttr, FileHandle as HandleNumber, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
-use parking_lot::Mutex;
 use varve_client::{Client, Error, File, OpenOptions};
 use varve_proto::{
     Attributes, CapabilitySet, Credentials, DirectoryHandle, Errno, FileHandle, FileKind,
@@ -16,7 +15,7 @@ use crate::caller::Caller;
 use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
-use crate::page_cache::{FailedWrite, FileReference, PageAccess, PageCache};
+use crate::page_cache::{FileReference, OWN_HANDLE, PageCache};
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -28,7 +27,6 @@ pub(crate) struct OpenFile {
     pub(crate) reference: FileReference,
     /// The opener's writes leave the setuid and setgid bits in place.
     keeps_privilege_bits: bool,
-    failed_write: Mutex<Option<FailedWrite>>,
 }
 
 impl OpenFile {
@@ -129,7 +127,7 @@ impl OpenFiles {
         let OpenRequest { flags, thread_id } = request;
         let (file, options) = (Arc::new(file), convert_open_flags(flags));
         let number = convert_inode(file.get_handle().inode);
-        let access = PageAccess::for_handle(&file, options.read, options.write);
+        let access = self.page_cache.get_access(&file, options.read, options.write);
         let reference = self.page_cache.add_reference(number, access, thread_id);
         let mut open_flags = FopenFlags::FOPEN_DIRECT_IO;
         let keeps_pages = reference.file.prepare_open(&file, is_create).await?;
@@ -139,7 +137,6 @@ impl OpenFiles {
             is_read_only: flags.acc_mode() == OpenAccMode::O_RDONLY,
             reference,
             keeps_privilege_bits: client.get_effective_credentials().keeps_privilege_bits(),
-            failed_write: Mutex::default(),
         });
         Ok(Opened { handle, flags: open_flags })
     }
@@ -231,10 +228,7 @@ impl OpenFiles {
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
         let file = open_file.file.clone();
-        let failed_write = open_file.failed_write.lock().take();
-        if let Some(write) = failed_write
-            && open_file.reference.file.check_rollback(write, caller.thread_id, size).await?
-        {
+        if open_file.reference.file.check_rollback(caller.thread_id, size).await? {
             return Ok(());
         }
         // The descriptor permits the truncation, whatever the mode is.
@@ -292,11 +286,7 @@ impl OpenFiles {
         // The slow path repeats a write that has failed, and records the failure.
         let result =
             open_file.reference.file.try_write(offset + data.len() as u64, mode.thread_id, write);
-        let is_written = result.unwrap_or(false);
-        if is_written {
-            *open_file.failed_write.lock() = None;
-        }
-        Ok(is_written)
+        Ok(result.unwrap_or(false))
     }
 
     pub(crate) async fn write_file(
@@ -313,8 +303,6 @@ impl OpenFiles {
         }
         let range = offset..offset + data.len() as u64;
         let _change = cached_file.begin_change();
-        // A signal may end this call at any `await`.
-        *open_file.failed_write.lock() = Some(FailedWrite::new(mode.thread_id));
         let write = async {
             open_file.record_unprivileged_write(mode.unprivileged_writer);
             match mode.is_append {
@@ -325,17 +313,15 @@ impl OpenFiles {
             if mode.is_synchronous { file.sync().await } else { Ok(()) }
         };
         let try_buffer = || open_file.try_buffer_write(offset, &data, mode);
-        let result =
-            cached_file.run_write((range, mode.is_append), mode.thread_id, try_buffer, write).await;
-        let failed_write = match result {
-            Ok(()) => None,
-            Err(_) => Some(Box::pin(cached_file.record_failed_write(mode.thread_id)).await),
-        };
-        *open_file.failed_write.lock() = failed_write;
-        result
+        let write =
+            cached_file.run_write((range, mode.is_append), mode.thread_id, try_buffer, write);
+        cached_file.guard_against_rollback(mode.thread_id, write).await
     }
 
     pub(crate) async fn sync_file(&self, handle: HandleNumber) -> Result<(), Error> {
+        if handle == OWN_HANDLE {
+            return Ok(());
+        }
         let open_file = self.handles.get_handle(handle)?;
         let _change = open_file.reference.file.begin_change();
         open_file.file.sync().await
@@ -346,7 +332,11 @@ impl OpenFiles {
         let open_file = self.handles.get_handle(handle)?;
         let unlock = open_file.file.release_descriptor_locks(owner);
         let sync_result = open_file.file.flush().await;
-        sync_result.and(unlock.await)
+        let write_back_result = match open_file.is_read_only {
+            true => Ok(()),
+            false => open_file.reference.file.check_write_back(),
+        };
+        sync_result.and(unlock.await).and(write_back_result.map_err(Into::into))
     }
 
     /// Ends a handle after its last `close` and `munmap`: syncs the pages that were written since,

@@ -17,7 +17,7 @@ use crate::file::OpenFiles;
 use crate::inode_table::DentryKey;
 use crate::namespace::Namespace;
 use crate::outage::OutageMonitor;
-use crate::page_cache::PageAccess;
+use crate::page_cache::{PageAccess, WriteBackMode};
 
 /// A change or sync of a file that has run for this long is taken to wait for an unreachable node.
 const STALLED_CHANGE_DURATION: Duration = Duration::from_secs(1);
@@ -101,7 +101,7 @@ impl FileSystem {
             && (changes.mode.is_some() || changes.modify_time.is_some())
         {
             // A later write-back would clear the new setuid bit or replace the new time.
-            file.write_back_mappings().await?;
+            file.write_back_mappings(WriteBackMode::SyncRange).await?;
         }
         self.namespace.set_attributes(caller, number, changes).await
     }

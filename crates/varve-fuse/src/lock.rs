@@ -6,6 +6,7 @@ use varve_proto::{FileLock, LockClass, LockMode, LockRequest};
 
 use crate::dispatch::Interrupt;
 use crate::file::OpenFiles;
+use crate::page_cache::WriteBackMode;
 use crate::system_call::SystemCall;
 
 pub(crate) fn convert_lock_type(lock_type: LockType) -> Option<LockMode> {
@@ -56,7 +57,7 @@ impl OpenFiles {
         let is_owned_by_handle = assign_handle_owner(&mut request, handle, thread_id).await;
         if request.mode.is_none() {
             // The next holder needs the stores even if this node dies. The unlock syncs them.
-            open_file.reference.file.write_back_mappings().await?;
+            open_file.reference.file.write_back_mappings(WriteBackMode::Sync).await?;
             return open_file.file.set_lock(request).await;
         }
         match interrupt {

@@ -22,8 +22,10 @@ mod permission_refresh;
 mod range_set;
 mod recent_sizes;
 mod size_refresh;
+mod write_back;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use fuser::{FileAttr, FileType, INodeNo};
@@ -34,11 +36,11 @@ use varve_client::{Client, Error, File};
 use varve_proto::Errno;
 
 pub(crate) use self::cached_file::{CachedFile, PageAccess};
-pub(crate) use self::failed_write::FailedWrite;
 pub(crate) use self::inode_directory::{InodeDirectory, OwnEntry};
 use self::notifier::KernelNotifier;
 use self::recent_sizes::RecentSizes;
 pub(crate) use self::size_refresh::{AttributeRequest, RequestType};
+pub(crate) use self::write_back::{OWN_HANDLE, WriteBackMode};
 use crate::attributes::ReplyAttributes;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
@@ -66,6 +68,8 @@ pub(crate) struct PageCache {
     pub(crate) context: Arc<MountContext>,
     table: Mutex<FileTable>,
     open_signal: Notify,
+    /// Without them, no page becomes dirty.
+    allows_shared_mappings: AtomicBool,
 }
 
 /// Counts one handle or change of a file, until it is dropped.
@@ -100,6 +104,7 @@ impl PageCache {
             context: Arc::new(MountContext { client, notifier, inode_directory }),
             table: Mutex::default(),
             open_signal: Notify::new(),
+            allows_shared_mappings: AtomicBool::new(false),
         }
     }
 
@@ -196,15 +201,22 @@ impl PageCache {
             files.into_iter().for_each(CachedFile::start_refresh);
         }
     }
-}
 
-impl PageAccess {
+    pub(crate) fn allow_shared_mappings(&self) {
+        self.allows_shared_mappings.store(true, Relaxed);
+    }
+
     /// Returns the access of a handle of `file` that is open for reading or writing, or both.
-    pub(crate) fn for_handle(file: &Arc<File>, is_readable: bool, is_writable: bool) -> Self {
-        match (is_readable, is_writable) {
-            (false, _) => Self::None,
-            (true, false) => Self::Read,
-            (true, true) => Self::ReadWrite(Arc::downgrade(file)),
+    pub(crate) fn get_access(
+        &self,
+        file: &Arc<File>,
+        is_readable: bool,
+        is_writable: bool,
+    ) -> PageAccess {
+        match (is_readable, is_writable && self.allows_shared_mappings.load(Relaxed)) {
+            (false, _) => PageAccess::None,
+            (true, false) => PageAccess::Read,
+            (true, true) => PageAccess::ReadWrite(Arc::downgrade(file)),
         }
     }
 }

@@ -111,6 +111,9 @@ for flags in (os.O_WRONLY | os.O_DIRECT, os.O_RDWR):
     print(get_errno_name(os.pwrite, local, buffer, MAX_FILE_BYTES))
     os.ftruncate(local, 1)
     print(os.stat(f"{SECOND}/{flags}").st_size)
+    get_errno_name(os.pwrite, local, buffer, MAX_FILE_BYTES)
+    write_durably(str(flags), b"local", 1)
+    os.ftruncate(local, 1)
 "#,
     );
     assert_eq!(output, "b'remote'\nEFBIG\n1\n".repeat(2));

@@ -179,14 +179,15 @@ for name, root in [("local", FIRST), ("remote", SECOND)]:
 }
 
 #[test]
-fn direct_read_into_a_mapping_survives_stat() {
+fn read_into_a_mapping_survives_stat_unlock_chmod_and_utime() {
     let Some(mounts) = MountedCluster::start() else { return };
     mounts.run_contents_script(
         r#"
 from concurrent.futures import ThreadPoolExecutor
 write_file(f"{SECOND}/input", b"i" * (1 << 20))
 source, target = os.open("input", os.O_RDONLY | os.O_DIRECT), os.open("output", os.O_RDWR | os.O_CREAT)
-os.ftruncate(target, 2 * PAGE_BYTES)
+# An inline file needs no data server.
+os.write(target, bytes(2 * PAGE_BYTES))
 mapping = mmap.mmap(target, 0)
 mapping[0] = 0
 with pause_servers("data-0", "data-1"):
@@ -194,7 +195,7 @@ with pause_servers("data-0", "data-1"):
     time.sleep(0.5)
     # The write-back changes the file's time.
     mapping[PAGE_BYTES] = 1
-    calls = Call(lambda: (mapping.flush(), os.stat("output")))
+    calls = Call(lambda: (mapping.flush(), os.stat("output"), fcntl.lockf(target, fcntl.LOCK_UN), os.chmod("output", 0o600), os.utime("output")))
     time.sleep(0.5)
 assert read.result() == PAGE_BYTES and calls.wait_for_result() == "ok"
 mapping.flush()

@@ -21,6 +21,9 @@ impl SharedMapping {
             libc::mmap(std::ptr::null_mut(), length, protection, libc::MAP_SHARED, descriptor, 0)
         };
         assert_ne!(address, libc::MAP_FAILED, "{}", io::Error::last_os_error());
+        // The `exec` in another test's child process would wait for the write-back of these pages.
+        // SAFETY: the range is that of the mapping.
+        assert_eq!(unsafe { libc::madvise(address, length, libc::MADV_DONTFORK) }, 0);
         Self { address: address.cast(), length }
     }
 

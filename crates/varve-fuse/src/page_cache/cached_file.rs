@@ -14,6 +14,7 @@ use varve_client::{Error, File};
 use varve_proto::{Errno, Permissions};
 
 use super::MountContext;
+use super::failed_write::FailedWrite;
 use super::kernel_size::KernelSize;
 use super::leased_pages::LeaseState;
 use super::page_table::{ALL_PAGES, PageTable};
@@ -46,6 +47,11 @@ pub(super) struct FileState {
     pub(super) lease_state: Option<LeaseState>,
     /// Counts the calls of `discard_pending_attributes`.
     pub(super) notification_count: u64,
+    pub(super) failed_write: Option<FailedWrite>,
+    /// From the mount's own sync, which has taken it from the next `close`.
+    pub(super) write_back_errno: Option<Errno>,
+    /// The running calls of `apply_leased_size`.
+    pub(super) leased_refresh_count: usize,
     has_barrier: bool,
     /// That of a request that may wait while the kernel holds the file's lock.
     change_start_time: Option<Instant>,
@@ -148,6 +154,9 @@ impl CachedFile {
             writable_files: Vec::new(),
             lease_state: None,
             notification_count: 0,
+            failed_write: None,
+            write_back_errno: None,
+            leased_refresh_count: 0,
             has_barrier: false,
             change_start_time: None,
             is_truncating: false,
@@ -238,7 +247,7 @@ impl CachedFile {
     ) -> Result<Bytes, Error> {
         let (id, mut admission) = {
             let mut state = self.state.lock();
-            state.size.record_request(thread_id);
+            state.record_request(thread_id);
             state.lease_state.iter_mut().for_each(|state| state.has_had_read = true);
             let read = state.pages.queue_read(offset..offset + length as u64);
             state.try_admit_reads();
@@ -282,6 +291,7 @@ impl CachedFile {
             return Ok(false);
         }
         state.size.record_write(end, thread_id);
+        state.failed_write = None;
         Ok(true)
     }
 
@@ -310,14 +320,6 @@ impl CachedFile {
         }
         self.state.lock().size.record_write(range.end, thread_id);
         Ok(())
-    }
-
-    /// Makes the kernel send the stores to mappings.
-    pub(crate) async fn write_back_mappings(self: &Arc<Self>) -> Result<(), Errno> {
-        if !self.state.lock().is_mapped() {
-            return Ok(());
-        }
-        self.raise_barrier().await.drop_pages(ALL_PAGES).await
     }
 
     pub(crate) fn get_change_start_time(&self) -> Option<Instant> {

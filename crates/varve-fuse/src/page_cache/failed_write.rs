@@ -8,10 +8,11 @@ use std::sync::Arc;
 use varve_client::Error;
 use varve_proto::Errno;
 
-use super::cached_file::CachedFile;
+use super::cached_file::{CachedFile, FileState};
 
-/// The latest write of a handle, which has failed.
-pub(crate) struct FailedWrite {
+/// A failed write. The kernel keeps the file's lock until it has sent its truncation, so any other
+/// write, and any other request of that thread, shows that it sends none.
+pub(super) struct FailedWrite {
     thread_id: u32,
     /// `None` if the kernel may have any size.
     refresh: Option<SizeRefresh>,
@@ -24,34 +25,46 @@ struct SizeRefresh {
     logged_count: u64,
 }
 
-impl FailedWrite {
-    /// Describes a write of `thread_id` that may end without [`CachedFile::record_failed_write`].
-    pub(crate) fn new(thread_id: u32) -> Self {
-        Self { thread_id, refresh: None }
+impl FileState {
+    /// Notes a request of `thread_id` that is no write or truncation.
+    pub(super) fn record_request(&mut self, thread_id: u32) {
+        self.size.record_request(thread_id);
+        self.failed_write.take_if(|write| write.thread_id == thread_id && thread_id != 0);
     }
 }
 
 impl CachedFile {
-    /// Precedes the error reply to a write of `thread_id`.
-    pub(crate) async fn record_failed_write(self: &Arc<Self>, thread_id: u32) -> FailedWrite {
+    /// Runs `write`, a request of `thread_id` that a signal may end at any `await`.
+    pub(crate) async fn guard_against_rollback(
+        self: &Arc<Self>,
+        thread_id: u32,
+        write: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        self.state.lock().failed_write = Some(FailedWrite { thread_id, refresh: None });
+        let Err(error) = write.await else {
+            self.state.lock().failed_write = None;
+            return Ok(());
+        };
         let logged_count = self.state.lock().size.get_logged_count();
-        let size = self.try_refresh_pages().await;
+        let size = Box::pin(self.try_refresh_pages()).await;
         let refresh = size.map(|size| SizeRefresh { size, logged_count });
-        FailedWrite { thread_id, refresh }
+        self.state.lock().failed_write = Some(FailedWrite { thread_id, refresh });
+        Err(error)
     }
 
-    /// Returns false if the truncation to `size` by `thread_id` cannot be the kernel's for `write`.
+    /// Returns false if the truncation to `size` by `thread_id` cannot be the kernel's rollback.
     /// Otherwise it must not be applied: this returns true if the file has that size, or else `EIO`.
-    pub(crate) async fn check_rollback(
-        &self,
-        write: FailedWrite,
-        thread_id: u32,
-        size: u64,
-    ) -> Result<bool, Error> {
-        let is_kernel_size = write.refresh.is_none_or(|refresh| {
-            size == refresh.size || self.state.lock().size.may_have_had(size, refresh.logged_count)
-        });
-        if thread_id != write.thread_id || !is_kernel_size {
+    pub(crate) async fn check_rollback(&self, thread_id: u32, size: u64) -> Result<bool, Error> {
+        let may_be_rollback = {
+            let mut state = self.state.lock();
+            let write = state.failed_write.take().filter(|write| write.thread_id == thread_id);
+            write.is_some_and(|write| {
+                write.refresh.is_none_or(|it| {
+                    size == it.size || state.size.may_have_had(size, it.logged_count)
+                })
+            })
+        };
+        if !may_be_rollback {
             return Ok(false);
         }
         if self.read_attributes().await?.size == size { Ok(true) } else { Err(Errno::EIO.into()) }

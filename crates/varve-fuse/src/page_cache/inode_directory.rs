@@ -142,20 +142,10 @@ impl InodeDirectory {
         number: INodeNo,
         sends_request: bool,
     ) -> Result<Option<KernelStatus>, Errno> {
-        let mount_point = self.get_mount_point().clone();
         let suffix = if sends_request { "" } else { CACHED_SUFFIX };
-        let path = Path::new(&self.name).join(format!("{}{suffix}", number.0));
-        let cloned_mount = self.cloned_mount.lock().clone();
-        let read_size = move |cloned_mount: Option<&OwnedFd>| {
-            let (root, path) = match cloned_mount {
-                Some(mount) => (mount.as_fd(), path),
-                None if mount_point.is_attached() => (CWD, mount_point.path.join(path)),
-                None => return Err(SystemErrno::NOENT),
-            };
-            let file =
-                rustix::fs::openat(root, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        self.use_file(number, suffix, OFlags::PATH, move |file| {
             let read_status =
-                |flags| rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE);
+                |flags| rustix::fs::statx(file, "", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE);
             if sends_request {
                 read_status(AtFlags::STATX_FORCE_SYNC)?;
             }
@@ -166,13 +156,36 @@ impl InodeDirectory {
                 gid: status.stx_gid,
             };
             Ok(KernelStatus { size: status.stx_size, permissions })
+        })
+        .await
+    }
+
+    /// Opens the entry of `number` with `suffix`, and runs `call` on it, on a thread of the mount.
+    /// Returns `None` if the mount cannot reach itself.
+    pub(super) async fn use_file<T: Send + 'static>(
+        &self,
+        number: INodeNo,
+        suffix: &str,
+        flags: OFlags,
+        call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>, Errno> {
+        let mount_point = self.get_mount_point().clone();
+        let path = Path::new(&self.name).join(format!("{}{suffix}", number.0));
+        let cloned_mount = self.cloned_mount.lock().clone();
+        let open_and_call = move |cloned_mount: Option<&OwnedFd>| {
+            let (root, path) = match cloned_mount {
+                Some(mount) => (mount.as_fd(), path),
+                None if mount_point.is_attached() => (CWD, mount_point.path.join(path)),
+                None => return Err(SystemErrno::NOENT),
+            };
+            call(&rustix::fs::openat(root, path, flags | OFlags::CLOEXEC, Mode::empty())?)
         };
         let task = tokio::task::spawn_blocking(move || {
             let mount = cloned_mount.as_deref();
-            run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |_| read_size(mount))
+            run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |_| open_and_call(mount))
         });
         match task.await {
-            Ok(Ok(Ok(status))) => Ok(Some(status)),
+            Ok(Ok(Ok(output))) => Ok(Some(output)),
             Ok(Ok(Err(SystemErrno::NOENT | SystemErrno::ACCESS))) => Ok(None),
             _ => Err(Errno::EIO),
         }

@@ -169,6 +169,7 @@ impl CachedFile {
     ) -> Result<RefreshOutcome, Error> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let file = self.clone();
+        file.state.lock().leased_refresh_count += 1;
         tokio::spawn(async move {
             let refresh = async {
                 let mut request = Fuse::terminated();
@@ -178,6 +179,7 @@ impl CachedFile {
                 }
             };
             _ = tokio::time::timeout(SIZE_REFRESH_TIMEOUT, refresh).await;
+            file.state.lock().leased_refresh_count -= 1;
             drop(guard);
             file.release_unusable_lease().await
         });

@@ -103,7 +103,13 @@ impl CachedFile {
             self.drop_padded_pages(attributes.size).await?;
         }
         let state = &mut *self.state.lock();
-        if is_discarded || state.lease_state.as_ref().is_some_and(LeaseState::has_unusable_lease) {
+        let is_unguarded = state.is_mapped()
+            && state.leased_refresh_count == 0
+            && state.size.get_applied() != Some(attributes.size);
+        if is_discarded
+            || is_unguarded
+            || state.lease_state.as_ref().is_some_and(LeaseState::has_unusable_lease)
+        {
             self.discard_pending_attributes(state);
         } else {
             state.size.record_own_reply(attributes.size);
@@ -218,7 +224,7 @@ impl CachedFile {
         }
         let needs_refresh = {
             let mut state = self.state.lock();
-            state.size.record_request(request.thread_id);
+            state.record_request(request.thread_id);
             if !reply.is_exact {
                 attributes.size = state.size.get_expected().unwrap_or(reply.size);
             }
