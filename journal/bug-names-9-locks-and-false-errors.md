@@ -4,6 +4,8 @@
 - **Fixed.** A directory's `flock` was granted twice on one node after another node had moved it, because the new path had an alias. It now
   keeps its node number (`moved_directory_keeps_its_lock_and_its_working_directories`). Open file descriptions got `EDEADLK`; the mount
   now reads the `fcntl` command, and omits them from the search (`open_file_descriptions_that_wait_for_each_other_get_no_edeadlk`).
+  A lock outlasted `close` while a read-ahead waited for a data server, because the kernel sends RELEASE only after the handle's READs.
+  Such a `close` now waits for them (`close_beside_a_waiting_read_ahead_ends_the_lock`).
 - **Open**, each with a test in `crates/varve-cli/tests/mount/open_name_bugs.rs`:
 
 | Effect | Why |

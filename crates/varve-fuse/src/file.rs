@@ -15,6 +15,7 @@ use crate::caller::Caller;
 use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
+use crate::lock::ReleaseDelay;
 use crate::page_cache::{FileReference, OWN_HANDLE, PageCache};
 use crate::reply::Opened;
 
@@ -27,6 +28,7 @@ pub(crate) struct OpenFile {
     pub(crate) reference: FileReference,
     /// The opener's writes leave the setuid and setgid bits in place.
     keeps_privilege_bits: bool,
+    pub(crate) release_delay: ReleaseDelay,
 }
 
 impl OpenFile {
@@ -137,6 +139,7 @@ impl OpenFiles {
             is_read_only: flags.acc_mode() == OpenAccMode::O_RDONLY,
             reference,
             keeps_privilege_bits: client.get_effective_credentials().keeps_privilege_bits(),
+            release_delay: ReleaseDelay::default(),
         });
         Ok(Opened { handle, flags: open_flags })
     }
@@ -265,7 +268,10 @@ impl OpenFiles {
         let OpenFile { file, reference, .. } = &*open_file;
         let length = length as usize;
         match fills_pages {
-            true => reference.file.read_pages(file, offset, length, thread_id).await,
+            true => {
+                let _read = open_file.release_delay.begin_page_read();
+                reference.file.read_pages(file, offset, length, thread_id).await
+            }
             false => file.read_at(offset, length).await,
         }
     }
@@ -332,6 +338,7 @@ impl OpenFiles {
         let open_file = self.handles.get_handle(handle)?;
         let unlock = open_file.file.release_descriptor_locks(owner);
         let sync_result = open_file.file.flush().await;
+        open_file.release_delay.wait_for_page_reads().await;
         let write_back_result = match open_file.is_read_only {
             true => Ok(()),
             false => open_file.reference.file.check_write_back(),

@@ -1,6 +1,10 @@
 //! `flock` and `fcntl` locks, which hold across nodes.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use fuser::{FileHandle as HandleNumber, LockType};
+use parking_lot::Mutex;
+use tokio::sync::watch;
 use varve_client::Error;
 use varve_proto::{FileLock, LockClass, LockMode, LockRequest};
 
@@ -8,6 +12,30 @@ use crate::dispatch::Interrupt;
 use crate::file::OpenFiles;
 use crate::page_cache::WriteBackMode;
 use crate::system_call::SystemCall;
+
+/// The READs of a handle that fill pages. The kernel sends RELEASE, which ends the handle's own locks,
+/// only after them, and `close` does not wait for a read-ahead.
+#[derive(Default)]
+pub(crate) struct ReleaseDelay {
+    /// Each READ that has started since the last `close` has a receiver.
+    page_reads: Mutex<watch::Sender<()>>,
+    has_had_lock: AtomicBool,
+}
+
+impl ReleaseDelay {
+    /// The READ runs until the result is dropped.
+    pub(crate) fn begin_page_read(&self) -> watch::Receiver<()> {
+        self.page_reads.lock().subscribe()
+    }
+
+    /// Delays a `close` until the running READs have ended, if the handle may own a lock.
+    pub(crate) async fn wait_for_page_reads(&self) {
+        if self.has_had_lock.load(Relaxed) {
+            let page_reads = std::mem::take(&mut *self.page_reads.lock());
+            page_reads.closed().await;
+        }
+    }
+}
 
 pub(crate) fn convert_lock_type(lock_type: LockType) -> Option<LockMode> {
     match lock_type {
@@ -60,6 +88,7 @@ impl OpenFiles {
             open_file.reference.file.write_back_mappings(WriteBackMode::Sync).await?;
             return open_file.file.set_lock(request).await;
         }
+        open_file.release_delay.has_had_lock.fetch_or(is_owned_by_handle, Relaxed);
         match interrupt {
             // Another thread can release the locks of an open file, so its wait proves no deadlock.
             Some(interrupt) if is_owned_by_handle => {

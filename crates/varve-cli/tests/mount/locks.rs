@@ -213,3 +213,24 @@ print(*run_concurrently(lambda: set_lock(0, fcntl.F_WRLCK, 1), lambda: set_lock(
     );
     assert_eq!(output, "ok ok {'ok'}\n");
 }
+
+#[test]
+fn close_beside_a_waiting_read_ahead_ends_the_lock() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_race(
+        r#"
+create_file(f"{SECOND}/file", bytes(1 << 20))
+reader, other = os.open("file", os.O_RDONLY), os.open(f"{SECOND}/file", os.O_RDONLY)
+fcntl.flock(reader, fcntl.LOCK_SH)
+with concurrent.futures.ThreadPoolExecutor() as executor:
+    with pause_servers("data-0", "data-1"):
+        os.posix_fadvise(reader, 0, 4096, os.POSIX_FADV_WILLNEED)
+        time.sleep(1)
+        close = executor.submit(os.close, reader)
+        is_closed = not concurrent.futures.wait([close], timeout=1).not_done
+        assert not is_closed or capture_errno(fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB) == "ok"
+    close.result()
+fcntl.flock(other, fcntl.LOCK_EX)
+"#,
+    );
+}
