@@ -9,6 +9,8 @@
 - **Fix.** A revalidation holds no lock, so it waits instead of repeating a placeholder. If a lookup under a lock must repeat permissions
   that turn out wrong, the checks that it has overtaken give `ESTALE`, and the kernel walks again. A file's placeholder goes only to an
   alias, and never to a path walk. The `stat` reads the name again, unless its lookup had exact attributes.
+- **Cost.** An `O_PATH` open of a file now needs the file's home, and waits or times out without it.
+  `lookup_without_an_exact_size_keeps_mapped_pages` therefore accepts `EAGAIN` from it while that server is paused.
 - **Rejected.** A permissive placeholder would pass the checks that only the kernel makes, such as that of `inotify`.
 - **Tests.** `users_wait_for_the_permissions_of_an_unreachable_directory` and `stat_beside_a_removal_gives_true_attributes_or_enoent` in
   `crates/varve-cli/tests/mount/name_races.rs`.

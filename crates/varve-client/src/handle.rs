@@ -98,8 +98,19 @@ impl Client {
 
     /// Reads an entry and its inode at one instant.
     pub async fn stat_at(&self, parent: DirectoryHandle, name: Name) -> Result<Attributes, Error> {
-        let output = self.query(Query::Stat { parent, name }).await?;
-        self.complete_attributes(extract_attributes(output)?).await
+        let deadline = self.compute_deadline();
+        loop {
+            let query = Query::Stat { parent, name: name.clone() };
+            let first = extract_attributes(self.query_until(query, deadline).await?)?;
+            let attributes = self.complete_attributes(first).await?;
+            // The completion may have read the inode again, after it has lost this name.
+            if (attributes.link_count, attributes.permissions)
+                == (first.link_count, first.permissions)
+                || self.fetch_entry(parent, name.clone(), deadline).await? == first.node
+            {
+                return Ok(attributes);
+            }
+        }
     }
 
     /// For a directory, reads all stripes at one instant.

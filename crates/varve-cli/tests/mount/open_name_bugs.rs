@@ -19,10 +19,11 @@ fn parent_is_stale_without_kernel_stacks() {
 import subprocess
 os.makedirs("old/run"), os.makedirs("new/marker")
 script = """exec 3< "$LOCAL/old/run"; mv "$SECOND"/{old,new}/run
-    if test -e /proc/self/fd/3/../marker; then echo new; else echo old; fi"""
+    if test -e /proc/self/fd/3/../marker; then echo new; else echo old; fi
+    exec 3<&-; umount --lazy "$LOCAL" """
 # The root of a user namespace can mount, but cannot read stacks.
 session = f"""{VARVE} mount --config "$CLUSTER/cluster.toml" "$LOCAL"; {script}"""
-subprocess.run(["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", session], check=True)
+subprocess.run(["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", session], check=True, timeout=120)
 "#;
     expect_intermittent_failure("names-5", || check_output(&mounts, script, "new"));
 }
