@@ -230,20 +230,17 @@ impl OpenFiles {
         is_unprivileged: bool,
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let file = open_file.file.clone();
         if open_file.reference.file.check_rollback(caller.thread_id, size).await? {
             return Ok(());
         }
-        // The descriptor permits the truncation, whatever the mode is.
-        let client = (is_unprivileged && open_file.keeps_privilege_bits)
-            .then(|| caller.create_capable_client(&self.client, CapabilitySet::DAC_OVERRIDE));
-        let truncation = async move {
-            match client {
-                Some(client) => client.truncate_file(file.get_handle(), size).await,
-                None => file.truncate(size).await,
-            }
+        let result = if is_unprivileged && open_file.keeps_privilege_bits {
+            // The descriptor permits the truncation, whatever the mode is.
+            let client = caller.create_capable_client(&self.client, CapabilitySet::DAC_OVERRIDE);
+            client.truncate_file(open_file.file.get_handle(), size).await
+        } else {
+            open_file.file.truncate(size).await
         };
-        open_file.reference.file.run_truncation(truncation).await.map_err(report_stale_inode)
+        result.map_err(report_stale_inode)
     }
 
     /// Serves `syncfs` and `sync`. It reports discarded writes, and leaves them for `fsync` too.

@@ -124,9 +124,8 @@ impl FileSystem {
             files.truncate_file(handle, size, caller, is_unprivileged).await?;
         } else {
             let file = namespace.get_file(number)?;
-            let client = caller.create_client(client)?;
-            let truncation = async move { client.truncate_file(file, size).await };
-            reference.file.run_truncation(truncation).await.map_err(report_stale_inode)?;
+            let result = caller.create_client(client)?.truncate_file(file, size).await;
+            result.map_err(report_stale_inode)?;
         }
         let attributes =
             ReplyAttributes::from(namespace.read_changed_attributes(caller, number).await?);

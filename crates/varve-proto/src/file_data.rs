@@ -461,7 +461,8 @@ pub enum DataChange {
     },
     /// Like `RaiseEpoch`, behind a barrier, which commits what a failed write has left.
     RaiseBarrier,
-    /// Like `AcquireLease`, but returns `Leased` even if other clients are using the file.
+    /// Like `AcquireLease`, but returns `Leased` even if other clients are using the file, and keeps
+    /// the setuid and setgid bits.
     AcquirePageLease {
         holder: ClientId,
         generation: FileGeneration,

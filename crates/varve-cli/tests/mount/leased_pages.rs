@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use varve_cluster::ClusterSpecification;
-use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, require_root};
+use varve_cluster::testing::{
+    CommandOutput, TestCluster, expect_intermittent_failure, require_fuse, require_root,
+};
 use varve_net::ServerAddress;
 
 use crate::fixture::MountedCluster;
@@ -18,11 +20,10 @@ impl Drop for SmallVolume {
     }
 }
 
-/// The refusal of a write ends the exclusive lease.
-#[test]
-fn stores_survive_a_write_that_finds_the_disk_full() {
+/// Runs `script` with one small data server, and returns its output.
+fn run_on_small_disk(script: &str) -> Option<String> {
     if !require_fuse() || !require_root() {
-        return;
+        return None;
     }
     let specification = ClusterSpecification {
         metadata_server_count: 1,
@@ -39,7 +40,37 @@ fn stores_survive_a_write_that_finds_the_disk_full() {
     cluster.start_all().unwrap();
     let mounts = MountedCluster::mount_cluster(cluster, &["--timeout", "120"]);
     let _volume = volume;
-    let output = mounts.run_contents_script(
+    Some(mounts.run_contents_script(script))
+}
+
+#[test]
+fn stores_survive_the_refused_write_back_of_another_page() {
+    let output = run_on_small_disk(
+        r#"
+write_file("file", b"." * (1 << 20))
+os.truncate("file", 8 << 20)
+filler = os.open("filler", os.O_WRONLY | os.O_CREAT)
+while get_errno_name(os.write, filler, b"." * (1 << 20)) == "ok":
+    pass
+mapping = mmap.mmap(os.open("file", os.O_RDWR), 0)
+mapping[0] = ord("m")
+mapping[4 << 20:] = b"m" * (4 << 20)
+get_errno_name(mapping.flush, 4 << 20, 4 << 20)
+get_errno_name(mapping.flush)
+print(os.pread(os.open(f"{SECOND}/file", os.O_RDONLY), 1, 0))
+"#,
+    );
+    let Some(output) = output else { return };
+    expect_intermittent_failure("bytes-16", || {
+        anyhow::ensure!(output == "b'm'\n", "expected b'm', got {output}");
+        Ok(())
+    });
+}
+
+/// The refusal of a write ends the exclusive lease.
+#[test]
+fn stores_survive_a_write_that_finds_the_disk_full() {
+    let output = run_on_small_disk(
         r#"
 block = b"." * (1 << 20)
 descriptor = os.open("file", os.O_RDWR | os.O_CREAT | os.O_APPEND)
@@ -52,6 +83,7 @@ mapping.flush()
 print(result, os.pread(os.open(f"{SECOND}/file", os.O_RDONLY), 1, 0)[0] == value)
 "#,
     );
+    let Some(output) = output else { return };
     assert_eq!(output, "ENOSPC True\n");
 }
 
@@ -315,4 +347,40 @@ os._exit(0)
 "#,
     );
     assert_eq!(output, "True\n");
+}
+
+#[test]
+fn stores_survive_a_truncation_that_times_out() {
+    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file("file", b"old")
+descriptor = os.open("file", os.O_RDWR)
+mapping = mmap.mmap(descriptor, 0)
+mapping[:] = b"new"
+with pause_servers(*(f"mds-{index}" for index in range(4))):
+    print(get_errno_name(os.ftruncate, descriptor, 100))
+wait_until(lambda: get_errno_name(mapping.flush) == "ok" and os.path.exists(f"{SECOND}/file"))
+print(mapping[:], read_file(f"{SECOND}/file")[:3])
+"#,
+    );
+    assert_eq!(output, "EIO\nb'new' b'new'\n");
+}
+
+#[test]
+fn only_a_store_clears_the_setuid_bit() {
+    let Some(mounts) = MountedCluster::start().filter(|_| require_root()) else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file("file", b"old")
+os.chmod("file", 0o4777)
+os.setuid(1000)
+mapping = mmap.mmap(os.open("file", os.O_RDWR), 0)
+print(mapping[:], oct(os.stat("file").st_mode))
+mapping[:] = b"new"
+mapping.flush()
+print(read_file("file"), oct(os.stat("file").st_mode))
+"#,
+    );
+    assert_eq!(output, "b'old' 0o104777\nb'new' 0o100777\n");
 }

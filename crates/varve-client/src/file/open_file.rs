@@ -234,7 +234,9 @@ impl OpenFile {
             Ok(ChangeOutput::Leased { generation }) => {
                 let mut state = lock_granted_state(generation);
                 state.accept_lease(generation);
-                if client.get_effective_credentials().keeps_privilege_bits() {
+                if purpose == LeasePurpose::Pages
+                    || client.get_effective_credentials().keeps_privilege_bits()
+                {
                     state.record_set_id_bits();
                 }
             }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use varve_proto::{
-    ChangeOutput, DATA_BLOCK_BYTES, DataChange, DataCopy, Errno, FileIntent, STRIPE_UNIT_BYTES,
-    Sharing, Timestamp,
+    ChangeOutput, DATA_BLOCK_BYTES, DataChange, DataCopy, Errno, FileGeneration, FileIntent,
+    STRIPE_UNIT_BYTES, Sharing, Timestamp,
 };
 
 use super::check_range;
@@ -68,7 +68,7 @@ impl OpenFile {
         let mut write_tolerance = Duration::ZERO;
         let mut starvation_guard = StarvationGuard::for_truncation();
         let output = loop {
-            match self.send_truncation(client, size, write_tolerance).await {
+            match self.attempt_truncation(client, size, write_tolerance).await {
                 // The state is outdated, or another client has the exclusive lease.
                 Err(error) if error == Errno::ESTALE => {
                     // Continuous shared writes would refuse every attempt without a tolerance.
@@ -135,12 +135,60 @@ impl OpenFile {
         Ok(())
     }
 
+    /// With a page lease, the attempt outlasts a timeout and its caller, because dirty pages need the
+    /// exclusive lease that it returns.
+    async fn attempt_truncation(
+        self: &Arc<Self>,
+        client: &Client,
+        size: u64,
+        write_tolerance: Duration,
+    ) -> Result<ChangeOutput, Error> {
+        if !self.state.lock().is_page_hold_valid() {
+            return self.send_truncation(client, size, write_tolerance, |_| {}).await;
+        }
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let (file, client) = (self.clone(), client.clone());
+        self.service.engine.spawn_task(async move {
+            let report_timeout = |error| _ = sender.send(Err(error));
+            _ = sender
+                .send(file.send_truncation(&client, size, write_tolerance, report_timeout).await);
+        });
+        receiver.recv().await.unwrap_or(Err(Errno::EIO.into()))
+    }
+
+    /// Repeats `change`, a `TruncateUnderLease` of `generation`, until its outcome is known.
+    async fn repeat_leased_truncation(
+        &self,
+        client: &Client,
+        change: DataChange,
+        generation: FileGeneration,
+    ) -> Result<ChangeOutput, Error> {
+        loop {
+            self.service.engine.sleep(super::flush::RETRY_DELAY).await;
+            let mut result = self.change_data(client, change.clone()).await;
+            if result.as_ref().is_err_and(|error| *error == Errno::ESTALE) {
+                // While `lease_order` is held, only this truncation gives the client a later lease.
+                self.expire_state();
+                result = self.refresh_state(client).await.and_then(|data| {
+                    let is_applied = data.sharing == Sharing::Exclusive(self.service.holder)
+                        && data.generation > generation;
+                    let output = ChangeOutput::Leased { generation: data.generation };
+                    if is_applied { Ok(output) } else { Err(Errno::ESTALE.into()) }
+                });
+            }
+            if !result.as_ref().is_err_and(Error::is_retryable) {
+                return result;
+            }
+        }
+    }
+
     /// The home refuses it after a shared write that is `write_tolerance` later than the known ones.
     async fn send_truncation(
         self: &Arc<Self>,
         client: &Client,
         size: u64,
         write_tolerance: Duration,
+        report_timeout: impl FnOnce(Error),
     ) -> Result<ChangeOutput, Error> {
         let _order = self.lease_order.write().await;
         self.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
@@ -183,7 +231,14 @@ impl OpenFile {
         let is_abort = matches!(change, DataChange::AbortLease { .. });
         let _replacement = LeaseReplacement(self);
         let mut fence = TruncationFence { file: self, client, raises_epoch: is_shared };
-        let result = self.change_data(client, change).await;
+        let mut result = self.change_data(client, change.clone()).await;
+        if let DataChange::TruncateUnderLease { generation, .. } = change
+            && let Err(error) = &result
+            && error.is_retryable()
+        {
+            report_timeout(error.clone().into_outcome_unknown());
+            result = Box::pin(self.repeat_leased_truncation(client, change, generation)).await;
+        }
         fence.raises_epoch &= !matches!(result, Ok(_) | Err(Error::Errno(_)));
         drop(fence);
         if is_abort {

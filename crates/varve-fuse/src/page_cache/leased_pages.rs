@@ -236,17 +236,6 @@ impl CachedFile {
         }
     }
 
-    /// Runs `truncation`. With dirty pages, it outlasts its caller, whose end would lose their lease.
-    pub(crate) async fn run_truncation(
-        &self,
-        truncation: impl Future<Output = Result<(), Error>> + Send + 'static,
-    ) -> Result<(), Error> {
-        if self.find_lease().is_none() {
-            return truncation.await;
-        }
-        tokio::spawn(truncation).await.map_err(|_| Errno::EIO)?
-    }
-
     /// Serves the kernel's write-back of `data` through `file`. The kernel marks the pages clean even
     /// after an error, so this has no timeout.
     pub(crate) async fn write_back_pages(

@@ -404,7 +404,6 @@ impl FileUpdate<'_> {
         } else if self.data.sharing != Sharing::None || self.data.generation != generation {
             return Err(Errno::ESTALE);
         }
-        self.clear_privilege_bits();
         Ok(())
     }
 
@@ -416,6 +415,7 @@ impl FileUpdate<'_> {
         requires_sharing: bool,
     ) -> Result<ChangeOutput, Errno> {
         self.prepare_lease(holder, generation)?;
+        self.clear_privilege_bits();
         if !(requires_sharing || self.is_contended(holder)) || self.data.layout.is_empty() {
             return Ok(self.grant_lease(holder));
         } else if self.data.is_inline() {
