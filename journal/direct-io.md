@@ -7,6 +7,14 @@ little for that, and testers found [fifteen bugs](bug-bytes-1-read-misses-own-wr
 Every handle now has `FOPEN_DIRECT_IO`. The costs: each `read` is a request, nothing is cached across reads, each `mmap` drops the file's pages, and
 `MAP_SHARED` needs Linux 6.6. In a trial with nothing else, two nodes could map one file, and SQLite's WAL mode lost 218 of 400 commits.
 
+One comparison of differently optimized builds on a heavily loaded machine, with a file of 64 MiB that had been read before, gave these medians of three:
+
+| Seconds | Page cache | Direct I/O |
+|---|---|---|
+| All of it, in reads of 1 MiB | 0.055 | 0.23 |
+| 4,000 sequential reads of 4 KiB | 0.11 | 0.18 |
+| 1,000 random reads of 4 KiB | 0.045 | 0.67 |
+
 ## Leased pages
 
 While a file has an `O_RDWR` handle, a READ of its pages takes the exclusive lease, even from a write-shared file. A recall waits until the kernel has
