@@ -18,3 +18,8 @@ between a change of the entry and its first watermark still needs `varve recover
 `set_of_two_survives_a_power_loss_after_which_one_member_never_returns` and
 `member_of_a_set_of_two_does_not_take_over_alone_on_an_old_disk`. `recovery_prefers_the_complete_copy_and_saves_the_longer_one` now stops
 one more server, because its shard would recover by itself.
+
+**Still open.** A second tester, a model, showed a longer window: the first watermark waited for a follower that had failed unnoticed. It is
+now the leader's log end, and is sent at once (`leader_takes_over_after_a_power_loss_although_its_last_follower_had_failed_unnoticed`). The
+short window remains, and so does a longer one if the member that failed second is the only one to return, and lacks the leader's last records.
+Expected to fail at times: `power_loss_during_the_removal_of_a_member_needs_no_recovery` (`failover`).

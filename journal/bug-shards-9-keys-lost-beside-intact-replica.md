@@ -18,3 +18,6 @@ answer. Such calls fail with `EIO`, and the outdated store stays on its disk.
 `only_a_batch_with_records_gets_a_batch_that_confirms_it` (`varve-host`); `unread_damage_in_the_log_does_not_outlast_the_other_copies` and
 `bad_block_below_the_page_cache_is_found_before_the_other_copies_are_deleted` (`failover`). Expected to fail:
 `key_that_only_an_outdated_replica_can_read_is_repaired` (`varve-sim`).
+
+A second tester, a model, showed that a store without its newest table was replaced within 2 s by a copy that lacked keys, although its older
+tables could have repaired the source. Such a copy now waits 10 s. A store whose checkpoint state is unreadable still fetches no table itself.

@@ -108,13 +108,12 @@ impl Leader {
         &mut self,
         entry: &GroupEntry,
         log: &ReplicaLog,
-        environment: &Environment,
+        environment: &mut Environment,
     ) {
         self.watermarks.take_if(|sender| sender.get_version() != entry.version);
         if self.watermarks.is_none() && needs_watermark(entry, &environment.map) {
-            let log_end = log.get_end().position;
-            self.watermarks =
-                Some(WatermarkSender::new(self.group, entry, log_end, &environment.map));
+            let log_end = log.get_end();
+            self.watermarks = Some(WatermarkSender::new(self.group, entry, log_end, environment));
         }
     }
 

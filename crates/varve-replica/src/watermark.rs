@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{LogPosition, MetadataServerId};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId};
 
 use crate::disk_monitor::WriteNumber;
 use crate::effect::StateKey;
@@ -23,7 +23,7 @@ pub(crate) struct Watermark {
     pub(crate) version: u64,
     /// A restarted member has read it, so it no longer rises in this version.
     pub(crate) is_sealed: bool,
-    /// Both members have synced the log through this point.
+    /// Nothing after this point is durable.
     pub(crate) point: Option<LogPoint>,
 }
 
@@ -84,8 +84,7 @@ impl WatermarkRecorder {
 pub(crate) struct WatermarkSender {
     group: GroupId,
     latest: Watermark,
-    /// A lower watermark might not cover what was durable before this version.
-    min_position: LogPosition,
+    epoch: LeaderEpoch,
     /// What each recorder has stored.
     recorded_points: BTreeMap<MetadataServerId, Option<LogPoint>>,
     recorded_position: LogPosition,
@@ -94,21 +93,25 @@ pub(crate) struct WatermarkSender {
 }
 
 impl WatermarkSender {
+    /// The first watermark is `log_end`. It covers all that was durable before this version, and
+    /// does not wait for the follower, which may have failed too.
     pub(crate) fn new(
         group: GroupId,
         entry: &GroupEntry,
-        log_end: LogPosition,
-        map: &ClusterMap,
+        log_end: LogPoint,
+        environment: &mut Environment,
     ) -> Self {
-        let recorders = list_recorders(entry, map);
-        Self {
+        let recorders = list_recorders(entry, &environment.map);
+        let sender = Self {
             group,
-            latest: Watermark { version: entry.version, ..Watermark::default() },
-            min_position: log_end,
+            latest: Watermark { version: entry.version, is_sealed: false, point: Some(log_end) },
+            epoch: entry.epoch,
             recorded_points: recorders.into_iter().map(|server| (server, None)).collect(),
             recorded_position: LogPosition::default(),
             fastest_recorder: None,
-        }
+        };
+        sender.send_to_outdated_recorders(environment);
+        sender
     }
 
     pub(crate) fn get_version(&self) -> u64 {
@@ -121,13 +124,15 @@ impl WatermarkSender {
 
     /// Reports that both members have synced the log through `point`.
     pub(crate) fn raise_watermark(&mut self, point: LogPoint, environment: &mut Environment) {
-        if point.position < self.min_position || Some(point) <= self.latest.point {
+        if Some(point) <= self.latest.point {
             return;
         }
-        let is_first = self.latest.point.replace(point).is_none();
+        let previous = self.latest.point.replace(point);
         match self.fastest_recorder {
             Some(server) => self.send_request(server, environment),
-            None if is_first => self.send_to_outdated_recorders(environment),
+            None if previous.is_some_and(|it| it.epoch < self.epoch) => {
+                self.send_to_outdated_recorders(environment)
+            }
             None => {}
         }
     }
@@ -160,7 +165,7 @@ impl WatermarkSender {
             return;
         };
         *recorded_point = Some(point);
-        if point.position > self.recorded_position {
+        if point.epoch == self.epoch && point.position > self.recorded_position {
             self.recorded_position = point.position;
             if self.fastest_recorder.replace(sender) != Some(sender) && watermark < self.latest {
                 self.send_request(sender, environment);

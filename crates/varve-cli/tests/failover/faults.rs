@@ -208,3 +208,21 @@ fn is_served_after_staggered_power_loss() -> bool {
     assert!(matches!(output.exit_code, Some(0 | 75)), "{output:?}");
     output.exit_code == Some(0)
 }
+
+#[test]
+fn power_loss_during_the_removal_of_a_member_needs_no_recovery() {
+    varve_cluster::testing::expect_intermittent_failure("shards-5", || {
+        let cluster = start_cluster(6);
+        wait_for_redundancy(&cluster, "all copies exist", varve_cluster::Redundancy::is_settled);
+        let [absent, _, first_failed] = get_first_targets(&cluster);
+        let all_servers = cluster.list_metadata_servers().unwrap();
+        cluster.kill_server(first_failed).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        cluster.kill_running_servers(all_servers - first_failed.into()).unwrap();
+        cluster.start_metadata_servers(all_servers - absent.into()).unwrap();
+        let output =
+            cluster.run_command(["mkdir", "--timeout=10", "--stripe-count=-1", "/directory"]);
+        anyhow::ensure!(output.exit_code == Some(0), "{}", output.stderr);
+        Ok(())
+    });
+}

@@ -225,3 +225,17 @@ fn member_of_a_set_of_two_does_not_take_over_alone_on_an_old_disk() {
         cluster.run_until("all have rejoined", Cluster::is_balanced);
     }
 }
+
+#[test]
+fn leader_takes_over_after_a_power_loss_although_its_last_follower_had_failed_unnoticed() {
+    let mut cluster = start_cluster(6);
+    let [_, second, third] = get_targets(&cluster);
+    cluster.crash_server(third);
+    cluster.run_for(Duration::from_millis(400));
+    cluster.crash_server(second);
+    cluster.run_for(Duration::from_millis(500));
+    assert_eq!(count_members(&cluster), 2);
+    cluster.crash_all();
+    start_all_except(&mut cluster, &[second]);
+    cluster.run_until("the group is served", |it| it.is_served(GroupId(0)));
+}
