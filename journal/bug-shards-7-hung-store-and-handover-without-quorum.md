@@ -14,3 +14,6 @@ successor's proposal may yet be chosen.
 
 **Test.** `server_whose_store_volume_hangs_beside_a_working_log_gives_up_its_shards` (`failover`) and
 `leader_without_a_quorum_of_voters_does_not_hand_over` (`varve-replica`).
+
+**A regression,** found by `server_that_is_cut_off_from_some_peers_yields_and_fails_no_call`: a leader that heard no quorum itself kept its shard, and could
+record no watermark. Such a leader now hands over to a member that hears a quorum (`leader_of_a_set_of_two_that_reaches_no_recorder_hands_over`).

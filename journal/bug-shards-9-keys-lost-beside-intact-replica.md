@@ -19,5 +19,6 @@ answer. Such calls fail with `EIO`, and the outdated store stays on its disk.
 `bad_block_below_the_page_cache_is_found_before_the_other_copies_are_deleted` (`failover`). Expected to fail:
 `key_that_only_an_outdated_replica_can_read_is_repaired` (`varve-sim`).
 
-A second tester, a model, showed that a store without its newest table was replaced within 2 s by a copy that lacked keys, although its older
-tables could have repaired the source. Such a copy now waits 10 s. A store whose checkpoint state is unreadable still fetches no table itself.
+**Also open,** found by a second tester, a model: a store without its newest table starts as unusable, fetches no table, and is replaced by a copy
+that lacks keys, although its older tables are intact. Delaying that copy by 10 s did not help, and was undone. Expected to fail at times:
+`copies_without_their_newest_table_repair_a_copy_with_a_bad_block` (`failover`).

@@ -144,7 +144,11 @@ impl Connectivity {
     }
 
     /// Returns `None` if this server has no recent report of `receiver`.
-    fn is_heard_by(&self, sender: MetadataServerId, receiver: MetadataServerId) -> Option<bool> {
+    pub(crate) fn is_heard_by(
+        &self,
+        sender: MetadataServerId,
+        receiver: MetadataServerId,
+    ) -> Option<bool> {
         let has_report = self.get_own_report().heard_servers.contains(receiver);
         has_report.then(|| self.servers[&receiver].report.heard_servers.contains(sender))
     }

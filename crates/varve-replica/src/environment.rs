@@ -61,10 +61,18 @@ impl Environment {
         self.start_write(Write::State { key: key.to_number(), bytes: encode_value(value).into() })
     }
 
-    /// Returns whether a quorum of the voters is connected, was heard recently and is not stopping.
-    pub(crate) fn can_change_map(&self) -> bool {
-        let Self { health, .. } = self;
-        self.connectivity.hears_quorum(&self.map)
+    /// Returns whether `peer` can reach a quorum of the voters.
+    pub(crate) fn can_change_map(&self, peer: MetadataServerId) -> bool {
+        let Self { health, connectivity, .. } = self;
+        // If the voters have failed, `peer` reports that before this server gives up its own quorum.
+        if !health.has_quorum(self.server) {
+            return self
+                .map
+                .has_quorum(|voter| connectivity.is_heard_by(voter, peer) == Some(true));
+        }
+        // This server's own connections show a failure earlier than any report does.
+        health.has_quorum(peer)
+            && connectivity.hears_quorum(&self.map)
             && self.map.has_quorum(|voter| {
                 voter == self.server
                     || (health.is_connected(voter) && !health.is_server_stopping(voter))

@@ -335,12 +335,9 @@ impl Leader {
         environment: &Environment,
     ) -> Option<MetadataServerId> {
         // The successor must change the map, and a leader that has stopped cannot resume.
-        if !environment.can_change_map() {
-            return None;
-        }
         entry
             .iterate_servers()
-            .filter(|server| environment.health.has_quorum(*server))
+            .filter(|server| environment.can_change_map(*server))
             .filter(|server| self.in_sync_set.get_membership_time(*server, environment).is_some())
             .filter(|server| !environment.storage.is_suspended(*server, self.group))
             .min_by_key(|server| environment.storage.get_leader_penalty(*server, self.group))
@@ -379,6 +376,8 @@ impl Leader {
             .map(|server| environment.storage.get_leader_penalty(server, self.group));
         if let Some(cause) = environment.health.describe_impairment(environment.server) {
             Some(cause)
+        } else if !environment.health.has_quorum(environment.server) {
+            Some("it hears no quorum of the voters")
         } else if penalty < own_penalty {
             Some("its store is damaged or its disk is full")
         } else if is_return_due && penalty == own_penalty {

@@ -76,7 +76,7 @@ pub(crate) fn assert_files_exist(cluster: &TestCluster) {
     assert_eq!(cluster.run_successfully(["ls", "/files"]).lines().count(), FILE_COUNT);
 }
 
-fn is_healthy(redundancy: &Redundancy) -> bool {
+pub(crate) fn is_healthy(redundancy: &Redundancy) -> bool {
     redundancy.is_settled()
         && redundancy.statuses.iter().flatten().all(|status| status.storage.conditions.is_empty())
 }
@@ -347,4 +347,29 @@ fn copies_of_a_damaged_only_copy_fail_the_same_calls_and_report_no_file_as_absen
     assert_eq!(list_errors(), errors);
     cluster.run_command(["ls", "/files"]).expect_failure(1, &["Input/output error"]);
     cluster.run_successfully(["mkdir", "--servers", "0", "/new"]);
+}
+
+#[test]
+fn copies_without_their_newest_table_repair_a_copy_with_a_bad_block() {
+    varve_cluster::testing::expect_intermittent_failure("shards-9", || {
+        let cluster = start_cluster(4);
+        wait_for_redundancy(&cluster, "all copies exist", is_healthy);
+        let servers @ [leader, followers @ ..] = get_first_targets(&cluster);
+        create_files(&cluster, &servers);
+        cluster.run_successfully(["mkdir", "--servers", "0", "/newest-table"]);
+        send_admin_request(&cluster, leader, AdminRequest::WriteCheckpoint);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
+        flip_bit(&find_table(&cluster, leader).unwrap(), |size| size / 4);
+        for server in followers {
+            let tables = list_files(&cluster.get_server_directory(server).join("store"), ".sst");
+            let is_newest =
+                |it: &PathBuf| find_text(&fs::read(it).unwrap(), b"newest-table").is_some();
+            tables.into_iter().filter(is_newest).for_each(|path| fs::remove_file(path).unwrap());
+        }
+        cluster.start_all()?;
+        let output = cluster.run_command(["ls", "--timeout=15", "/files"]);
+        anyhow::ensure!(output.exit_code == Some(0), "{}", output.stderr);
+        Ok(())
+    });
 }

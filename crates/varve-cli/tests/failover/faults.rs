@@ -186,11 +186,11 @@ fn two_failures_at_once_and_a_third_after_the_rebuild_lose_nothing() {
 
 #[test]
 fn power_loss_after_one_failure_and_a_server_that_never_returns_loses_nothing() {
-    // On a busy machine, a set may shrink to the absent server, or change at the power loss.
-    assert!((0..4).any(|_| is_served_after_staggered_power_loss()));
+    assert!((0..4).any(|_| check_staggered_power_loss()), "the sets changed in each attempt");
 }
 
-fn is_served_after_staggered_power_loss() -> bool {
+/// Returns false if a set has shrunk to one member, or has changed at the power loss.
+fn check_staggered_power_loss() -> bool {
     let cluster = start_cluster(6);
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
     wait_for_redundancy(&cluster, "all copies exist", varve_cluster::Redundancy::is_settled);
@@ -200,13 +200,24 @@ fn is_served_after_staggered_power_loss() -> bool {
         redundancy.is_serving()
             && redundancy.map.groups.iter().all(|it| !it.has_member(first_failed))
     });
+    let earlier_entries = fetch_redundancy(&cluster).map.groups.clone();
     cluster.run_successfully(["touch", "/directory/file"]);
     let all_servers = cluster.list_metadata_servers().unwrap();
     cluster.kill_running_servers(all_servers - first_failed.into()).unwrap();
     cluster.start_metadata_servers(all_servers - absent.into()).unwrap();
-    let output = cluster.run_command(["stat", "--timeout", "30", "/directory/file"]);
-    assert!(matches!(output.exit_code, Some(0 | 75)), "{output:?}");
-    output.exit_code == Some(0)
+    let output = cluster.run_command(["stat", "--timeout", "120", "/directory/file"]);
+    if output.exit_code == Some(75) {
+        let redundancy = fetch_redundancy(&cluster);
+        let entries = redundancy.map.groups.iter().zip(earlier_entries);
+        let mut shards = redundancy.list_shards().into_iter().zip(entries);
+        if shards.any(|(shard, (entry, earlier))| {
+            shard.leader.is_none() && (entry.version != earlier.version || entry.members.len() == 1)
+        }) {
+            return false;
+        }
+    }
+    output.expect_success();
+    true
 }
 
 #[test]
@@ -222,6 +233,23 @@ fn power_loss_during_the_removal_of_a_member_needs_no_recovery() {
         cluster.start_metadata_servers(all_servers - absent.into()).unwrap();
         let output =
             cluster.run_command(["mkdir", "--timeout=10", "--stripe-count=-1", "/directory"]);
+        anyhow::ensure!(output.exit_code == Some(0), "{}", output.stderr);
+        Ok(())
+    });
+}
+
+#[test]
+fn set_of_two_commits_while_all_other_servers_are_down() {
+    varve_cluster::testing::expect_intermittent_failure("shards-22", || {
+        let cluster = start_cluster(4);
+        cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+        wait_for_redundancy(&cluster, "all copies exist", varve_cluster::Redundancy::is_settled);
+        let [leader, second, third] = get_first_targets(&cluster);
+        cluster.kill_server(third).unwrap();
+        cluster.run_successfully(["touch", "/directory/first"]);
+        let others = cluster.list_metadata_servers().unwrap() - leader.into() - second.into();
+        others.iter().for_each(|server| cluster.kill_server(server).unwrap());
+        let output = cluster.run_command(["touch", "--timeout=3", "/directory/second"]);
         anyhow::ensure!(output.exit_code == Some(0), "{}", output.stderr);
         Ok(())
     });

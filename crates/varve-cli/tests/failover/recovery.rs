@@ -4,7 +4,7 @@ use varve_cluster::testing::{TestCluster, expect_intermittent_failure, wait_unti
 use varve_cluster::{ClusterSpecification, Redundancy, Signal};
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
-use crate::damaged_stores::{assert_files_exist, create_files, find_table, flip_bit};
+use crate::damaged_stores::{assert_files_exist, create_files, find_table, flip_bit, is_healthy};
 use crate::support::*;
 
 #[test]
@@ -86,6 +86,7 @@ fn copy_with_an_unread_bad_block_is_not_recovered_without_consent() {
     assert_ne!(output.exit_code, Some(0), "{output:?}");
     run_recovery_until(&cluster, &[], "--accept-damage 0\n");
     cluster.start_all().unwrap();
+    wait_for_redundancy(&cluster, "the copy is repaired", is_healthy);
     assert_files_exist(&cluster);
 }
 

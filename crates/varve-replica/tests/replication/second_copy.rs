@@ -239,3 +239,18 @@ fn leader_takes_over_after_a_power_loss_although_its_last_follower_had_failed_un
     start_all_except(&mut cluster, &[second]);
     cluster.run_until("the group is served", |it| it.is_served(GroupId(0)));
 }
+
+#[test]
+fn leader_of_a_set_of_two_that_reaches_no_recorder_hands_over() {
+    let (mut cluster, [leader, second]) = start_set_of_two(4);
+    let mut recorders = cluster.list_servers();
+    recorders.retain(|server| ![leader, second].contains(server));
+    recorders.iter().for_each(|&server| cluster.start_server(server));
+    cluster.split_network(&[leader], &recorders);
+    cluster.run_for(5 * SECOND);
+    assert_ne!(cluster.get_map().groups[0].leader, leader, "{}", cluster.format_state());
+    cluster.run_for(10 * SECOND);
+    cluster.world.oracle.take_longest_pause(cluster.world.now);
+    cluster.run_for(5 * SECOND);
+    assert_pause_below(&mut cluster, 200);
+}
