@@ -57,6 +57,7 @@ mapping[0] = ord("m")
 mapping[4 << 20:] = b"m" * (4 << 20)
 get_errno_name(mapping.flush, 4 << 20, 4 << 20)
 get_errno_name(mapping.flush)
+os.ftruncate(filler, 0)
 print(os.pread(os.open(f"{SECOND}/file", os.O_RDONLY), 1, 0))
 "#,
     );
@@ -360,7 +361,7 @@ mapping = mmap.mmap(descriptor, 0)
 mapping[:] = b"new"
 with pause_servers(*(f"mds-{index}" for index in range(4))):
     print(get_errno_name(os.ftruncate, descriptor, 100))
-wait_until(lambda: get_errno_name(mapping.flush) == "ok" and os.path.exists(f"{SECOND}/file"))
+wait_until(lambda: get_errno_name(mapping.flush) == "ok" and all(map(os.path.exists, ["file", f"{SECOND}/file"])))
 print(mapping[:], read_file(f"{SECOND}/file")[:3])
 "#,
     );

@@ -11,12 +11,22 @@ def wait_until(condition, describe_state=str):
         time.sleep(0.02)
 
 
+def is_stopped(process_id):
+    """The threads of a process run on until the one that has received SIGSTOP is scheduled."""
+    for thread_id in os.listdir(f"/proc/{process_id}/task"):
+        with contextlib.suppress(OSError), open(f"/proc/{process_id}/task/{thread_id}/stat") as file:
+            if file.read().rpartition(")")[2].split()[0] not in "TZX":
+                return False
+    return True
+
+
 @contextlib.contextmanager
 def pause_servers(*names):
     process_ids = [int(open(f"{os.environ['CLUSTER']}/{name}.pid").read()) for name in names]
     try:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGSTOP)
+        wait_until(lambda: all(map(is_stopped, process_ids)))
         yield
     finally:
         for process_id in process_ids:
