@@ -22,3 +22,5 @@ checker from `8f045c8` to `56e7ff3`, and ran nothing. Changes that only follow a
 | Audit, checker | A mount's empty listing may be that of a removed directory. Mounts used to list only roots, which are never removed. Adds `..` and failed calls | As strict |
 | Audit, recorder | Runs as an ordinary user, also in moved directories. A lock conflict no longer counts as an outage | Stricter |
 | `power_loss_after_one_failure_and_a_server_that_never_returns_loses_nothing`, itself new | Passes if any of four runs is served, without proof that the others missed their set-up. A wrong answer fails at once | **Weaker** than its first version |
+
+After the review, the author of the last row's test narrowed its repetition as the reviewer had proposed. That change has had no second review.
