@@ -53,10 +53,6 @@ pub(crate) trait FileBackend: Send + Sync {
         Err(Errno::EOPNOTSUPP.into())
     }
 
-    async fn claim_mapping(&self) -> Result<bool, Error> {
-        Err(Errno::EOPNOTSUPP.into())
-    }
-
     fn get_locks(&self) -> Result<FileLocks<'_>, Errno> {
         Err(Errno::EOPNOTSUPP)
     }
@@ -179,12 +175,6 @@ impl File {
     /// not extend the file, and gives `ESTALE` if that lease is no longer valid.
     pub async fn write_back_pages(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
         self.0.write_back_pages(offset, data).await
-    }
-
-    /// Returns whether this client may create shared writable mappings of the file, which only one
-    /// client at a time may. That lasts until its last writable `File` of the inode is closed.
-    pub async fn claim_mapping(&self) -> Result<bool, Error> {
-        self.0.claim_mapping().await
     }
 
     /// Locks, converts or unlocks, after syncing this client's writes. A conflict gives `EAGAIN`.

@@ -39,12 +39,10 @@ pub enum NewFile {
     OpenRegular {
         layout: LayoutProposal,
     },
-    /// Like `OpenRegular`, with an exclusive lease of generation 0 for `holder`. With `is_mappable`,
-    /// that client is also the `DataState::mapping_holder`.
+    /// Like `OpenRegular`, with an exclusive lease of generation 0 for `holder`.
     LeasedRegular {
         layout: LayoutProposal,
         holder: ClientId,
-        is_mappable: bool,
     },
 }
 
@@ -55,10 +53,9 @@ impl NewFile {
             Self::OpenRegular { ref layout } => {
                 Some(DataState { layout: DataLayout::new(layout, policy), ..DataState::default() })
             }
-            Self::LeasedRegular { ref layout, holder, is_mappable } => Some(DataState {
+            Self::LeasedRegular { ref layout, holder } => Some(DataState {
                 layout: DataLayout::new(layout, policy),
                 sharing: Sharing::Exclusive(holder),
-                mapping_holder: is_mappable.then_some(holder),
                 ..DataState::default()
             }),
             Self::Regular if policy != DataPolicy::default() => {

@@ -81,7 +81,7 @@ pub struct DataState {
     pub generation: FileGeneration,
     /// Writes up to this time do not change the modification time, which was set later.
     pub time_floor: Option<Timestamp>,
-    /// The only client that may have shared writable mappings.
+    /// Only formats 1 to 3 set it, and nothing reads it.
     pub mapping_holder: Option<ClientId>,
     /// Counts the calls of [`Self::evict_holder`]. A client that sees it change checks its locks.
     pub eviction_count: u64,
@@ -264,10 +264,9 @@ impl DataState {
         }
     }
 
-    /// Fences `holder`, whose open lease has expired, and takes its exclusive lease and mapping.
+    /// Fences `holder`, whose open lease has expired, and takes its exclusive lease.
     pub fn evict_holder(&mut self, holder: ClientId, committed_size: u64) {
         self.eviction_count += 1;
-        self.mapping_holder.take_if(|mapping_holder| *mapping_holder == holder);
         match self.sharing {
             // Fails the holder's `AcquireLease`.
             Sharing::None => self.generation = self.generation.get_next(),
@@ -316,9 +315,7 @@ impl WriteSummary {
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DataChange {
     /// Creates the data state if there is none, and sets its layout if that is empty.
-    Initialize {
-        layout: LayoutProposal,
-    },
+    Initialize { layout: LayoutProposal },
     /// Moves the units beyond the end of the file to the servers of `segment`, if the layout still
     /// has `revision`. The file of `generation` has no writer, or the sender is its writer. See
     /// [`DataLayout::add_segment`]. Gives `ENOSPC` if there are too many segments.
@@ -349,13 +346,9 @@ pub enum DataChange {
         writes: Option<WriteSummary>,
         contents: Option<Box<InlineContents>>,
         releases_lease: bool,
-        releases_mapping: bool,
     },
     /// See [`DataState::abort_lease`].
-    AbortLease {
-        holder: ClientId,
-        generation: FileGeneration,
-    },
+    AbortLease { holder: ClientId, generation: FileGeneration },
     /// Commits writes that all copies have, and ends the pending append of `holder` if its sequence
     /// is at most `append_sequence`. If there are writes and their `epoch` is old, it changes nothing
     /// and returns `StaleEpoch`.
@@ -368,9 +361,7 @@ pub enum DataChange {
         is_from_writer: bool,
     },
     /// Evicts the expired holder of the exclusive lease, or starts `Sharing::Ending`.
-    EndWriting {
-        generation: FileGeneration,
-    },
+    EndWriting { generation: FileGeneration },
     /// Sets the size of a file that still has `generation`, and no shared write after
     /// `max_write_time`, so that a delayed request erases nothing. With `acquires_lease`, it may
     /// return `Leased`. Gives `EBUSY` if `MAX_TRUNCATION_COUNT` truncations are unconfirmed or
@@ -388,19 +379,11 @@ pub enum DataChange {
     /// Fences shared writes whose outcome is unknown.
     RaiseEpoch,
     /// States that all data servers of the layout have applied `epoch`, and hold `writes`.
-    ConfirmEpoch {
-        epoch: DataEpoch,
-        writes: WriteSummary,
-    },
+    ConfirmEpoch { epoch: DataEpoch, writes: WriteSummary },
     /// Reserves `length` bytes at the end of a write-shared file, and returns `AppendReserved`.
     /// This ends the earlier append of `holder`. With `Sharing::Shared`, it only starts `SharedAppend`.
     /// Gives `EBUSY` while a `ReserveWrite` with `may_be_applied` leaves the end undecided.
-    ReserveAppend {
-        holder: ClientId,
-        epoch: DataEpoch,
-        sequence: u64,
-        length: u64,
-    },
+    ReserveAppend { holder: ClientId, epoch: DataEpoch, sequence: u64, length: u64 },
     /// Orders a write of the range `start..end` with the appends of `Sharing::SharedAppend`. Gives
     /// `EBUSY` while an earlier one may overlap it. Later ones follow it, and the part beyond the size
     /// is pending like an append. This ends the earlier append of `holder`.
@@ -415,75 +398,38 @@ pub enum DataChange {
         end: u64,
         may_be_applied: bool,
     },
-    /// Makes `holder` the `mapping_holder`. Gives `EBUSY` if another client is, or is the writer.
-    ClaimMapping {
-        holder: ClientId,
-    },
-    ReleaseMapping {
-        holder: ClientId,
-    },
     /// Gives `EAGAIN` on a conflict with a lock whose holder's open lease is valid, or `EBUSY` if
     /// all such locks have a `LockQuery::BeginClose`. An unlock ignores `eviction_count`.
-    SetLock {
-        holder: ClientId,
-        eviction_count: u64,
-        request: LockRequest,
-    },
+    SetLock { holder: ClientId, eviction_count: u64, request: LockRequest },
     /// Applies all `changes` and raises the epoch, if that is still `epoch`. The generation stays.
-    ChangeCopies {
-        epoch: DataEpoch,
-        changes: Vec<CopyChange>,
-    },
+    ChangeCopies { epoch: DataEpoch, changes: Vec<CopyChange> },
     /// States that in `epoch`, which must be current, each copy came to cover its primary, with at
     /// most `versions`. Makes joining copies in sync, and clears `may_differ` unless the file is
     /// write-shared.
-    FinishRepair {
-        epoch: DataEpoch,
-        versions: CopyVersions,
-    },
+    FinishRepair { epoch: DataEpoch, versions: CopyVersions },
     /// States that the objects of removed `copies` were deleted in `epoch`, which must be current.
-    ForgetCopies {
-        epoch: DataEpoch,
-        copies: Vec<CopyId>,
-    },
+    ForgetCopies { epoch: DataEpoch, copies: Vec<CopyId> },
     /// Sets the file's own copy count, which requires its owner, or with `is_default` the cluster's,
     /// which requires root.
-    SetCopyCount {
-        copy_count: u8,
-        is_default: bool,
-    },
+    SetCopyCount { copy_count: u8, is_default: bool },
     /// Like `Change::SetAttributes` with a modification time, which also replaces the times of the
     /// sender's buffered writes, up to `write_time`. Returns `TimeReplaced` if the file has an
     /// exclusive lease.
-    SetAttributes {
-        changes: Box<AttributeChanges>,
-        write_time: Timestamp,
-    },
+    SetAttributes { changes: Box<AttributeChanges>, write_time: Timestamp },
     /// Like `RaiseEpoch`, behind a barrier, which commits what a failed write has left.
     RaiseBarrier,
     /// Like `AcquireLease`, but returns `Leased` even if other clients are using the file, and keeps
     /// the setuid and setgid bits.
-    AcquirePageLease {
-        holder: ClientId,
-        generation: FileGeneration,
-    },
+    AcquirePageLease { holder: ClientId, generation: FileGeneration },
     /// Like `Truncate` by the holder of the exclusive lease of `generation`, but returns `Leased`
     /// even if other clients are using the file.
-    TruncateUnderLease {
-        holder: ClientId,
-        generation: FileGeneration,
-        size: u64,
-    },
+    TruncateUnderLease { holder: ClientId, generation: FileGeneration, size: u64 },
     /// Discards the bytes that the objects have beyond the size of a file that still has
     /// `generation` and no writer. Requires root.
-    TrimObjects {
-        generation: FileGeneration,
-    },
+    TrimObjects { generation: FileGeneration },
     /// States that an object has `epoch`, which the inode has not reached, so that none can be
     /// trusted. They then count as lost until the file is truncated to 0. Requires root.
-    InvalidateObjects {
-        epoch: DataEpoch,
-    },
+    InvalidateObjects { epoch: DataEpoch },
 }
 
 /// What a client is about to do with a file that has a writer.

@@ -239,19 +239,6 @@ fn suspended_client_cannot_write_after_its_lock_was_taken() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_client_at_a_time_may_map_a_file() {
-    let cluster = start_inline_cluster(1);
-    let [(first, first_file), (_, second_file)] = open_on_two_clients(&cluster).await;
-    assert!(first_file.claim_mapping().await.unwrap());
-    assert_eq!(read_contents(&second_file).await.unwrap(), b"");
-    assert!(!second_file.claim_mapping().await.unwrap());
-    first_file.close().await.unwrap();
-    assert!(second_file.claim_mapping().await.unwrap());
-    let reopened = first.open("/file", OpenOptions::READ_WRITE).await.unwrap();
-    assert!(!reopened.claim_mapping().await.unwrap());
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn flush_reports_a_lost_write_and_each_sync_consumes_it_once() {
     let cluster = start_cluster(1);
     let client = connect_client(&cluster).await;

@@ -126,15 +126,6 @@ impl<'a> Batch<'a> {
                 file.state.lock().lose_lease();
             }
         }
-        let releases_mapping = {
-            let state = file.state.lock();
-            state.mapping.is_releasing() && state.get_lease().is_none()
-        };
-        if releases_mapping {
-            let change = DataChange::ReleaseMapping { holder: file.service.holder };
-            let _ = keep_transient(file.change_data(&file.client, change).await.map(drop))?;
-            file.state.lock().mapping.remove_claim();
-        }
         Ok(())
     }
 
@@ -182,10 +173,9 @@ impl<'a> Batch<'a> {
             let Some(lease) = state.get_lease() else { return Ok(true) };
             let generation = lease.get_generation();
             let releases_lease = lease.get_end().is_some() && lease.get_active_bytes() == 0;
-            let releases_mapping = state.mapping.is_releasing();
             let change = if lease.get_end() == Some(LeaseEnd::Abort) {
                 DataChange::AbortLease { holder, generation }
-            } else if writes.is_some() || releases_lease || releases_mapping {
+            } else if writes.is_some() || releases_lease {
                 DataChange::CommitExclusive {
                     holder,
                     generation,
@@ -193,7 +183,6 @@ impl<'a> Batch<'a> {
                     contents: writes.as_ref().and(self.contents.clone()).map(Box::new),
                     writes,
                     releases_lease,
-                    releases_mapping,
                 }
             } else {
                 return Ok(true);
@@ -219,7 +208,7 @@ impl<'a> Batch<'a> {
             }
         }
         let mut state = file.state.lock();
-        let DataChange::CommitExclusive { writes, releases_mapping, .. } = change else {
+        let DataChange::CommitExclusive { writes, .. } = change else {
             state.remove_lease();
             state.cache.expire_state();
             return Ok(true);
@@ -229,9 +218,6 @@ impl<'a> Batch<'a> {
         }
         state.cache.record_commit(self.epoch, &writes.unwrap_or_default());
         state.finish_batch();
-        if releases_mapping {
-            state.mapping.remove_claim();
-        }
         if is_release {
             state.remove_lease();
             state.cache.apply_transition(generation, Sharing::None);

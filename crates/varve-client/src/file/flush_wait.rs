@@ -114,10 +114,10 @@ impl OpenFile {
     /// Waits until a lease or mapping claim that is ending has ended.
     pub(super) async fn wait_for_release(self: &Arc<Self>, client: &Client) -> Result<(), Error> {
         let is_released = |state: &mut State| {
-            if state.is_release_pending() {
+            if state.is_lease_ending() {
                 self.request_flush(state);
             }
-            !state.is_release_pending()
+            !state.is_lease_ending()
         };
         self.wait_for_progress(client, is_released).await
     }

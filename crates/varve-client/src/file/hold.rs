@@ -22,27 +22,17 @@ impl OpenFile {
 
     async fn revalidate_open_lease(&self, client: &Client) -> Result<(), Error> {
         let send_time = self.get_time();
-        let had_mapping = {
-            let state = self.state.lock();
-            if state.open_lease.is_stale() {
-                return Err(Errno::ESTALE.into());
-            }
-            state.mapping.is_held()
-        };
+        if self.state.lock().open_lease.is_stale() {
+            return Err(Errno::ESTALE.into());
+        }
         self.send_renewal(client, self.inode.get_home(), vec![self.inode]).await?;
         let data = self.refresh_state(client).await?;
         let has_locks = self.verify_locks(client).await?;
         let uses_locks = self.lock_owners.lock().has_any_lock();
         let mut state = self.state.lock();
-        let has_lost_mapping = had_mapping
-            && state.mapping.is_held()
-            && data.mapping_holder != Some(self.service.holder);
-        if has_lost_mapping {
-            state.mapping.remove_claim();
-        }
-        // Every open for reading and writing claims the mapping, so its loss alone loses nothing.
-        // With locks, the mapping may be shared memory that another client has changed.
-        if state.open_lease.is_stale() || (has_lost_mapping && uses_locks) || !has_locks {
+        // With locks, mapped pages may be shared memory that another client has changed.
+        let has_lost_pages = state.page_hold.is_some() && !state.is_page_hold_valid();
+        if state.open_lease.is_stale() || (has_lost_pages && uses_locks) || !has_locks {
             drop(state);
             return Err(self.mark_stale());
         }

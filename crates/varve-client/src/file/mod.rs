@@ -253,10 +253,6 @@ impl FileBackend for InProcessFile {
         self.check_writable()?;
         Box::pin(self.shared.write_back_pages(&self.client, offset, data)).await
     }
-
-    async fn claim_mapping(&self) -> Result<bool, Error> {
-        Ok(self.options.write && self.shared.claim_mapping(&self.client).await?)
-    }
 }
 
 /// Returns `data` in parts of at most `max_bytes` with their offsets. No stripe unit is divided.

@@ -143,7 +143,7 @@ pub(crate) async fn create_file(
         let new_file = match options.write {
             true => {
                 service.engine.request_initial_grants(layout.servers.iter().map(|it| it.server));
-                NewFile::LeasedRegular { layout, holder: service.holder, is_mappable: options.read }
+                NewFile::LeasedRegular { layout, holder: service.holder }
             }
             false => NewFile::OpenRegular { layout },
         };
@@ -174,9 +174,6 @@ pub(crate) async fn create_file(
             if super::set_id_bits::has_set_id_bit(created.permissions.mode) {
                 state.record_set_id_bits();
             }
-        }
-        if options.read && state.mapping.start_claim() {
-            state.mapping.finish_claim(true);
         }
     }
     let attributes = Attributes {

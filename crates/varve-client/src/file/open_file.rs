@@ -18,10 +18,6 @@ use super::sharing::use_file;
 use super::state::{AccessMode, QueryStart, State};
 use crate::{Client, Error};
 
-/// The kernel reports the last close after `close` has returned, so another mount's claim may be
-/// about to end. These are the delays before it is checked again.
-const CLAIM_DELAYS: [Duration; 3] =
-    [Duration::from_millis(5), Duration::from_millis(25), Duration::from_millis(125)];
 /// The delay before a layout is chosen again after the home has refused one.
 const SETTINGS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -287,38 +283,6 @@ impl OpenFile {
         }
         self.refresh_state(client).await?;
         Ok(())
-    }
-
-    /// See [`super::File::claim_mapping`].
-    pub(super) async fn claim_mapping(self: &Arc<Self>, client: &Client) -> Result<bool, Error> {
-        self.wait_for_release(client).await?;
-        if self.state.lock().mapping.is_held() {
-            return Ok(true);
-        }
-        let holder = self.service.holder;
-        for delay in CLAIM_DELAYS {
-            let data = self.get_data();
-            let has_foreign_lease = self.get_home(client).has_foreign_lease(&data);
-            if !has_foreign_lease && data.mapping_holder.is_none_or(|it| it == holder) {
-                break;
-            }
-            self.service.engine.sleep(delay).await;
-            self.refresh_state(client).await?;
-        }
-        let _order = self.lease_order.write().await;
-        {
-            let mut state = self.state.lock();
-            if !state.mapping.start_claim() {
-                return Ok(state.mapping.is_held());
-            }
-        }
-        let is_granted = match self.change_data(client, DataChange::ClaimMapping { holder }).await {
-            Ok(_) => true,
-            Err(error) if error == Errno::EBUSY => false,
-            Err(error) => return Err(error),
-        };
-        self.state.lock().mapping.finish_claim(is_granted);
-        Ok(is_granted)
     }
 
     /// Sends `DataChange::CommitShared`. Returns false if `epoch` is old.

@@ -177,7 +177,7 @@ impl DataService {
     /// Flushes the writes and releases the leases and locks of all files, within `client`'s timeout.
     pub(crate) async fn flush_files(&self, client: &Client) {
         let flush_file = |file: Arc<OpenFile>| async move {
-            file.state.lock().release_all();
+            file.state.lock().release_lease();
             let flush = futures::future::try_join3(
                 file.wait_for_flush(client),
                 file.wait_for_release(client),

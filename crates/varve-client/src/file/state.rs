@@ -5,7 +5,6 @@ mod errors;
 mod flush_queue;
 mod inode_cache;
 mod lease;
-mod mapping;
 mod open_lease;
 
 use std::ops::Range;
@@ -25,7 +24,6 @@ pub(super) use self::flush_queue::{Abandonment, QueuedWrites, SharedCommit};
 use self::inode_cache::InodeCache;
 pub(super) use self::inode_cache::QueryStart;
 pub(super) use self::lease::{ExclusiveLease, LeaseEnd};
-use self::mapping::MappingClaim;
 use self::open_lease::OpenLease;
 use super::buffer::{BufferUsage, WriteBuffer};
 use super::read_ahead::ReadAheadUnits;
@@ -59,7 +57,6 @@ pub(super) struct PageHold {
 pub(super) struct State {
     pub(super) cache: InodeCache,
     pub(super) open_lease: OpenLease,
-    pub(super) mapping: MappingClaim,
     pub(super) page_hold: Option<PageHold>,
     pub(super) flush_queue: FlushQueue,
     pub(super) losses: LossLog,
@@ -90,7 +87,6 @@ impl State {
         Self {
             open_lease: OpenLease::new(open_lease_expiry, cache.get_data().eviction_count),
             cache,
-            mapping: MappingClaim::default(),
             page_hold: None,
             flush_queue: FlushQueue::default(),
             losses: LossLog::default(),
@@ -163,12 +159,8 @@ impl State {
         self.lease.as_ref().is_some_and(|lease| lease.get_end().is_some())
     }
 
-    pub(super) fn is_release_pending(&self) -> bool {
-        self.is_lease_ending() || self.mapping.is_releasing()
-    }
-
     pub(super) fn is_flush_due(&self) -> bool {
-        self.flush_queue.has_requested_writes() || self.is_release_pending()
+        self.flush_queue.has_requested_writes() || self.is_lease_ending()
     }
 
     /// Returns how this client may act on `intent`, or `None` if it must ask the home.
@@ -245,7 +237,7 @@ impl State {
     pub(super) fn remove_writer(&mut self) {
         self.writer_count -= 1;
         if self.writer_count == 0 {
-            self.release_all();
+            self.release_lease();
         }
     }
 
@@ -286,11 +278,6 @@ impl State {
         if has_written && self.writer_count <= 1 && self.page_hold.is_none() {
             self.release_lease();
         }
-    }
-
-    pub(super) fn release_all(&mut self) {
-        self.release_lease();
-        self.mapping.start_release();
     }
 
     /// Forgets the lease, which has no buffered writes, and returns its generation.
@@ -393,6 +380,6 @@ impl State {
         self.open_lease.mark_stale();
         self.read_ahead.clear();
         self.discard_writes(Errno::ESTALE.into());
-        self.release_all();
+        self.release_lease();
     }
 }

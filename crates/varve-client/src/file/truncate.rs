@@ -196,7 +196,7 @@ impl OpenFile {
             self.wait_for_release(client).await.map_err(Error::into_not_applied)?;
             self.ensure_open_lease(client).await?;
             let mut state = self.state.lock();
-            if state.is_release_pending() {
+            if state.is_lease_ending() {
                 continue;
             }
             let (holder, generation) = (self.service.holder, state.get_data().generation);

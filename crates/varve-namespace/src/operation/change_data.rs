@@ -218,7 +218,6 @@ impl FileUpdate<'_> {
                 ref writes,
                 ref contents,
                 releases_lease,
-                releases_mapping,
             } => {
                 self.check_lease(holder, generation)?;
                 if let Some(writes) = writes {
@@ -235,7 +234,6 @@ impl FileUpdate<'_> {
                 if releases_lease {
                     self.data.set_sharing(Sharing::None);
                 }
-                self.data.mapping_holder.take_if(|it| releases_mapping && *it == holder);
             }
             DataChange::AbortLease { holder, generation } => {
                 self.check_lease(holder, generation)?;
@@ -321,10 +319,6 @@ impl FileUpdate<'_> {
             }
             DataChange::ReserveWrite { holder, epoch, sequence, start, end, may_be_applied } => {
                 self.reserve_write(holder, epoch, sequence, start..end, may_be_applied)?
-            }
-            DataChange::ClaimMapping { holder } => self.claim_mapping(holder)?,
-            DataChange::ReleaseMapping { holder } => {
-                self.data.mapping_holder.take_if(|it| *it == holder);
             }
             DataChange::SetLock { .. } | DataChange::SetAttributes { .. } => {
                 unreachable!("{change:?} has its own planner")
@@ -596,23 +590,6 @@ impl FileUpdate<'_> {
             data.pending_appends.push(PendingAppend { holder, sequence, start });
             self.open_leases.renew_appends(self.id, holder);
         }
-        Ok(())
-    }
-
-    fn claim_mapping(&mut self, holder: ClientId) -> Result<(), Errno> {
-        self.open_leases.renew_open_leases(holder, &[]);
-        let writer = match self.data.sharing {
-            Sharing::Exclusive(writer) => Some(writer),
-            _ => None,
-        };
-        for other in [writer, self.data.mapping_holder].into_iter().flatten() {
-            if !self.open_leases.is_holder_alive(other) {
-                self.data.evict_holder(other, self.inode.size);
-            } else if other != holder {
-                return Err(Errno::EBUSY);
-            }
-        }
-        self.data.mapping_holder = Some(holder);
         Ok(())
     }
 

@@ -36,7 +36,7 @@ impl Fixture {
             default_copy_count: 2,
             settings_version: 0,
         };
-        let file = NewFile::LeasedRegular { layout, holder: HOLDER, is_mappable: false };
+        let file = NewFile::LeasedRegular { layout, holder: HOLDER };
         let name = create_name("file");
         shard.run_change(Change::Create { parent, name: name.clone(), file, mode: 0o644 }).unwrap();
         Self { inode: shard.find_entry(parent, &name).unwrap().get_inode(), shard }
@@ -61,7 +61,6 @@ impl Fixture {
             writes,
             contents: None,
             releases_lease: true,
-            releases_mapping: false,
         };
         self.change_data(change).unwrap()
     }

@@ -80,7 +80,6 @@ fn send_commit(
         writes: Some(WriteSummary { size: bytes.len() as u64, ..WriteSummary::default() }),
         contents: Some(contents.into()),
         releases_lease: false,
-        releases_mapping: false,
     };
     let change = Change::Data { inode: file.get_handle().inode, change };
     cluster.run_task(1, async move |client| client.change(change).await.map(|it| it.output))

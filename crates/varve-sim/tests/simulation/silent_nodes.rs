@@ -19,7 +19,6 @@ fn buffer_append() -> (Cluster, [Rc<File>; 2]) {
     cluster.run_for(2 * HOLD_TERM);
     let file = files[0].clone();
     cluster.run_task(0, async move |_| {
-        assert!(file.claim_mapping().await.unwrap());
         file.append(b"+1").await.unwrap();
     });
     (cluster, files)
