@@ -5,6 +5,7 @@
 //! value that a caller set explicitly.
 
 mod attribute_rules;
+mod conditional_rules;
 mod entry_rules;
 mod errno_set;
 mod footprint;
@@ -13,8 +14,8 @@ mod state;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, InodeId, Permissions, Query,
-    QueryOutput,
+    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, InodeId, NewLink, Permissions,
+    Query, QueryOutput,
 };
 
 pub use errno_set::ErrnoSet;
@@ -101,12 +102,14 @@ impl Model {
     ) -> Result<Vec<Update>, ErrnoSet> {
         match change {
             Change::Create { parent, name, file, mode } => {
-                self.plan_create(caller, (parent, name), file, *mode, new_inode)
+                self.plan_create(caller, (parent, name), file, *mode, new_inode, false)
             }
             Change::Mkdir { parent, name, mode, layout } => {
                 self.plan_mkdir(caller, (parent, name), *layout, *mode, new_inode)
             }
-            Change::Link { file, parent, name } => self.plan_link(caller, file, (parent, name)),
+            Change::Link { file, parent, name } => {
+                self.plan_link(caller, file, (parent, name), false)
+            }
             Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
                 let (source, target) = ((source_parent, source_name), (target_parent, target_name));
                 self.plan_entry_link(caller, source, target)
@@ -129,11 +132,34 @@ impl Model {
             Change::ChangeXattr { node, name, change } => {
                 self.plan_xattr(caller, node, name, change)
             }
-            // These are outside the model, so no result matches.
-            Change::Data { .. }
-            | Change::RemoveEntry { .. }
-            | Change::ReplaceWithLink { .. }
-            | Change::ReplaceDirectory { .. } => Err(ErrnoSet::default()),
+            Change::RemoveEntry { parent, name, expected_node, expected_path } => {
+                self.plan_conditional_removal(caller, (parent, name), *expected_node, expected_path)
+            }
+            Change::RenameEntry {
+                source_parent,
+                source_name,
+                target_parent,
+                target_name,
+                conditions,
+            } => {
+                let (source, target) = ((source_parent, source_name), (target_parent, target_name));
+                self.plan_conditional_rename(caller, source, target, conditions)
+            }
+            Change::ReplaceDirectory {
+                source_parent,
+                source_name,
+                target_parent,
+                target_name,
+                expected_target,
+            } => {
+                let (source, target) = ((source_parent, source_name), (target_parent, target_name));
+                self.plan_directory_replacement(caller, source, target, *expected_target)
+            }
+            Change::ReplaceWithLink { parent, name, link } => {
+                self.plan_replacing_link(caller, (parent, name), link, new_inode)
+            }
+            // It is outside the model, so no result matches.
+            Change::Data { .. } => Err(ErrnoSet::default()),
         }
     }
 
@@ -143,7 +169,12 @@ impl Model {
         output: &ChangeOutput,
         mut updates: Vec<Update>,
     ) -> Judgement<'static> {
-        let is_creation = matches!(change, Change::Create { .. } | Change::Mkdir { .. });
+        let is_creation = matches!(
+            change,
+            Change::Create { .. }
+                | Change::Mkdir { .. }
+                | Change::ReplaceWithLink { link: NewLink::Symbolic(_), .. }
+        );
         let (node, permissions) = match output {
             ChangeOutput::Created { node, permissions, .. } if is_creation => (node, permissions),
             ChangeOutput::Done if !is_creation => return Ok(updates),

@@ -27,6 +27,7 @@ use varve_client::{Client, Error, Symlinks};
 use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Name, Node};
 
 pub(crate) use self::directory::Directory;
+use self::removal::RELOCATION_DEPTH;
 use self::spool::ListingSpool;
 use self::visitor::Origin;
 pub(crate) use self::visitor::{Entry, Visitor};
@@ -189,7 +190,7 @@ impl<V: Visitor> TreeWalker<V> {
                 && let Some(directory) = stack.pop()
             {
                 let index = self.select_worker();
-                let task = self.clone().process_directory(index, directory, top.depth);
+                let task = self.clone().process_directory(index, directory, top.clone());
                 tasks.spawn_on(task, &self.workers[index].runtime);
             }
             let Some(result) = tasks.join_next().await else { return outcome };
@@ -216,9 +217,24 @@ impl<V: Visitor> TreeWalker<V> {
         self: Arc<Self>,
         worker_index: usize,
         directory: Arc<Directory>,
-        top_depth: usize,
+        top: Arc<Directory>,
     ) -> anyhow::Result<Vec<Arc<Directory>>> {
         let client = &self.workers[worker_index].client;
+        if V::REMOVES_DIRECTORIES && directory.depth >= top.depth + RELOCATION_DEPTH {
+            match Box::pin(directory.move_to_top(client, &top)).await {
+                Ok(moved) => {
+                    top.pending_count.fetch_add(1, Ordering::Relaxed);
+                    self.leave_finished_directories(client, directory, top.depth).await?;
+                    return Ok(vec![moved]);
+                }
+                // The walk continues at the old location, and reports what it cannot remove.
+                Err(Error::Errno(_)) => {}
+                Err(error) => {
+                    let path = directory.create_path();
+                    return Err(error).context(format!("cannot {} '{path}'", V::VERB));
+                }
+            }
+        }
         let mut subdirectories = Vec::new();
         match self.open_directory(client, &directory).await? {
             Ok(Listing::Small(entries)) => {
@@ -236,7 +252,7 @@ impl<V: Visitor> TreeWalker<V> {
             }
         }
         directory.pending_count.fetch_add(subdirectories.len(), Ordering::Relaxed);
-        self.leave_finished_directories(client, directory, top_depth).await?;
+        self.leave_finished_directories(client, directory, top.depth).await?;
         Ok(subdirectories)
     }
 

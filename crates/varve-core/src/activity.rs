@@ -120,6 +120,7 @@ fn get_change_directory(change: &Change) -> Option<InodeId> {
         | Change::Rmdir { parent, .. }
         | Change::Rename { source_parent: parent, .. }
         | Change::ReplaceDirectory { source_parent: parent, .. }
+        | Change::RenameEntry { source_parent: parent, .. }
         | Change::Exchange { source_parent: parent, .. } => Some(parent.inode),
         Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
             get_node_directory(node)

@@ -61,9 +61,10 @@ impl RequestTimer {
                 expected_node: Some(varve_proto::Node::Directory(_)), ..
             } => Operation::Rmdir,
             Change::Unlink { .. } | Change::RemoveEntry { .. } => Operation::Unlink,
-            Change::Rename { .. } | Change::ReplaceDirectory { .. } | Change::Exchange { .. } => {
-                Operation::Rename
-            }
+            Change::Rename { .. }
+            | Change::ReplaceDirectory { .. }
+            | Change::RenameEntry { .. }
+            | Change::Exchange { .. } => Operation::Rename,
             Change::SetAttributes { .. }
             | Change::Data { change: DataChange::SetAttributes { .. }, .. } => {
                 Operation::SetAttributes

@@ -86,6 +86,10 @@ impl Placement for Placer<'_> {
         self.membership.get_all_shards()
     }
 
+    fn get_reachable_shards(&self) -> ShardSet {
+        self.membership.get_reachable()
+    }
+
     fn get_closed_shards(&self) -> ShardSet {
         let is_closed = |&shard: &ShardId| self.membership.get_usage(shard).is_closed;
         self.membership.get_all_shards().iter().filter(is_closed).collect()

@@ -43,6 +43,9 @@ impl RankUpdateTask {
             target_name,
             ..
         }
+        | Change::RenameEntry {
+            source_parent, source_name, target_parent, target_name, ..
+        }
         | Change::Exchange { source_parent, source_name, target_parent, target_name }) =
             &change.body.change
         else {

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    DataPolicy, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, Permissions, QueueReason,
-    ShardSet, Timestamp,
+    DataPolicy, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, PathEntry, Permissions,
+    QueueReason, ShardSet, Timestamp,
 };
 use varve_txn::{LockKey, LockMode, LockSet};
 
@@ -100,6 +100,11 @@ pub enum Action {
     },
     /// Like `CreateDirectory`, with the policy that the directory inherits.
     CreateDirectoryWithPolicy(NewDirectory, DataPolicy),
+    /// Requires that `path` leads to `directory`. Each shard checks the entries that it holds.
+    RequirePath {
+        path: Vec<PathEntry>,
+        directory: InodeId,
+    },
 }
 
 /// An action, and the shards that each perform it on their own state.
@@ -173,6 +178,11 @@ impl Action {
             Self::AddLink { file } | Self::DropLink { file } => {
                 locks.insert(get_inode_lock(file.inode), LockMode::Escrow { max_holder_count: 0 })
             }
+            Self::RequirePath { path, .. } => {
+                for (directory, name) in path {
+                    locks.insert(get_entry_lock(directory.inode, name), Commute);
+                }
+            }
             Self::Repair(repair) => locks.insert(get_inode_lock(repair.get_inode()), Exclusive),
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
             Self::PutInode { id: inode, .. }
@@ -213,7 +223,7 @@ impl Action {
         let [locks, other_locks] = [self, other].map(|action| {
             let mut locks = LockSet::default();
             match action {
-                Self::RequireOwner { .. } => {}
+                Self::RequireOwner { .. } | Self::RequirePath { .. } => {}
                 Self::SetEntry { old, new, .. } if old == new => {}
                 _ => action.add_locks(&mut locks),
             }
@@ -243,7 +253,8 @@ impl Action {
             | Self::CreateDirectory(_)
             | Self::CreateDirectoryWithPolicy(..)
             | Self::RemoveDirectory { .. }
-            | Self::RequireOwner { .. } => None,
+            | Self::RequireOwner { .. }
+            | Self::RequirePath { .. } => None,
         }
     }
 }

@@ -120,7 +120,7 @@ impl Namespace {
             Action::SetDirectoryXattrs { directory, xattrs } => {
                 self.change_stripe(*directory, id, time).xattrs = xattrs.clone();
             }
-            Action::RequireOwner { .. } => {}
+            Action::RequireOwner { .. } | Action::RequirePath { .. } => {}
             Action::Repair(repair) => self.apply_repair(repair, id, time),
             // An entry that may exist counts as present, which costs at most a needless deletion.
             Action::SetQueueEntry { id, reason } => {

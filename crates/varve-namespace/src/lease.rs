@@ -64,6 +64,7 @@ impl Action {
             | Self::MoveDirectory { .. }
             | Self::LowerRank { .. }
             | Self::RequireOwner { .. }
+            | Self::RequirePath { .. }
             | Self::ChangeFileLocks { .. }
             | Self::SetQueueEntry { .. } => [None, None],
         }

@@ -13,6 +13,7 @@ mod listing;
 mod name_filter;
 mod namespace;
 mod operation;
+mod path_condition;
 mod planner;
 mod prefetch;
 mod rank;

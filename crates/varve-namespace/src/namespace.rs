@@ -144,9 +144,19 @@ impl Namespace {
         parent: &DirectoryHandle,
         name: &Name,
     ) -> Result<(Option<Node>, Permissions), ReadError> {
+        self.find_checked_entry(parent, name, |it| it.check_access(caller, ACCESS_EXECUTE))
+    }
+
+    #[inline]
+    pub(crate) fn find_checked_entry(
+        &mut self,
+        parent: &DirectoryHandle,
+        name: &Name,
+        check_permissions: impl FnOnce(Permissions) -> Result<(), Errno>,
+    ) -> Result<(Option<Node>, Permissions), ReadError> {
         let stripe = self.get_stripe(parent)?;
         let permissions = stripe.permissions;
-        permissions.check_access(caller, ACCESS_EXECUTE)?;
+        check_permissions(permissions)?;
         let node = match &stripe.inline_entries {
             Some(entries) => entries
                 .binary_search_by(|entry| entry.name.cmp(name))

@@ -13,7 +13,7 @@ mod rename;
 mod set_attributes;
 mod set_lock;
 
-use varve_proto::{Change, ChangeOutput};
+use varve_proto::{Change, ChangeOutput, RenameConditions};
 
 use crate::PlanError;
 use crate::planner::Planner;
@@ -36,8 +36,30 @@ impl<'a> Planner<'a> {
             }
             Change::Unlink { parent, name } => self.plan_remove(parent, name, false),
             Change::Rmdir { parent, name } => self.plan_remove(parent, name, true),
-            Change::RemoveEntry { parent, name, expected_node, expected_grandparent } => {
-                self.plan_conditional_remove(parent, name, *expected_node, *expected_grandparent)
+            Change::RemoveEntry { parent, name, expected_node, expected_path } => {
+                self.require_entry(expected_path, parent, name, *expected_node)?;
+                self.plan_remove(parent, name, expected_node.is_some_and(|it| it.is_directory()))
+            }
+            Change::RenameEntry {
+                source_parent,
+                source_name,
+                target_parent,
+                target_name,
+                conditions,
+            } => {
+                let RenameConditions { expected_node, expected_path } = &**conditions;
+                self.require_entry(
+                    expected_path,
+                    source_parent,
+                    source_name,
+                    Some(*expected_node),
+                )?;
+                self.plan_rename(
+                    (source_parent, source_name),
+                    (target_parent, target_name),
+                    true,
+                    None,
+                )
             }
             Change::ReplaceWithLink { parent, name, link } => {
                 self.plan_replacing_link(parent, name, link)

@@ -11,13 +11,15 @@ use varve_txn::{LockMode, LockSet};
 
 use crate::{
     Action, Namespace, PreconditionFailure, ReadError, Step, StoreKey, ValidationContext,
-    get_entry_lock, get_inode_lock, get_position_lock,
+    get_entry_lock, get_inode_lock,
 };
 
 /// Chooses shards for new directories.
 pub trait Placement {
     /// Returns the shards of the cluster.
     fn get_all_shards(&self) -> ShardSet;
+
+    fn get_reachable_shards(&self) -> ShardSet;
 
     /// Returns the shards that take no new directory.
     fn get_closed_shards(&self) -> ShardSet;
@@ -174,15 +176,6 @@ impl<'a> Planner<'a> {
     /// Notes that the result depends on a local inode or stripe.
     pub(crate) fn add_read(&mut self, inode: InodeId) {
         self.locks.insert(get_inode_lock(inode), LockMode::Read);
-    }
-
-    /// Returns the parent of `directory`, unless it is the root or has another home.
-    pub(crate) fn read_parent(
-        &mut self,
-        directory: &DirectoryHandle,
-    ) -> Result<Option<InodeId>, PlanError> {
-        self.locks.insert(get_position_lock(directory.inode), LockMode::Read);
-        Ok(self.namespace.get_stripe(directory)?.position.as_ref().map(|link| link.parent))
     }
 
     /// Reads a local entry, and returns it with the permissions of `parent`.

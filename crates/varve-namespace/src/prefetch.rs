@@ -50,6 +50,9 @@ impl PrefetchKeys {
                 target_name,
                 ..
             }
+            | Change::RenameEntry {
+                source_parent, source_name, target_parent, target_name, ..
+            }
             | Change::Exchange { source_parent, source_name, target_parent, target_name }
             | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
                 self.add_entry(source_parent, source_name);

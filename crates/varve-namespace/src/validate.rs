@@ -154,6 +154,7 @@ impl Namespace {
                     return Err(Errno::ESTALE.into());
                 }
             }
+            Action::RequirePath { path, directory } => self.validate_path(path, *directory)?,
             Action::Repair(repair) => self.validate_repair(repair)?,
             Action::RequireOwner { node } => {
                 self.get_permissions(node)?.check_sticky_removal(caller)?

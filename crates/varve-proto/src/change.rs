@@ -165,9 +165,8 @@ pub enum Change {
         name: Name,
         /// What the entry must name. `None` accepts any file, as `Unlink` does.
         expected_node: Option<Node>,
-        /// The directory that must hold `parent`. Only the home of `parent` knows that, so its
-        /// other stripes do not check it.
-        expected_grandparent: Option<InodeId>,
+        /// The entries that must lead to `parent`.
+        expected_path: Vec<PathEntry>,
     },
     /// Makes a link, and replaces a file that has its name.
     ReplaceWithLink {
@@ -183,6 +182,26 @@ pub enum Change {
         target_name: Name,
         expected_target: InodeId,
     },
+    /// A `Rename` with `no_replace` that gives `ENOENT` unless its conditions hold.
+    RenameEntry {
+        source_parent: DirectoryHandle,
+        source_name: Name,
+        target_parent: DirectoryHandle,
+        target_name: Name,
+        conditions: Box<RenameConditions>,
+    },
+}
+
+/// One component of a path: a directory, and the name there of the next component's directory.
+pub type PathEntry = (DirectoryHandle, Name);
+
+/// What [`Change::RenameEntry`] requires.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RenameConditions {
+    /// What the source entry must name.
+    pub expected_node: Node,
+    /// The entries that must lead to the source's parent.
+    pub expected_path: Vec<PathEntry>,
 }
 
 /// What [`Change::ReplaceWithLink`] makes.
@@ -194,6 +213,15 @@ pub enum NewLink {
 }
 
 impl Change {
+    /// Returns the path that the change requires, which is empty for most.
+    pub fn get_expected_path(&self) -> &[PathEntry] {
+        match self {
+            Self::RemoveEntry { expected_path, .. } => expected_path,
+            Self::RenameEntry { conditions, .. } => &conditions.expected_path,
+            _ => &[],
+        }
+    }
+
     /// Returns the coordinator. It depends on the request alone, so a retry reaches the same one.
     pub fn get_coordinator(&self) -> ShardId {
         match self {
@@ -206,6 +234,7 @@ impl Change {
             | Self::ReplaceWithLink { parent, name, .. }
             | Self::Rename { source_parent: parent, source_name: name, .. }
             | Self::ReplaceDirectory { source_parent: parent, source_name: name, .. }
+            | Self::RenameEntry { source_parent: parent, source_name: name, .. }
             | Self::Exchange { source_parent: parent, source_name: name, .. }
             | Self::LinkEntry { source_parent: parent, source_name: name, .. } => {
                 parent.get_entry_shard(name)

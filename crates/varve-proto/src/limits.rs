@@ -12,6 +12,8 @@ pub const MAX_AUTOMATIC_STRIPE_COUNT: usize = 16;
 pub const MAX_NAME_BYTES: usize = 255;
 /// Bytes in a path or a symbolic link's target.
 pub const MAX_PATH_BYTES: usize = 4095;
+/// Entries in the `expected_path` of a change: as many as a path of `MAX_PATH_BYTES` can have.
+pub const MAX_PATH_ENTRY_COUNT: usize = MAX_PATH_BYTES.div_ceil(2);
 /// Symbolic links that one path walk follows.
 pub const MAX_SYMLINK_DEPTH: usize = 40;
 /// Hard links to one file.

@@ -11,7 +11,8 @@ use varve_check::history::{Outcome, Recorder};
 use varve_check::workload::Namespace;
 use varve_client::{Client, Request};
 use varve_proto::{
-    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, Name, Node, Query, QueryOutput,
+    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, Name, NewLink, Node, Query,
+    QueryOutput,
 };
 use varve_txn::coverage::record_mark;
 
@@ -45,6 +46,7 @@ fn list_entries(change: &Change) -> Vec<Entry> {
         | Change::ReplaceDirectory {
             source_parent, source_name, target_parent, target_name, ..
         }
+        | Change::RenameEntry { source_parent, source_name, target_parent, target_name, .. }
         | Change::Exchange { source_parent, source_name, target_parent, target_name }
         | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
             vec![(source_parent, source_name), (target_parent, target_name)]
@@ -61,7 +63,11 @@ impl CacheAudit {
         let entries = list_entries(change);
         let operand = match (change, output) {
             (_, ChangeOutput::Created { node, .. }) => Some(node),
-            (Change::Link { file, .. }, _) => Some(Node::File(*file)),
+            (
+                Change::Link { file, .. }
+                | Change::ReplaceWithLink { link: NewLink::Hard(file), .. },
+                _,
+            ) => Some(Node::File(*file)),
             (Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. }, _) => {
                 Some(*node)
             }

@@ -45,7 +45,8 @@ pub(super) fn describe_change(change: &Change) -> String {
         Change::Unlink { parent, name } => format!("unlink {}/{name}", parent.inode),
         Change::RemoveEntry { parent, name, .. } => format!("remove {}/{name}", parent.inode),
         Change::ReplaceWithLink { parent, name, .. }
-        | Change::ReplaceDirectory { target_parent: parent, target_name: name, .. } => {
+        | Change::ReplaceDirectory { target_parent: parent, target_name: name, .. }
+        | Change::RenameEntry { target_parent: parent, target_name: name, .. } => {
             format!("replace {}/{name}", parent.inode)
         }
         Change::Rmdir { parent, name } => format!("rmdir {}/{name}", parent.inode),

@@ -2,7 +2,9 @@
 //! compositional, so each part is checked alone.
 
 use rustc_hash::FxHashMap;
-use varve_proto::{Change, ChangeOutput, DirectoryHandle, InodeId, Name, Query, QueryOutput};
+use varve_proto::{
+    Change, ChangeOutput, DirectoryHandle, InodeId, Name, NewLink, Query, QueryOutput,
+};
 
 use super::operation::{Call, Operation};
 
@@ -25,14 +27,17 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
     let (mut objects, mut inodes) = (Vec::new(), Vec::new());
     match *call {
         Call::Change { change, result, .. } => {
+            let path = change.get_expected_path().iter();
+            objects.extend(path.map(|(parent, name)| get_entry_object(parent, name)));
             match change {
                 Change::Create { parent, name, .. }
                 | Change::Mkdir { parent, name, .. }
                 | Change::Unlink { parent, name }
                 | Change::RemoveEntry { parent, name, .. }
-                | Change::ReplaceWithLink { parent, name, .. }
+                | Change::ReplaceWithLink { parent, name, link: NewLink::Symbolic(_) }
                 | Change::Rmdir { parent, name } => objects.push(get_entry_object(parent, name)),
-                Change::Link { file, parent, name } => {
+                Change::Link { file, parent, name }
+                | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file) } => {
                     objects.push(get_entry_object(parent, name));
                     inodes.push(file.inode);
                 }
@@ -40,6 +45,13 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                     source_parent, source_name, target_parent, target_name, ..
                 }
                 | Change::ReplaceDirectory {
+                    source_parent,
+                    source_name,
+                    target_parent,
+                    target_name,
+                    ..
+                }
+                | Change::RenameEntry {
                     source_parent,
                     source_name,
                     target_parent,

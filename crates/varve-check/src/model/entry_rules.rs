@@ -9,8 +9,8 @@ use varve_proto::{
 use super::state::{Contents, Inode, READ, SEARCH, WRITE, is_member_or_root};
 use super::{ErrnoSet, Model, Update};
 
-type Plan = Result<Vec<Update>, ErrnoSet>;
-type Location<'a> = (&'a DirectoryHandle, &'a Name);
+pub(super) type Plan = Result<Vec<Update>, ErrnoSet>;
+pub(super) type Location<'a> = (&'a DirectoryHandle, &'a Name);
 
 /// A name in an existing directory, and the inode that it names, if any.
 struct Slot<'a> {
@@ -50,6 +50,7 @@ impl Slot<'_> {
     fn plan_insertion(&self, key: InodeId, inode: Inode) -> Vec<Update> {
         let mut updates = vec![Update::set_inode(key, inode)];
         self.set_child(Some(key), &mut updates);
+        updates.extend(self.child.map(|(key, replaced)| plan_link_removal(key, replaced)));
         updates
     }
 }
@@ -84,14 +85,20 @@ impl Model {
         Some(Slot { directory_key, directory, name, child: self.find_child(directory_key, name) })
     }
 
+    /// With `replaces_file`, a name of anything but a directory counts as free.
     fn find_free_slot<'a>(
         &'a self,
         caller: &Credentials,
         location: Location<'a>,
+        replaces_file: bool,
         mut errnos: ErrnoSet,
     ) -> Result<Slot<'a>, ErrnoSet> {
         let slot = self.find_slot(caller, location, &mut errnos).ok_or(errnos)?;
         match slot.child {
+            Some(child) if replaces_file => {
+                slot.check_write_access(caller, &mut errnos);
+                self.check_removable_type(child, false, &mut errnos);
+            }
             // `mkdir -p` relies on EEXIST in a directory without write permission.
             Some(_) => errnos.insert_if(true, Errno::EEXIST),
             None => slot.check_write_access(caller, &mut errnos),
@@ -117,6 +124,7 @@ impl Model {
         file: &NewFile,
         mode: u16,
         new_inode: InodeId,
+        replaces_file: bool,
     ) -> Plan {
         let mut errnos = ErrnoSet::default();
         let mut mode = mode & 0o7777;
@@ -136,7 +144,7 @@ impl Model {
             | NewFile::Fifo
             | NewFile::Socket => {}
         }
-        let slot = self.find_free_slot(caller, location, errnos)?;
+        let slot = self.find_free_slot(caller, location, replaces_file, errnos)?;
         let gid = slot.get_child_gid(caller);
         if mode & 0o010 != 0 && !is_member_or_root(caller, gid) {
             mode &= !0o2000;
@@ -171,7 +179,7 @@ impl Model {
         };
         let mut errnos = ErrnoSet::default();
         errnos.insert_if(!is_layout_valid, Errno::EINVAL);
-        let slot = self.find_free_slot(caller, location, errnos)?;
+        let slot = self.find_free_slot(caller, location, false, errnos)?;
         let mode = mode & 0o1777 | if slot.is_setgid() { 0o2000 } else { 0 };
         let permissions = Permissions { mode, uid: caller.uid, gid: slot.get_child_gid(caller) };
         let contents =
@@ -184,10 +192,11 @@ impl Model {
         caller: &Credentials,
         file: &FileHandle,
         location: Location<'_>,
+        replaces_file: bool,
     ) -> Plan {
         let mut errnos = ErrnoSet::default();
         let source = errnos.require_present(self.find_inode(file.inode));
-        self.plan_link_insertion(caller, source, location, errnos)
+        self.plan_link_insertion(caller, source, location, replaces_file, errnos)
     }
 
     /// As in Linux, an error of the source's lookup hides those of the target.
@@ -198,7 +207,7 @@ impl Model {
         target: Location<'_>,
     ) -> Plan {
         let source = self.look_up_child(caller, source.0, source.1)?;
-        self.plan_link_insertion(caller, Some(source), target, ErrnoSet::default())
+        self.plan_link_insertion(caller, Some(source), target, false, ErrnoSet::default())
     }
 
     fn plan_link_insertion(
@@ -206,11 +215,12 @@ impl Model {
         caller: &Credentials,
         source: Option<(InodeId, &Inode)>,
         location: Location<'_>,
+        replaces_file: bool,
         mut errnos: ErrnoSet,
     ) -> Plan {
         let is_protected = source.is_some_and(|(_, inode)| is_link_protected(caller, inode));
         errnos.insert_if(is_protected, Errno::EPERM);
-        let slot = self.find_free_slot(caller, location, errnos)?;
+        let slot = self.find_free_slot(caller, location, replaces_file, errnos)?;
         let (key, inode) = source.ok_or(errnos)?;
         let mut inode = inode.clone();
         match &mut inode.contents {

@@ -4,7 +4,7 @@
 //! those operations can reach: an operation that changes which inode a name or a parent pointer
 //! refers to writes both the reference and that inode.
 
-use varve_proto::{Change, DirectoryHandle, InodeId, Name, Query};
+use varve_proto::{Change, DirectoryHandle, InodeId, Name, NewLink, Query};
 
 use super::Model;
 
@@ -65,12 +65,18 @@ impl Model {
     ) -> Footprint {
         let access = if can_succeed { Access::Write } else { Access::Read };
         let mut footprint = Footprint::default();
+        for (parent, name) in change.get_expected_path() {
+            footprint.add_entry(self, parent, name, Access::Read);
+        }
         match change {
-            Change::Create { parent, name, .. } | Change::Mkdir { parent, name, .. } => {
+            Change::Create { parent, name, .. }
+            | Change::Mkdir { parent, name, .. }
+            | Change::ReplaceWithLink { parent, name, link: NewLink::Symbolic(_) } => {
                 footprint.add_entry(self, parent, name, access);
                 footprint.add_inode(new_inode, access);
             }
-            Change::Link { file, parent, name } => {
+            Change::Link { file, parent, name }
+            | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file) } => {
                 footprint.add_entry(self, parent, name, access);
                 footprint.add_inode(self.get_key(file.inode), access);
             }
@@ -80,7 +86,6 @@ impl Model {
             }
             Change::Unlink { parent, name }
             | Change::RemoveEntry { parent, name, .. }
-            | Change::ReplaceWithLink { parent, name, .. }
             | Change::Rmdir { parent, name } => {
                 footprint.add_entry(self, parent, name, access);
             }
@@ -91,6 +96,9 @@ impl Model {
                 target_parent,
                 target_name,
                 ..
+            }
+            | Change::RenameEntry {
+                source_parent, source_name, target_parent, target_name, ..
             }
             | Change::Exchange { source_parent, source_name, target_parent, target_name } => {
                 for (parent, name) in [(source_parent, source_name), (target_parent, target_name)] {

@@ -1,12 +1,14 @@
 //! Random operations on few names, so that concurrent callers collide.
 
+mod conditions;
+
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use varve_proto::{
     AttributeChanges, Change, ChangeOutput, Credentials, DirectoryHandle, Errno, FileHandle,
-    FileKind, InodeId, LayoutRequest, Name, NewFile, Node, Query, QueryOutput, ShardId, ShardSet,
-    TimeChange, Timestamp, XattrChange,
+    FileKind, InodeId, LayoutRequest, Name, NewFile, NewLink, Node, Query, QueryOutput, ShardId,
+    ShardSet, TimeChange, Timestamp, XattrChange,
 };
 
 const REMOVED_NODE_COUNT: usize = 4;
@@ -29,6 +31,8 @@ pub struct GeneratorOptions {
     /// Unless 0, most calls are of this many kinds of change and of query, chosen from the seed.
     /// A few kinds race with each other far more often than in the full mix.
     pub favored_kind_count: usize,
+    /// Whether some changes get conditions or replace a file, which Linux has no calls for.
+    pub has_conditional_changes: bool,
 }
 
 impl Default for GeneratorOptions {
@@ -42,6 +46,7 @@ impl Default for GeneratorOptions {
             large_name_count: 96,
             users,
             favored_kind_count: 0,
+            has_conditional_changes: true,
         }
     }
 }
@@ -108,7 +113,11 @@ impl Generator {
         let caller = self.choose_user();
         let call = match (self.random.u32(..100), self.large_directory) {
             (0..15, Some(directory)) => self.generate_large_directory_call(directory),
-            (..65, _) => Call::Change(self.generate_change()),
+            (..65, _) => {
+                let change = self.generate_change();
+                let is_conditional = self.options.has_conditional_changes && self.is_chosen(30);
+                Call::Change(if is_conditional { self.add_conditions(change) } else { change })
+            }
             _ => Call::Query(self.generate_query()),
         };
         (caller, call)
@@ -348,10 +357,16 @@ impl Generator {
     pub fn observe_change(&mut self, change: &Change, result: &Result<ChangeOutput, Errno>) {
         match (change, result) {
             (
-                Change::Create { parent, name, .. } | Change::Mkdir { parent, name, .. },
+                Change::Create { parent, name, .. }
+                | Change::Mkdir { parent, name, .. }
+                | Change::ReplaceWithLink { parent, name, .. },
                 Ok(ChangeOutput::Created { node, .. }),
             ) => self.set_entry(parent, name, Some(*node)),
-            (Change::Link { file, parent, name }, Ok(_)) => {
+            (
+                Change::Link { file, parent, name }
+                | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file) },
+                Ok(_),
+            ) => {
                 self.set_entry(parent, name, Some(Node::File(*file)));
             }
             (
@@ -365,8 +380,19 @@ impl Generator {
                 Change::Unlink { parent, name } | Change::Rmdir { parent, name },
                 Ok(_) | Err(Errno::ENOENT),
             ) => self.set_entry(parent, name, None),
+            (Change::RemoveEntry { parent, name, .. }, Ok(_)) => self.set_entry(parent, name, None),
             (
-                Change::Rename { source_parent, source_name, target_parent, target_name, .. },
+                Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+                | Change::RenameEntry {
+                    source_parent, source_name, target_parent, target_name, ..
+                }
+                | Change::ReplaceDirectory {
+                    source_parent,
+                    source_name,
+                    target_parent,
+                    target_name,
+                    ..
+                },
                 Ok(_),
             ) => {
                 let node = self.entries.remove(&(*source_parent, source_name.clone()));

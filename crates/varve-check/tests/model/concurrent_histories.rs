@@ -127,7 +127,11 @@ fn record_history(seed: u64, scenario: Scenario, base_names: &[Option<&str>]) ->
     };
     let recorder = Recorder::new(namespace.linux.borrow().get_initial_state(), || 0);
     let large_name_count = if scenario.operation_count > 100 { 24 } else { 0 };
-    let options = GeneratorOptions { large_name_count, ..GeneratorOptions::default() };
+    let options = GeneratorOptions {
+        large_name_count,
+        has_conditional_changes: false,
+        ..GeneratorOptions::default()
+    };
     let create_workload = |name: &Option<&str>| {
         let name = name.map(|name| Name::new(name).unwrap());
         let (recorder, options) = (recorder.clone(), options.clone());

@@ -214,7 +214,8 @@ impl LinuxDirectory {
             Change::Data { .. }
             | Change::RemoveEntry { .. }
             | Change::ReplaceWithLink { .. }
-            | Change::ReplaceDirectory { .. } => {
+            | Change::ReplaceDirectory { .. }
+            | Change::RenameEntry { .. } => {
                 unreachable!("the generator makes no such change")
             }
             Change::Create { parent, name, file, mode } => {

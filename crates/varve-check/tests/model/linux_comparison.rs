@@ -14,7 +14,11 @@ fn compare_sequence(seed: u64, operation_count: usize) -> BTreeSet<Errno> {
     let mut linux = LinuxDirectory::new();
     let initial_state = linux.get_initial_state();
     let mut model = Model::new(&initial_state);
-    let options = GeneratorOptions { users: list_available_users(), ..GeneratorOptions::default() };
+    let options = GeneratorOptions {
+        users: list_available_users(),
+        has_conditional_changes: false,
+        ..GeneratorOptions::default()
+    };
     let mut generator =
         Generator::new(seed, options, initial_state.shard_count, initial_state.root, None);
     let mut errnos = BTreeSet::new();

@@ -89,7 +89,7 @@ async fn plan_removal(
                 parent,
                 name,
                 expected_node: Some(node),
-                expected_grandparent: None,
+                expected_path: Vec::new(),
             }));
         }
     }

@@ -5,9 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use futures::future::try_join_all;
 use varve_client::{Client, Error};
-use varve_proto::{Change, DirectoryHandle, Errno, Name, Node};
+use varve_proto::{DirectoryHandle, Errno, Name, Node, PathEntry};
 
-use super::removal::RemovalGate;
 use crate::operand::Operand;
 use crate::text::VarvePath;
 
@@ -15,15 +14,13 @@ use crate::text::VarvePath;
 /// Checking all would take time that is quadratic in the depth.
 const CHECKED_LEVEL_COUNT: usize = 16;
 
-type EntryKey = (DirectoryHandle, Name);
-
 /// What the directories below one operand share.
 pub(super) struct Tree {
     operand: Operand,
     /// `None` if the operand names no entry, as `.` does.
-    entry: Option<EntryKey>,
+    entry: Option<PathEntry>,
     /// Entries that another mount covers.
-    pub mount_points: Vec<EntryKey>,
+    pub mount_points: Vec<PathEntry>,
     /// Set by an error that ends the walk.
     pub is_stopped: AtomicBool,
 }
@@ -41,7 +38,6 @@ pub(crate) struct Directory {
     pub(super) has_failure: AtomicBool,
     /// Without that permission, the handles in its listing must not be used.
     pub(super) is_searchable: AtomicBool,
-    pub(super) removal_gate: RemovalGate,
 }
 
 impl Directory {
@@ -50,7 +46,7 @@ impl Directory {
         client: &Client,
         operand: &Operand,
         handle: DirectoryHandle,
-        entry: Option<EntryKey>,
+        entry: Option<PathEntry>,
         mount_paths: &[VarvePath],
     ) -> Result<Arc<Self>, Error> {
         let mut mount_points = Vec::new();
@@ -76,7 +72,6 @@ impl Directory {
             pending_count,
             has_failure,
             is_searchable: true.into(),
-            removal_gate: RemovalGate::default(),
         }
     }
 
@@ -119,10 +114,12 @@ impl Directory {
         if node == Node::Directory(self.handle) { Ok(()) } else { Err(Errno::ENOENT.into()) }
     }
 
-    /// Returns a removal of `name` that does nothing once this directory has another parent.
-    pub(crate) fn create_removal(&self, name: Name, expected_node: Option<Node>) -> Change {
-        let expected_grandparent = self.get_entry().map(|(parent, _)| parent.inode);
-        Change::RemoveEntry { parent: self.handle, name, expected_node, expected_grandparent }
+    /// Returns the entries by which the walk reached this directory, from the operand's own.
+    pub(super) fn list_path_entries(&self) -> Vec<PathEntry> {
+        let entries = self.iterate_ancestors().filter_map(Self::get_entry);
+        let mut path: Vec<_> = entries.map(|(parent, name)| (parent, name.clone())).collect();
+        path.reverse();
+        path
     }
 
     /// Paths are not stored, because their total size is quadratic in the depth.

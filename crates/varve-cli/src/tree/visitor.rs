@@ -85,7 +85,7 @@ impl Entry<'_> {
                 // Boxed to keep the common future small.
                 let (parent, name) = Box::pin(client.resolve_parent(path)).await?;
                 let change =
-                    Change::RemoveEntry { parent, name, expected_node, expected_grandparent: None };
+                    Change::RemoveEntry { parent, name, expected_node, expected_path: Vec::new() };
                 let _guard = defer_interruption().await;
                 client.change(change).await.map(drop)
             }

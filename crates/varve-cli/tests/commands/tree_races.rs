@@ -66,23 +66,27 @@ fn conditional_removal_requires_its_inode_and_its_directory_in_place() {
     let cluster = start_cluster();
     run_lines(&cluster, &["mkdir --servers 1 /a /a/run /b", "touch /a/run/f /a/run/g"]);
     run_with_client(&cluster, async |client| {
-        let old_parent = client.resolve_directory("/a").await.unwrap().inode;
+        let path =
+            try_join_all(["/a", "/a/run"].map(|path| client.resolve_parent(path))).await.unwrap();
         let (parent, name) = client.resolve_parent("/a/run/f").await.unwrap();
         let replaced_node = client.lookup_at(parent, name.clone()).await.unwrap();
-        let remove_name = async |expected_node: Option<Node>, expected_grandparent| {
+        let remove_name = async |expected_node: Option<Node>, expected_path| {
             let name = name.clone();
             client
-                .change(Change::RemoveEntry { parent, name, expected_node, expected_grandparent })
+                .change(Change::RemoveEntry { parent, name, expected_node, expected_path })
                 .await
                 .map(drop)
         };
         client.rename("/a/run/g", "/a/run/f").await.unwrap();
-        assert_eq!(remove_name(Some(replaced_node), None).await, Err(Errno::ENOENT.into()));
+        assert_eq!(remove_name(Some(replaced_node), Vec::new()).await, Err(Errno::ENOENT.into()));
         client.rename("/a/run", "/b/run").await.unwrap();
-        assert_eq!(remove_name(None, Some(old_parent)).await, Err(Errno::ENOENT.into()));
+        assert_eq!(remove_name(None, path.clone()).await, Err(Errno::ENOENT.into()));
         client.rename("/b/run", "/a/run").await.unwrap();
+        client.rename("/a", "/c").await.unwrap();
+        assert_eq!(remove_name(None, path.clone()).await, Err(Errno::ENOENT.into()));
+        client.rename("/c", "/a").await.unwrap();
         let node = client.lookup_at(parent, name.clone()).await.unwrap();
-        assert_eq!(remove_name(Some(node), Some(old_parent)).await, Ok(()));
+        assert_eq!(remove_name(Some(node), path.clone()).await, Ok(()));
         assert_eq!(client.lookup_at(parent, name.clone()).await, Err(Errno::ENOENT.into()));
     });
 }
@@ -238,38 +242,46 @@ fn move_tree_during_removal(file_count: u64) -> Option<(u64, u64)> {
 }
 
 #[test]
-fn few_removals_follow_the_move_of_a_higher_ancestor() {
+fn no_removal_follows_the_move_of_a_higher_ancestor() {
     let mut attempts = (0..10).filter_map(|_| move_tree_during_removal(20_000));
     let (archived_count, final_count) =
         attempts.find(|&(count, _)| count > 2048).expect("rm was ahead in all attempts");
-    assert!(final_count + 1024 >= archived_count, "{final_count} of {archived_count}");
+    assert_eq!(final_count, archived_count);
 }
 
 #[test]
 fn removal_in_progress_spares_a_file_whose_higher_ancestor_moves() {
-    varve_cluster::testing::expect_intermittent_failure("commands-23", || {
-        let cluster = start_cluster();
-        run_lines(
-            &cluster,
-            &[
-                "mkdir --servers 0 /scratch /scratch/run /scratch/run/output",
-                "touch varve:/scratch/run/output/first",
-                "ln /remote/file varve:/scratch/run/output",
-            ],
-        );
-        cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
-        let command = BackgroundCommand::spawn_line(&cluster, "rm -r varve:/scratch --timeout 300");
-        wait_until("the command removes its first file", || {
-            run_line(&cluster, "stat /scratch/run/output/first").exit_code == Some(1)
-        });
-        run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
-        cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
-        command.wait_for_output().expect_success();
-        let names = run_line(&cluster, "ls /archive/output").expect_success();
-        anyhow::ensure!(
-            names == "file\n",
-            "a file was removed after its directory had left the tree"
-        );
-        Ok(())
+    let cluster = start_cluster();
+    run_lines(
+        &cluster,
+        &[
+            "mkdir --servers 0 /scratch /scratch/run /scratch/run/output",
+            "touch varve:/scratch/run/output/first",
+            "ln /remote/file varve:/scratch/run/output",
+        ],
+    );
+    cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
+    let command = BackgroundCommand::spawn_line(&cluster, "rm -r varve:/scratch --timeout 300");
+    wait_until("the command removes its first file", || {
+        run_line(&cluster, "stat /scratch/run/output/first").exit_code == Some(1)
     });
+    run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
+    cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
+    command.wait_for_output().expect_success();
+    assert_eq!(run_line(&cluster, "ls /archive/output").expect_success(), "file\n");
+}
+
+#[test]
+fn tree_beyond_the_longest_expected_path_is_removed() {
+    let cluster = TestCluster::start(PROGRAM, 1, 0);
+    run_with_client(&cluster, async |client| {
+        let mut parent = client.get_root();
+        for _ in 0..varve_proto::limits::MAX_PATH_ENTRY_COUNT + 2 {
+            let name = Name::new("d").unwrap();
+            parent =
+                client.mkdir_at(parent, name, 0o755, LayoutRequest::Default).await.unwrap().handle;
+        }
+    });
+    run_lines(&cluster, &["rm -r /d"]);
+    assert_eq!(run_line(&cluster, "ls -a /").expect_success(), "");
 }

@@ -92,6 +92,7 @@ fn list_written_entries(change: &Change) -> impl Iterator<Item = (&DirectoryHand
         | Change::ReplaceDirectory {
             source_parent, source_name, target_parent, target_name, ..
         }
+        | Change::RenameEntry { source_parent, source_name, target_parent, target_name, .. }
         | Change::Exchange { source_parent, source_name, target_parent, target_name } => {
             [Some((source_parent, source_name)), Some((target_parent, target_name))]
         }
@@ -382,6 +383,7 @@ impl Cache {
             Change::LinkEntry { source_parent: parent, source_name: name, .. }
             | Change::Rename { target_parent: parent, target_name: name, .. }
             | Change::ReplaceDirectory { target_parent: parent, target_name: name, .. }
+            | Change::RenameEntry { target_parent: parent, target_name: name, .. }
             | Change::Exchange { target_parent: parent, target_name: name, .. }
             | Change::Unlink { parent, name }
             | Change::RemoveEntry { parent, name, .. }

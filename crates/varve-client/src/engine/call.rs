@@ -11,7 +11,9 @@ use std::task::Waker;
 use std::time::Duration;
 
 use slab::Slab;
-use varve_proto::limits::{MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_XATTR_VALUE_BYTES};
+use varve_proto::limits::{
+    MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_ENTRY_COUNT, MAX_XATTR_VALUE_BYTES,
+};
 use varve_proto::{
     Change, ChangeReply, Credentials, Errno, GrantId, MonotonicTime, NewFile, NewLink, Query,
     QueryOutput, RequestId, ShardId, ShardSet, XattrChange,
@@ -121,6 +123,9 @@ impl CallRequest {
                 Change::Create { file: NewFile::Symlink { target }, .. }
                 | Change::ReplaceWithLink { link: NewLink::Symbolic(target), .. } => {
                     check_size(target, MAX_PATH_BYTES, Errno::ENAMETOOLONG)
+                }
+                _ if change.get_expected_path().len() > MAX_PATH_ENTRY_COUNT => {
+                    Err(Errno::ENAMETOOLONG)
                 }
                 Change::ChangeXattr { name, change, .. } => {
                     check_size(name, MAX_NAME_BYTES, Errno::ERANGE)?;

@@ -274,6 +274,7 @@ fn list_change_nodes(change: &Change) -> Option<NodeList> {
         }
         Change::Rename { source_parent, target_parent, .. }
         | Change::ReplaceDirectory { source_parent, target_parent, .. }
+        | Change::RenameEntry { source_parent, target_parent, .. }
         | Change::Exchange { source_parent, target_parent, .. }
         | Change::LinkEntry { source_parent, target_parent, .. } => {
             smallvec![Node::Directory(source_parent), Node::Directory(target_parent)]

@@ -101,7 +101,7 @@ impl Namespace {
         let expected_node = self.find_expected_directory(operand).map(Node::Directory);
         let change = match expected_node {
             Some(_) => {
-                Change::RemoveEntry { parent, name, expected_node, expected_grandparent: None }
+                Change::RemoveEntry { parent, name, expected_node, expected_path: Vec::new() }
             }
             None => Change::Rmdir { parent, name },
         };

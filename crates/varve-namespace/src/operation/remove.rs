@@ -1,6 +1,6 @@
 //! unlink and rmdir.
 
-use varve_proto::{ChangeOutput, DirectoryHandle, Errno, InodeId, Name, Node};
+use varve_proto::{ChangeOutput, DirectoryHandle, Errno, Name, Node};
 
 use super::PlanResult;
 use crate::planner::Planner;
@@ -18,24 +18,6 @@ impl Planner<'_> {
         check_type(&node, is_rmdir)?;
         self.release_node(node)?;
         Ok(ChangeOutput::Done)
-    }
-
-    pub(super) fn plan_conditional_remove(
-        &mut self,
-        parent: &DirectoryHandle,
-        name: &Name,
-        expected_node: Option<Node>,
-        expected_grandparent: Option<InodeId>,
-    ) -> PlanResult {
-        let (entry, _) = self.read_entry(parent, name)?;
-        let is_moved = match expected_grandparent {
-            Some(expected) => self.read_parent(parent)?.is_some_and(|actual| actual != expected),
-            None => false,
-        };
-        if is_moved || expected_node.is_some_and(|node| entry.node != Some(node)) {
-            return Err(Errno::ENOENT.into());
-        }
-        self.plan_remove(parent, name, expected_node.is_some_and(|node| node.is_directory()))
     }
 }
 

@@ -54,6 +54,10 @@ impl Placement for LocalPlacement {
         ShardSet::from_count(3)
     }
 
+    fn get_reachable_shards(&self) -> ShardSet {
+        self.get_all_shards()
+    }
+
     fn get_closed_shards(&self) -> ShardSet {
         ShardSet::EMPTY
     }
