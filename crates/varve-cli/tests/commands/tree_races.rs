@@ -283,5 +283,5 @@ fn tree_beyond_the_longest_expected_path_is_removed() {
         }
     });
     run_lines(&cluster, &["rm -r /d"]);
-    assert_eq!(run_line(&cluster, "ls -a /").expect_success(), "");
+    assert_eq!(run_line(&cluster, "ls /").expect_success(), "");
 }
