@@ -9,12 +9,10 @@ parent then removed all 20, and exited with 0.
 condition.
 
 **Fix.** Before each batch and each rmdir, a changing walk looks up the names of the directory and its ancestors, 32 at
-most. `Change::RemoveEntry` removes a name only if it has the expected inode and, on the home of the directory, only if
-that has its expected parent. `chmod -R` and `chown -R` look each entry up again and report a moved one. `cp -a
+most. `Change::RemoveEntry` removes a name only if it has the expected inode. `chmod -R` and `chown -R` look each entry up again and report a moved one. `cp -a
 --delete` uses the same checks.
 
-**Cost and limit.** Two lookups per level for each directory, and one per file for `chmod -R`. As with rm(1), removals
-that are already on their way when a higher ancestor moves still apply.
+**Cost.** Two lookups per level for each directory, and one per file for `chmod -R`. [commands-23](bug-commands-23-removals-after-a-move.md) covers the removals in progress.
 
 **Tests.** `tree_races::changing_commands_spare_a_directory_that_has_left_the_tree`,
 `conditional_removal_requires_its_inode_and_its_directory_in_place`.

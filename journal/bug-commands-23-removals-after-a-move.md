@@ -8,13 +8,17 @@ all.
 **Cause.** The fix of commands-1 checked the ancestors before it queued a batch, and 32,768 removals could wait behind
 their checks.
 
-**Fix.** At most 1,024 removals are in progress, each after a check that starts once it has its permit. A directory's
-first removal goes alone, for up to 1 s.
+**First attempt.** At most 1,024 removals were in progress, each after a fresh check. Those that had passed their check still
+applied.
 
-**Still open.** Removals that have passed their check still apply, as does the rest of the directory that rm(1) is in.
-Excluding them needs a transaction that locks the entries of the ancestors, on which all removals of the tree would
-contend.
+**Fix.** `Change::RemoveEntry` carries the entries from the operand to its directory. `Action::RequirePath` checks them in the
+removal's transaction, under locks that removals share and lookups ignore. A waiting rename keeps new removals out, as it does for a
+busy stripe. Leases on the ancestors were rejected, because a removal that a slow participant delays outlives any lease.
 
-**Tests.** `tree_races::few_removals_follow_the_move_of_a_higher_ancestor`.
-`removal_in_progress_spares_a_file_whose_higher_ancestor_moves` is expected to fail. The tester's case now lost 1 file of
-one run in six, instead of whole runs.
+**Cost.** Most removals are now transactions of several shards, and the shard of the operand's entry takes part in all of them.
+A path's size would make a deep tree quadratic, so `rm -r` moves each 256th level to the top with `Change::RenameEntry`, under the
+same condition. `find --delete` must not move anything, and refuses below depth 2,048.
+
+**Tests.** `tree_races::removal_in_progress_spares_a_file_whose_higher_ancestor_moves`,
+`no_removal_follows_the_move_of_a_higher_ancestor` and `tree_beyond_the_longest_expected_path_is_removed`. The model and the
+generator of the simulator have all four conditional changes.
