@@ -9,7 +9,6 @@ pub(crate) mod du;
 pub(crate) mod find;
 mod output;
 mod removal;
-mod spool;
 mod visitor;
 
 use std::io::IsTerminal;
@@ -23,12 +22,11 @@ use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
-use varve_client::{Client, Error, Symlinks};
+use varve_client::{Client, Error, ListingSpool, Symlinks};
 use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Name, Node};
 
 pub(crate) use self::directory::Directory;
 use self::removal::RELOCATION_DEPTH;
-use self::spool::ListingSpool;
 use self::visitor::Origin;
 pub(crate) use self::visitor::{Entry, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
@@ -42,7 +40,7 @@ const MAX_OPEN_DIRECTORY_COUNT: usize = 4096;
 /// Those of them that have several batches. Each has a [`ListingSpool`].
 const MAX_LARGE_DIRECTORY_COUNT: usize = 64;
 /// Entries that one task visits together.
-const BATCH_ENTRY_COUNT: usize = 512;
+const BATCH_ENTRY_COUNT: usize = ListingSpool::BATCH_ENTRY_COUNT;
 /// Entries that are visited at the same time. It bounds memory and the servers' queues.
 const MAX_PENDING_ENTRY_COUNT: usize = 32768;
 /// One more worker is used after each this many tasks, so small trees open few connections.
@@ -236,7 +234,7 @@ impl<V: Visitor> TreeWalker<V> {
             }
         }
         let mut subdirectories = Vec::new();
-        match self.open_directory(client, &directory).await? {
+        match self.open_directory(client, &directory).await {
             Ok(Listing::Small(entries)) => {
                 let _permit = self.entry_permits.acquire_many(entries.len() as u32).await?;
                 subdirectories = self.visit_entries(client, &directory, entries).await?;
@@ -256,12 +254,11 @@ impl<V: Visitor> TreeWalker<V> {
         Ok(subdirectories)
     }
 
-    /// The inner error is the listing's.
     async fn open_directory(
         &self,
         client: &Client,
         directory: &Directory,
-    ) -> anyhow::Result<Result<Listing<'_>, Error>> {
+    ) -> Result<Listing<'_>, Error> {
         let handle = directory.handle;
         let open_reader = async {
             if directory
@@ -287,35 +284,41 @@ impl<V: Visitor> TreeWalker<V> {
                         .await
                         .is_ok_and(|it| it.size == 0) =>
             {
-                return Ok(Ok(Listing::Small(Vec::new())));
+                return Ok(Listing::Small(Vec::new()));
             }
-            Err(error) => return Ok(Err(error)),
+            Err(error) => return Err(error),
         };
         if reader.get_attributes().size <= BATCH_ENTRY_COUNT as u64 {
-            return Ok(reader.collect_entries().await.map(Listing::Small));
+            return reader.collect_entries().await.map(Listing::Small);
         }
         let (reader, permit) = match self.large_directory_permits.try_acquire() {
-            Ok(permit) => (Ok(reader), permit),
+            Ok(permit) => (reader, permit),
             Err(_) => {
                 // The servers would drop a snapshot that waits for long.
                 drop(reader);
-                let permit = self.large_directory_permits.acquire().await?;
-                (client.read_directory_of(handle).await, permit)
+                let permit = self
+                    .large_directory_permits
+                    .acquire()
+                    .await
+                    .expect("the semaphore is never closed");
+                (client.read_directory_of(handle).await?, permit)
             }
         };
-        let result = Box::pin(ListingSpool::read_directory(client, handle, reader)).await?;
-        Ok(result.map(|spool| Listing::Large(spool.into(), permit)))
+        let temporary_directory = std::env::temp_dir();
+        let spool = ListingSpool::read_directory(client, handle, reader, &temporary_directory);
+        Ok(Listing::Large(Box::pin(spool).await?.into(), permit))
     }
 
     /// Spreads a large directory's batches over the workers, and returns its subdirectories.
     async fn distribute_entries(
         self: &Arc<Self>,
         directory: &Arc<Directory>,
-        mut spool: ListingSpool,
+        spool: ListingSpool,
     ) -> anyhow::Result<Vec<Arc<Directory>>> {
         let (mut batches, mut results) = (JoinSet::new(), Vec::new());
+        let mut spooled_batches = (0..).map_while(|index| spool.read_batch(index).transpose());
         while !directory.tree.is_stopped.load(Ordering::Relaxed)
-            && let Some(entries) = spool.read_batch()?
+            && let Some(entries) = spooled_batches.next().transpose()?
         {
             let permit =
                 self.entry_permits.clone().acquire_many_owned(entries.len() as u32).await?;

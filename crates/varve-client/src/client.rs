@@ -209,6 +209,11 @@ impl Client {
         self.get_engine().get_unreachable_shards()
     }
 
+    /// Returns the shards that this client has seen served within `max_age`.
+    pub fn get_confirmed_shards(&self, max_age: Duration) -> ShardSet {
+        self.get_engine().get_confirmed_shards(max_age)
+    }
+
     pub fn get_counters(&self) -> ClientCounters {
         self.get_engine().get_counters()
     }

@@ -36,6 +36,7 @@ mod file_backend;
 mod file_calls;
 mod handle;
 mod listing;
+mod listing_spool;
 mod path;
 mod path_change;
 pub mod proxy;
@@ -54,6 +55,7 @@ pub use file::{
 pub use file_backend::File;
 pub use file_calls::DataSpace;
 pub use listing::DirectoryReader;
+pub use listing_spool::ListingSpool;
 pub use path_change::PathChange;
 pub use proxy::SOCKET_XATTR_NAME;
 pub use proxy::connector::MountConnector;

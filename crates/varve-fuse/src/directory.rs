@@ -1,14 +1,15 @@
 //! Reading directories.
 //!
 //! The offset after an entry is its name's hash plus a constant. It stays valid when other entries
-//! change, and `seekdir` costs one page per stripe in a directory of any size.
+//! change. A listing is read completely before its first reply, so no failover can interrupt it.
 
 use std::collections::VecDeque;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 
 use fuser::{FileHandle as HandleNumber, FileType, FopenFlags, INodeNo};
-use varve_client::{Client, DirectoryReader, Error};
+use varve_client::{Client, Error, ListingSpool};
 use varve_proto::{ACCESS_READ, DirectoryEntry, DirectoryHandle, Errno, Node};
 
 use crate::convert::{convert_inode, get_file_type};
@@ -21,6 +22,8 @@ const DOT_OFFSET: u64 = 1;
 const NAMES_OFFSET: u64 = 2;
 /// Bytes of a `fuse_dirent` without its name.
 const ENTRY_HEADER_BYTES: usize = 24;
+/// Holds large listings. `TMPDIR` may be in memory, or in this mount.
+const SPOOL_DIRECTORY: &str = "/var/tmp";
 
 #[derive(Clone)]
 pub(crate) struct ListedEntry {
@@ -49,12 +52,14 @@ struct OpenDirectory {
     /// Acts as the process that opened the directory.
     client: Client,
     directory: DirectoryHandle,
-    reader: Option<DirectoryReader>,
+    spool: Option<ListingSpool>,
+    /// The entries of one batch that follow `window`.
+    unread_entries: VecDeque<DirectoryEntry>,
+    next_batch_index: usize,
     /// The entries from `start_offset` to `end_offset`. The kernel drops those of a reply that do
     /// not fit in the caller's buffer, and asks for them again.
     window: VecDeque<ListedEntry>,
     start_offset: u64,
-    /// Where `reader` continues.
     end_offset: u64,
 }
 
@@ -62,16 +67,22 @@ impl OpenDirectory {
     /// Moves the window's start to `offset`. Offset 0 takes a new snapshot.
     async fn seek_to_offset(&mut self, offset: u64, parent: INodeNo) -> Result<(), Error> {
         let is_in_window = (self.start_offset..=self.end_offset).contains(&offset);
-        let reader = match &mut self.reader {
-            Some(_) if offset > 0 && is_in_window => None,
-            Some(reader) if offset > 0 => Some(reader),
-            reader => Some(
-                reader
-                    .insert(self.client.read_directory_of(self.directory).await?.into_resumable()),
-            ),
-        };
-        if let Some(reader) = reader {
-            reader.seek_to_hash(offset.saturating_sub(NAMES_OFFSET));
+        let needs_snapshot = offset == 0 || self.spool.is_none();
+        if needs_snapshot {
+            let Self { client, directory, .. } = &*self;
+            let reader = client.read_directory_of(*directory).await?;
+            let spool = ListingSpool::read_directory(
+                client,
+                *directory,
+                reader,
+                Path::new(SPOOL_DIRECTORY),
+            );
+            self.spool = Some(Box::pin(spool).await?);
+        }
+        if needs_snapshot || !is_in_window {
+            let hash = offset.saturating_sub(NAMES_OFFSET);
+            self.load_batch(self.get_spool().find_batch(hash))?;
+            self.unread_entries.retain(|entry| entry.name.get_hash() >= hash);
             let own_number = convert_inode(self.directory.inode);
             let dots = [(own_number, DOT_OFFSET), (parent, NAMES_OFFSET)];
             self.window = VecDeque::from(dots.map(|(number, next_offset)| ListedEntry {
@@ -87,11 +98,31 @@ impl OpenDirectory {
         Ok(())
     }
 
-    async fn fill_window(&mut self, buffer_size: usize) -> Result<(), Error> {
-        let reader = self.reader.as_mut().expect("seek_to_offset took a snapshot");
+    fn get_spool(&self) -> &ListingSpool {
+        self.spool.as_ref().expect("seek_to_offset took a snapshot")
+    }
+
+    fn load_batch(&mut self, index: usize) -> Result<(), Errno> {
+        let entries = self.get_spool().read_batch(index).map_err(|error| {
+            tracing::warn!(%error, "cannot read a listing from {SPOOL_DIRECTORY}");
+            Errno::EIO
+        })?;
+        self.unread_entries = entries.unwrap_or_default().into();
+        self.next_batch_index = index + 1;
+        Ok(())
+    }
+
+    fn read_entry(&mut self) -> Result<Option<DirectoryEntry>, Errno> {
+        if self.unread_entries.is_empty() {
+            self.load_batch(self.next_batch_index)?;
+        }
+        Ok(self.unread_entries.pop_front())
+    }
+
+    fn fill_window(&mut self, buffer_size: usize) -> Result<(), Errno> {
         let mut window_size: usize = self.window.iter().map(ListedEntry::get_size).sum();
         while window_size < buffer_size
-            && let Some(entry) = reader.read_entry().await?
+            && let Some(entry) = self.read_entry()?
         {
             // Names with equal hashes get consecutive offsets, so that a reply may end between them.
             self.end_offset = self.end_offset.max(entry.name.get_hash() + NAMES_OFFSET) + 1;
@@ -134,7 +165,9 @@ impl OpenDirectories {
         let directory = OpenDirectory {
             client: client.clone(),
             directory,
-            reader: None,
+            spool: None,
+            unread_entries: VecDeque::new(),
+            next_batch_index: 0,
             window: VecDeque::new(),
             start_offset: 0,
             end_offset: 0,
@@ -163,7 +196,7 @@ impl OpenDirectories {
         let directory = self.handles.get_handle(handle)?;
         let mut directory = directory.0.lock().await;
         directory.seek_to_offset(offset, parent).await?;
-        directory.fill_window(buffer_size).await?;
+        directory.fill_window(buffer_size)?;
         Ok(directory.window.iter().cloned().collect())
     }
 

@@ -105,7 +105,9 @@ impl OutageMonitor {
             let [failed_shards, serving_shards] = [false, true].map(|is_serving| {
                 self.history.lock().list_stable_shards(is_serving, Instant::now())
             });
-            let failed_shards = failed_shards & suspect_shards;
+            // Probes run only while requests wait, so they miss a shard's service between two outages.
+            let confirmed_shards = self.client.get_confirmed_shards(OUTAGE_TIMEOUT);
+            let failed_shards = (failed_shards & suspect_shards) - confirmed_shards;
             let serving_shards = serving_shards - suspect_shards;
             if !failed_shards.is_empty()
                 && !serving_shards.is_empty()

@@ -2,9 +2,12 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use varve_cluster::testing::{TestCluster, require_fuse, require_root, wait_until};
 use varve_cluster::{ClusterSpecification, Signal};
+use varve_proto::MetadataServerId;
 
 use crate::fixture::{DATA_SERVER_COUNT, METADATA_SERVER_COUNT, MountedCluster, get_errno};
 use crate::permissions::NON_MEMBER;
@@ -78,6 +81,40 @@ print(*(call.wait_for_result() for call in waiting_calls))
 "#,
     );
     assert_eq!(output, "True True\nok ok ok\n");
+}
+
+#[test]
+fn short_outages_do_not_add_up_to_a_timeout() {
+    let Some(mounts) = start_waiting_mounts() else { return };
+    let mut paths = ["source/other", "faulty/other"].map(|path| mounts.first.join(path));
+    let is_finished = AtomicBool::new(false);
+    let rename_count = AtomicUsize::new(0);
+    std::thread::scope(|scope| {
+        let renamer = scope.spawn(|| {
+            while !is_finished.load(Relaxed) {
+                fs::rename(&paths[0], &paths[1]).unwrap();
+                rename_count.fetch_add(1, Relaxed);
+                paths.reverse();
+            }
+        });
+        // This exceeds the timeout of the calls that hold a kernel lock.
+        let end_time = Instant::now() + Duration::from_secs(13);
+        let mut result = Ok(());
+        while Instant::now() < end_time && result.is_ok() {
+            result = mounts.cluster.kill_server(MetadataServerId(3));
+            std::thread::sleep(Duration::from_millis(300));
+            result = result.and(mounts.cluster.start_all().map(drop));
+            let old_count = rename_count.load(Relaxed);
+            while rename_count.load(Relaxed) < old_count + 2
+                && !renamer.is_finished()
+                && result.is_ok()
+            {
+                std::thread::sleep(Duration::from_secs(1));
+            }
+        }
+        is_finished.store(true, Relaxed);
+        result.unwrap();
+    });
 }
 
 #[test]

@@ -90,6 +90,10 @@ impl Link {
         self.has_failed
     }
 
+    pub(super) fn get_confirmation_time(&self) -> MonotonicTime {
+        self.confirmation_time
+    }
+
     pub(super) fn get_connection_failure(&self) -> Option<Cause> {
         self.last_failure.clone().filter(|_| self.is_suspect).map(Cause::Unreachable)
     }

@@ -313,6 +313,15 @@ impl Engine {
         self.dispatcher.lock().links.get_suspect_shards()
     }
 
+    pub(crate) fn get_confirmed_shards(&self, max_age: Duration) -> ShardSet {
+        let (links, now) = (&self.dispatcher.lock().links, self.get_time());
+        let shards = links.get_shards().iter().zip(links.iter());
+        shards
+            .filter(|(_, link)| now < link.get_confirmation_time() + max_age)
+            .map(|it| it.0)
+            .collect()
+    }
+
     /// Sends a message that has no reply. It is lost if the connection fails.
     pub(crate) fn send_message(&self, shard: ShardId, message: &ClientMessage<'_>) {
         self.update_state(|state| state.send_message(shard, message, self.get_time()));
