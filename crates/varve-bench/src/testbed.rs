@@ -34,11 +34,10 @@ pub(crate) struct Testbed {
 }
 
 impl Testbed {
-    /// The counts apply only to a new cluster.
+    /// `specification` applies only to a new cluster.
     pub(crate) fn start_cluster(
         args: &TestbedArgs,
-        server_count: usize,
-        replica_count: usize,
+        specification: ClusterSpecification,
         environment: &[(&str, &str)],
     ) -> anyhow::Result<Self> {
         // Not the system's temporary directory: on tmpfs, fsync would cost nothing.
@@ -56,12 +55,8 @@ impl Testbed {
         cluster
             .environment
             .extend(environment.iter().map(|(name, value)| (name.into(), value.into())));
-        let _ports = cluster.create_files(ClusterSpecification {
-            metadata_server_count: server_count,
-            base_port: args.base_port,
-            replica_count,
-            ..ClusterSpecification::default()
-        })?;
+        let _ports = cluster
+            .create_files(ClusterSpecification { base_port: args.base_port, ..specification })?;
         ensure!(
             cluster.list_servers()?.into_iter().all(|server| cluster.get_pid(server).is_none()),
             "the cluster in {directory:?} is running, and this command kills servers: stop it first"
@@ -134,7 +129,7 @@ impl Testbed {
     pub(crate) fn verify_cluster(&self) -> anyhow::Result<()> {
         self.cluster.check_running(self.cluster.list_metadata_servers()?)?;
         self.wait_until_settled()?;
-        let output = self.cluster.create_command().arg("fsck").output()?;
+        let output = self.cluster.create_command().args(["fsck", "--compare-contents"]).output()?;
         let [stdout, stderr] =
             [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
         ensure!(output.status.success(), "fsck failed:\n{stdout}{}", stderr.trim_end());

@@ -180,6 +180,14 @@ fn chaos_with_growth_and_administration_finds_no_broken_promise() {
 }
 
 #[test]
+fn chaos_with_pairs_of_commands_finds_no_broken_promise() {
+    let options = "--command-pairs --replicas 3 --duration 30 --groups 2 --rate 300 --seed 1";
+    let report = run_with_own_cluster(&format!("chaos {options}"));
+    assert!(report["compared_file_count"].as_u64().unwrap() > 0);
+    assert!(report["faults"]["command_pair"].as_u64() >= Some(1), "{report}");
+}
+
+#[test]
 fn mkdir_after_the_end_of_a_pause_does_not_count_as_misplaced() {
     // The measured window is rounded to 0.1 s, so it ends about 45 ms after this duration.
     let options = "--metadata-servers 4 --rate 2000 --processes 256 --clients 4 --duration 2.052";

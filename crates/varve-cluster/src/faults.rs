@@ -2,6 +2,7 @@
 //! end-to-end tests inject their faults through it.
 
 mod administration;
+mod command_pairs;
 mod disks;
 mod machines;
 mod schedule;

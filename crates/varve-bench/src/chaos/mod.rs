@@ -1,5 +1,6 @@
 //! `varve chaos`: records a contended load while servers fail, and checks the record.
 
+mod contents_load;
 mod mount_load;
 mod recorded_load;
 
@@ -14,8 +15,10 @@ use serde::Serialize;
 use varve_check::history::History;
 use varve_check::linearizability::{CheckOptions, CheckReport, check_history};
 use varve_client::Connector;
+use varve_cluster::ClusterSpecification;
 use varve_cluster::faults::{FaultKind, FaultSchedule, SLOW_COPY_ENVIRONMENT, ScheduleOptions};
 
+use self::contents_load::ContentsLoad;
 use self::mount_load::MountGroup;
 use self::recorded_load::RecordedLoad;
 use crate::arguments::{parse_duration, parse_rate};
@@ -51,6 +54,10 @@ pub struct ChaosArgs {
     /// slow their copies, each at least once. Needs five servers and three replicas
     #[arg(long, conflicts_with_all = ["external_faults", "mounts"])]
     administration: bool,
+    /// Also write files on four data servers, and run two administrative commands at a time, with
+    /// paused clients. Needs five servers and three replicas
+    #[arg(long, conflicts_with_all = ["external_faults", "mounts", "grow", "administration"])]
+    command_pairs: bool,
     /// Groups of four contending callers, each with its own history
     #[arg(long, value_name = "N", default_value = "8")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
@@ -86,6 +93,9 @@ impl ChaosArgs {
             options.administration =
                 vec![FullDisk, BadBlocks, SlowCopy, SetReplicas, Drain, Recover];
         }
+        if self.command_pairs {
+            options.administration = vec![CommandPair; 2];
+        }
         if self.grow {
             options.growth_target = Some((self.metadata_servers.into(), self.replicas.into()));
         }
@@ -103,6 +113,7 @@ struct ChaosReport {
     unknown_outcome_count: usize,
     applied_unknown_outcome_count: usize,
     climate_operation_count: u64,
+    compared_file_count: usize,
     /// False with `--external-faults`, where fsck is left to the operator.
     is_fsck_run: bool,
 }
@@ -110,8 +121,9 @@ struct ChaosReport {
 /// Runs the load, checks its history and prints the report. Fails on any broken promise.
 pub fn run_chaos(args: ChaosArgs) -> anyhow::Result<()> {
     ensure!(
-        !args.administration || args.metadata_servers >= 5 && args.replicas >= 3,
-        "--administration needs --metadata-servers 5 and --replicas 3, or more"
+        !(args.administration || args.command_pairs)
+            || args.metadata_servers >= 5 && args.replicas >= 3,
+        "--administration and --command-pairs need --metadata-servers 5 and --replicas 3, or more"
     );
     let seed = args.seed.unwrap_or_else(generate_seed);
     let result = if args.external_faults {
@@ -119,8 +131,13 @@ pub fn run_chaos(args: ChaosArgs) -> anyhow::Result<()> {
     } else {
         let testbed = Testbed::start_cluster(
             &args.testbed,
-            if args.grow { 1 } else { args.metadata_servers.into() },
-            if args.grow { 1 } else { args.replicas.into() },
+            ClusterSpecification {
+                metadata_server_count: if args.grow { 1 } else { args.metadata_servers.into() },
+                replica_count: if args.grow { 1 } else { args.replicas.into() },
+                data_server_count: if args.command_pairs { 4 } else { 0 },
+                data_replica_count: if args.command_pairs { 2 } else { 1 },
+                ..Default::default()
+            },
             if args.administration { &SLOW_COPY_ENVIRONMENT } else { &[] },
         )?;
         let result = run_and_check_load(&args, seed, testbed.connector.clone(), Some(&testbed));
@@ -146,6 +163,15 @@ fn run_and_check_load(
         LoadPlan { seed, ..LoadPlan::create_open_ended("climate", target, counts, args.rate) };
     let mut climate = LoadRun::start_run(plan, Climate::new(1.0, 0.0, Vec::new()))?;
     climate.wait_until(0.0);
+    let schedule_options = args.create_schedule_options();
+    let start_contents_load = || {
+        ContentsLoad::start_load(
+            connector.clone(),
+            schedule_options.are_clients_paused.clone(),
+            seed,
+        )
+    };
+    let contents_load = args.command_pairs.then(start_contents_load).transpose()?;
     let load = RecordedLoad::start_load(
         connector,
         timeout,
@@ -157,8 +183,8 @@ fn run_and_check_load(
         eprintln!("varve: the load is running; faults may start");
     }
 
-    let mut schedule = testbed
-        .map(|testbed| FaultSchedule::new(&testbed.cluster, args.create_schedule_options(), seed));
+    let mut schedule =
+        testbed.map(|testbed| FaultSchedule::new(&testbed.cluster, schedule_options, seed));
     let end_seconds = climate.get_elapsed_seconds() + args.duration.as_secs_f64();
     climate.set_expected_duration(end_seconds);
     let mut run_faults = || {
@@ -186,6 +212,7 @@ fn run_and_check_load(
     let mount_operation_count =
         mount_history.as_ref().map_or(0, |history| history.changes.len() + history.queries.len());
     let histories = load.collect_histories();
+    let compared_file_count = contents_load.map_or(Ok(0), ContentsLoad::finish_load)?;
     if let Some(testbed) = testbed {
         testbed.cluster.check_running(testbed.cluster.list_metadata_servers()?)?;
     }
@@ -211,6 +238,7 @@ fn run_and_check_load(
         unknown_outcome_count: sum_reports(|report| report.unknown_count),
         applied_unknown_outcome_count: sum_reports(|report| report.applied_unknown_count),
         climate_operation_count: measurements.counts.get_operation_count(),
+        compared_file_count,
         is_fsck_run: testbed.is_some(),
     })
 }
@@ -268,6 +296,10 @@ impl fmt::Display for ChaosReport {
         write_figure(formatter, "Changes without a reply", text)?;
         let text = format!("{}, no wrong answer", HumanCount(self.climate_operation_count));
         write_figure(formatter, "Climate operations", text)?;
+        if self.compared_file_count > 0 {
+            let text = format!("{}, no wrong byte", HumanCount(self.compared_file_count as u64));
+            write_figure(formatter, "Reads of whole files", text)?;
+        }
         write_figure(
             formatter,
             "fsck",

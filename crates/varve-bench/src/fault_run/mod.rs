@@ -12,6 +12,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use varve_cluster::ClusterSpecification;
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use self::figures::{FaultReport, Figure};
@@ -126,8 +127,10 @@ type Findings = (Measurements, Vec<Figure>);
 pub fn run_fault_scenario(args: FaultRunArgs) -> anyhow::Result<()> {
     let is_replicated = matches!(args.scenario, Scenario::Failover { .. });
     let replica_count = if is_replicated { failover::REPLICA_COUNT } else { 1 };
-    let testbed =
-        Testbed::start_cluster(&args.testbed, args.metadata_servers.into(), replica_count, &[])?;
+    let metadata_server_count = args.metadata_servers.into();
+    let specification =
+        ClusterSpecification { metadata_server_count, replica_count, ..Default::default() };
+    let testbed = Testbed::start_cluster(&args.testbed, specification, &[])?;
     let seed = args.seed.unwrap_or_else(generate_seed);
     let experiment =
         Experiment { args: &args, testbed: &testbed, server: MetadataServerId(args.server), seed };

@@ -37,12 +37,7 @@ impl Administration {
     }
 
     pub(super) fn start_command(self, cluster: &LocalCluster) -> std::io::Result<Child> {
-        let mut command = cluster.create_command();
-        command
-            .args(self.format_arguments().split(' '))
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()
+        start_line(cluster, &self.format_arguments())
     }
 
     pub(super) fn run_command(self, cluster: &LocalCluster) -> anyhow::Result<()> {
@@ -51,11 +46,21 @@ impl Administration {
     }
 }
 
-fn run_line(cluster: &LocalCluster, arguments: &str) -> anyhow::Result<()> {
+pub(super) fn start_line(cluster: &LocalCluster, arguments: &str) -> std::io::Result<Child> {
+    let mut command = cluster.create_command();
+    command.args(arguments.split(' ')).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
+}
+
+pub(super) fn create_bounded_command(cluster: &LocalCluster, arguments: &str) -> Command {
     let mut command = Command::new("timeout");
     command.arg(PROGRESS_TIMEOUT.as_secs().to_string()).arg(&cluster.program);
     command.args(arguments.split(' ')).env("VARVE_CONFIG", cluster.get_config_path());
-    run_command(&mut command).with_context(|| format!("`varve {arguments}` failed"))
+    command
+}
+
+pub(super) fn run_line(cluster: &LocalCluster, arguments: &str) -> anyhow::Result<()> {
+    run_command(&mut create_bounded_command(cluster, arguments))
+        .with_context(|| format!("`varve {arguments}` failed"))
 }
 
 /// Kills all servers, and restarts them with only one member of some shard. That member was in sync,

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
-use varve_net::AdminRequest;
+use varve_net::{AdminRequest, ServerAddress};
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::administration::{self, Administration};
+use super::command_pairs::CommandPair;
 use super::{Fault, Machines};
 use crate::LocalCluster;
 
@@ -50,6 +53,9 @@ pub enum FaultKind {
     SetReplicas,
     Drain,
     Recover,
+    /// Two commands at once, with a fault of a data server and paused clients. Needs four data
+    /// servers and two copies of file contents.
+    CommandPair,
     PowerLoss,
     Partition,
     PartialPartition,
@@ -77,7 +83,8 @@ const SINGLE_SERVER_FAULTS: [FaultKind; 11] = {
 #[derive(Default)]
 pub struct ScheduleOptions<'a> {
     /// Each round is one of these kinds, in shuffled order, with the usual faults beside or after
-    /// it. The kinds are those from `FullDisk` to `Recover` except `Grow`, and need three replicas.
+    /// it. The kinds are those from `FullDisk` to `CommandPair` except `Grow`, and need three
+    /// replicas.
     pub administration: Vec<FaultKind>,
     /// The counts of metadata servers and of replicas to which the first rounds grow the cluster.
     pub growth_target: Option<(usize, usize)>,
@@ -85,6 +92,8 @@ pub struct ScheduleOptions<'a> {
     pub machines: Option<(&'a Machines, MetadataServerSet)>,
     /// Client processes that the faults of machines include pauses of.
     pub client_pids: Vec<Pid>,
+    /// Set from before a pair of commands starts until both have ended.
+    pub are_clients_paused: Arc<AtomicBool>,
 }
 
 /// Appends each fault to `faults.log` in the cluster's directory.
@@ -187,6 +196,7 @@ impl<'a> FaultSchedule<'a> {
                 )?;
                 self.run_usual_faults()
             }
+            FaultKind::CommandPair => self.run_command_pair(),
             FaultKind::FullDisk => {
                 let servers = &servers[..self.random.usize(1..=servers.len())];
                 self.record_fault(kind, servers)?;
@@ -224,6 +234,32 @@ impl<'a> FaultSchedule<'a> {
         let result = self.run_usual_faults();
         command.kill().and_then(|()| command.wait())?;
         result.and_then(|()| administration.run_command(self.cluster))
+    }
+
+    /// As in [`Self::run_beside_faults`], only the repetition after the faults must succeed.
+    fn run_command_pair(&mut self) -> anyhow::Result<()> {
+        let (cluster, kind) = (self.cluster, FaultKind::CommandPair);
+        let includes_repair = self.fault_counts.get(&kind).is_none_or(|count| count % 2 == 0);
+        let pair = CommandPair::choose_commands(cluster, includes_repair, &mut self.random)?;
+        let data_server_count = cluster.load_config()?.data_servers.len() as u16;
+        let data_server = ServerAddress::from_data_index(self.random.u16(..data_server_count));
+        let has_faults = self.random.bool();
+        self.sleep_randomly(FAULT_MILLISECONDS);
+        self.record_fault(kind, (&pair, has_faults.then_some(data_server)))?;
+        self.options.are_clients_paused.store(true, Ordering::Relaxed);
+        if has_faults {
+            let commands = pair.start_commands(cluster)?;
+            self.sleep_randomly(HEALTHY_MILLISECONDS);
+            let result = cluster.kill_server(data_server).and_then(|()| self.run_usual_faults());
+            for mut command in commands {
+                command.kill().and_then(|()| command.wait())?;
+            }
+            result.and_then(|()| cluster.start_all())?;
+        }
+        pair.run_commands(cluster)?;
+        self.options.are_clients_paused.store(false, Ordering::Relaxed);
+        self.sleep_randomly(FAULT_MILLISECONDS);
+        pair.undo_commands(cluster)
     }
 
     fn run_usual_round(&mut self) -> anyhow::Result<()> {
