@@ -20,6 +20,9 @@ impl fmt::Display for GroupId {
     }
 }
 
+/// No replica has this incarnation.
+const NO_INCARNATION: u64 = 0;
+
 /// A replica during a period in which it cannot have lost a write that it acknowledged.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -55,7 +58,7 @@ impl GroupEntry {
             version: 0,
             epoch: LeaderEpoch(0),
             leader: first_leader,
-            members: vec![Member { server: first_leader, incarnation: 0 }],
+            members: vec![Member { server: first_leader, incarnation: NO_INCARNATION }],
             targets: vec![first_leader],
             is_established: false,
             recovery_epoch: LeaderEpoch(0),
@@ -65,6 +68,13 @@ impl GroupEntry {
 
     pub fn has_member(&self, server: MetadataServerId) -> bool {
         self.members.iter().any(|member| member.server == server)
+    }
+
+    /// Returns whether later versions may have existed on disks that are lost. See
+    /// [`ClusterMap::mark_entries_unconfirmed`].
+    pub fn is_unconfirmed(&self) -> bool {
+        self.epoch > LeaderEpoch(0)
+            && self.members.iter().all(|member| member.incarnation == NO_INCARNATION)
     }
 
     /// Returns whether `server` holds a replica or should obtain one.
@@ -256,8 +266,24 @@ impl ClusterMap {
         has_responded: impl Fn(MetadataServerId) -> bool,
         has_vote: impl Fn(MetadataServerId) -> bool,
     ) -> bool {
-        2 * self.voters.iter().filter(|voter| has_vote(**voter)).count() >= self.voters.len()
-            || self.iterate_used_servers().all(has_responded)
+        self.has_half_of_voters(has_vote) || self.iterate_used_servers().all(has_responded)
+    }
+
+    /// Returns whether the servers for which `is_included` holds meet every majority of the voters.
+    pub(crate) fn has_half_of_voters(&self, is_included: impl Fn(MetadataServerId) -> bool) -> bool {
+        2 * self.voters.iter().filter(|voter| is_included(**voter)).count() >= self.voters.len()
+    }
+
+    /// Records that a majority of the voters has lost its votes, and may have chosen later maps in
+    /// which any member was removed. Each leader stops, and each member counts as restarted.
+    pub(crate) fn mark_entries_unconfirmed(&mut self) {
+        self.sequence += 1;
+        for entry in &mut self.groups {
+            entry.version += 1;
+            entry.epoch = entry.epoch.get_next();
+            entry.is_established = true;
+            entry.members.iter_mut().for_each(|member| member.incarnation = NO_INCARNATION);
+        }
     }
 
     /// Returns the lowest index of a server in the failure domain of `server`.

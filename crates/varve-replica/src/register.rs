@@ -4,7 +4,8 @@
 //! result to a quorum. A ballot without changes is a read, which writes back too.
 //!
 //! An empty disk proves nothing. A server that knows no chosen map needs the replies of all servers,
-//! and otherwise a read needs enough voters with a stored vote to meet every earlier majority.
+//! and otherwise a read needs enough voters with a stored vote to meet every earlier majority. With
+//! fewer, it needs all servers too, and the result's entries are *unconfirmed*.
 
 mod acceptor;
 mod proposals;

@@ -242,10 +242,17 @@ impl Takeover {
         }
         let own = candidate.report;
         let is_at_least = |other: &LogReport| own.end >= other.end;
+        let has_all_reports = self.reports.len() == entry.members.len() - 1;
+        if entry.is_unconfirmed() {
+            // The first leader after this version was a member, and stored its map before any record.
+            return candidate.is_synced
+                && has_all_reports
+                && self.reports.values().chain([&own]).all(|it| it.is_listed && is_at_least(it));
+        }
         let exceeds_second_disk = own.is_listed
             && self.reports.values().any(|other| other.is_listed && is_at_least(other));
         // A member that crashed just after it joined is unlisted, but may have the only full log.
-        let is_greatest_of_all = self.reports.len() == entry.members.len() - 1
+        let is_greatest_of_all = has_all_reports
             && self.reports.values().all(is_at_least)
             && (!entry.is_established
                 || self.reports.values().chain([&own]).any(|it| it.is_listed));

@@ -4,6 +4,9 @@
 //! none to spare, so its leader counts a position as durable only once a *recorder*, a server outside
 //! the set, has stored it as the group's *watermark*. A log that reaches the watermarks of all
 //! recorders then has every durable record.
+//!
+//! Such a set cannot commit without a recorder. Once it has depended on a single one for some time,
+//! it stores an *unbounded* watermark there, which covers all later positions and which no log reaches.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,6 +18,8 @@ use crate::effect::StateKey;
 use crate::environment::Environment;
 use crate::message::Body;
 use crate::{ClusterMap, GroupEntry, GroupId, LogPoint};
+
+const UNBOUNDED_POSITION: LogPosition = LogPosition(u64::MAX);
 
 /// Ordered by age.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -120,6 +125,26 @@ impl WatermarkSender {
 
     pub(crate) fn get_recorded_position(&self) -> LogPosition {
         self.recorded_position
+    }
+
+    /// Returns whether a recorder has stored the unbounded watermark.
+    pub(crate) fn is_unbounded(&self) -> bool {
+        self.recorded_position == UNBOUNDED_POSITION
+    }
+
+    /// Makes the watermark unbounded if the failure of one more recorder would stop a set that
+    /// could otherwise serve. A power loss that reaches the servers one by one is over by then.
+    pub(crate) fn check_recorders(&mut self, entry: &GroupEntry, environment: &mut Environment) {
+        let recent_recorders = self.recorded_points.keys().filter(|&&server| {
+            environment.measure_wait(environment.health.get_receive_time(server))
+                < environment.settings.recorder_timeout
+        });
+        if recent_recorders.count() <= 1
+            && environment.map.has_half_of_voters(|voter| entry.has_member(voter))
+        {
+            let point = LogPoint { epoch: self.epoch, position: UNBOUNDED_POSITION };
+            self.raise_watermark(point, environment);
+        }
     }
 
     /// Reports that both members have synced the log through `point`.

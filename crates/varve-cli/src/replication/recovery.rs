@@ -103,7 +103,7 @@ pub(super) async fn recover_shards(
     ensure!(options.accept_data_loss, "nothing was changed; to recover, add --accept-data-loss");
 
     // The complete copies come first, because they help to decide the others' transactions.
-    let (complete, incomplete): (Vec<_>, Vec<_>) =
+    let (complete, mut incomplete): (Vec<_>, Vec<_>) =
         recoveries.iter().partition(|it| it.source.is_some_and(|source| source.is_complete));
     force_recoveries(operator, &complete).await?;
     // A rollback fences every shard that is down, whose intact copies would then be refused.
@@ -116,8 +116,22 @@ pub(super) async fn recover_shards(
             options.restart_empty.iter().chain(unplanned_shards.iter().map(|it| &it.0))
         )
     );
-    let down_shards = lost_shards - complete.iter().map(|recovery| recovery.shard).collect();
-    prepare_rollbacks(operator, redundancy.map.groups.len(), &incomplete, down_shards).await?;
+    let mut down_shards = lost_shards - complete.iter().map(|recovery| recovery.shard).collect();
+    let shard_count = redundancy.map.groups.len();
+    if down_shards.len() == shard_count {
+        // No shard is left to decide transactions. Those with a copy do so for the empty ones.
+        let copies = Vec::from_iter(incomplete.extract_if(.., |it| it.source.is_some()));
+        let replacement = Replacement {
+            incarnation: ClusterId::generate_random().0,
+            first_sequence: Replacement::SEQUENCE_GAP,
+        };
+        for recovery in &copies {
+            send_rollback(operator, recovery, replacement, down_shards).await?;
+        }
+        force_recoveries(operator, &copies).await?;
+        down_shards = down_shards - copies.iter().map(|recovery| recovery.shard).collect();
+    }
+    prepare_rollbacks(operator, shard_count, &incomplete, down_shards).await?;
     force_recoveries(operator, &incomplete).await?;
     eprintln!(
         "Recovered {} shards. Run `varve fsck --repair`. Each server saves its rejected copies in \
@@ -228,6 +242,10 @@ fn describe_copies(
             "Of the latest intact copies, the longest log is on server {server}. Nothing is lost, \
              unless its disk was replaced with an older copy."
         ),
+        Some(RecoverySource { server, .. }) if entry.is_unconfirmed() => format!(
+            "Most voters have lost their disks, so it may have changed since. The latest log is on \
+             server {server}. Any changes that it lacks are lost."
+        ),
         Some(RecoverySource { server, is_complete: false, .. }) => format!(
             "The latest log is on server {server}, which is not an intact member. The changes that \
              it lacks are lost."
@@ -239,6 +257,7 @@ fn describe_copies(
             ReplicaRole::Damaged => "unusable",
             _ if is_unreadable(redundancy, server, group) => "damaged",
             _ if is_outdated(redundancy, group) => "old copy",
+            _ if entry.is_unconfirmed() => "possibly outdated",
             _ if replica.is_listed && entry.has_member(server) => "intact member",
             _ => "not in sync",
         };
@@ -345,13 +364,22 @@ async fn prepare_rollbacks(
     // Each call has fenced all of `down_shards` with its own incarnation.
     let Some(&Replacement { incarnation, .. }) = replacements.last() else { return Ok(()) };
     for (recovery, replacement) in recoveries.iter().zip(replacements) {
-        let rollback = encode_value(&(Replacement { incarnation, ..replacement }, down_shards));
-        let mut connection =
-            AdminConnection::connect_server(&config, &operator.credentials, recovery.server)
-                .await?;
-        connection
-            .send_request(&AdminRequest::PrepareRollback(recovery.shard, rollback.into()))
-            .await?;
+        let replacement = Replacement { incarnation, ..replacement };
+        send_rollback(operator, recovery, replacement, down_shards).await?;
     }
+    Ok(())
+}
+
+async fn send_rollback(
+    operator: &Operator,
+    recovery: &Recovery,
+    replacement: Replacement,
+    fenced_shards: ShardSet,
+) -> anyhow::Result<()> {
+    let rollback = encode_value(&(replacement, fenced_shards));
+    let mut connection =
+        AdminConnection::connect_server(&operator.config, &operator.credentials, recovery.server)
+            .await?;
+    connection.send_request(&AdminRequest::PrepareRollback(recovery.shard, rollback.into())).await?;
     Ok(())
 }

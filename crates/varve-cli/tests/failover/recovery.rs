@@ -192,22 +192,32 @@ fn disk_and_cluster_file_from_before_the_replicas_serve_no_client_that_knows_of_
 
 #[test]
 fn outdated_sole_survivor_does_not_take_over_by_itself() {
-    expect_intermittent_failure("shards-20", || {
-        let cluster = start_settled_cluster(4);
-        let (survivor, all_servers) =
-            (MetadataServerId(3), cluster.list_metadata_servers().unwrap());
-        cluster.kill_server(survivor).unwrap();
-        cluster.run_successfully(["mkdir", "--stripe-count=-1", "/directory"]);
-        cluster.kill_running_servers(all_servers - survivor.into()).unwrap();
-        (all_servers - survivor.into()).iter().for_each(|it| cluster.erase_disk(it).unwrap());
-        cluster.start_metadata_servers(all_servers).unwrap();
-        // It returns once the failovers that need no operator have had their time.
-        cluster.run_command(["recover"]);
-        let shards = fetch_redundancy(&cluster).list_shards();
-        let count = shards.iter().filter(|shard| shard.leader.is_some()).count();
-        anyhow::ensure!(count == 0, "{count} shards serve from copies that lack changes");
-        Ok(())
+    let cluster = start_settled_cluster(4);
+    let (survivor, all_servers) = (MetadataServerId(0), cluster.list_metadata_servers().unwrap());
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    let create_file = |path| {
+        cluster.run_successfully(["touch", path]);
+        let status = cluster.run_command(["stat", "--json", path]).expect_json();
+        status["inode"].as_u64().unwrap()
+    };
+    create_file("/directory/kept");
+    cluster.kill_server(survivor).unwrap();
+    let lost_inode = create_file("/directory/lost");
+    cluster.kill_running_servers(all_servers - survivor.into()).unwrap();
+    (all_servers - survivor.into()).iter().for_each(|it| cluster.erase_disk(it).unwrap());
+    cluster.start_metadata_servers(all_servers).unwrap();
+    wait_until("`recover` reports that changes may be lost", || {
+        let report = cluster.run_command(["recover"]).stdout;
+        assert!(fetch_redundancy(&cluster).list_shards().iter().all(|it| it.leader.is_none()));
+        report.lines().any(|it| it.starts_with("Shard 0 ") && it.contains("Most voters have lost"))
     });
+
+    run_recovery_until(&cluster, &["--restart-empty", "0,1,2,3"], "Recovered");
+    cluster.run_command(["fsck", "--repair"]);
+    cluster.run_successfully(["fsck"]);
+    assert!(create_file("/directory/new") > lost_inode);
+    assert_eq!(cluster.run_successfully(["ls", "/directory"]), "kept\nnew\n");
+    cluster.run_successfully(["mkdir", "--stripe-count=-1", "/striped"]);
 }
 
 #[test]

@@ -201,8 +201,13 @@ impl ShardStateMachine {
     /// Continues from a copy that lacks durable records, after the other shards have taken those three
     /// steps for all of `fenced_shards`. This shard then never answers for an earlier transaction, and
     /// reuses no sequence number or session. Call it before any peer or client connects.
-    pub fn log_rollback(&mut self, replacement: Replacement, fenced_shards: ShardSet) {
+    ///
+    /// If `fenced_shards` has all shards, `first_sequence` counts from this copy's next number.
+    pub fn log_rollback(&mut self, mut replacement: Replacement, fenced_shards: ShardSet) {
         assert!(!self.is_serving(), "shard {} is already serving", self.context.id);
+        if fenced_shards.contains_all(self.context.membership.get_all_shards()) {
+            replacement.first_sequence += self.context.database.engine.get_next_id().sequence;
+        }
         let prepared = self.context.database.engine.iterate_prepared();
         for id in Vec::from_iter(prepared.map(|prepared| prepared.record.header.id)) {
             record_mark("prepared_transaction_rolled_back");

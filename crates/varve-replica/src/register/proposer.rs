@@ -75,6 +75,11 @@ impl Attempt {
     fn start_write_phase(&mut self, proposals: &Proposals) {
         self.previous_map = self.vote.map.clone();
         let mut map = ClusterMap::clone(&self.previous_map);
+        // Without a chosen map, the few votes are those of an interrupted first ballot.
+        if self.known_sequence > 0 && !map.has_half_of_voters(|it| self.informed_voters.contains(&it))
+        {
+            map.mark_entries_unconfirmed();
+        }
         proposals.iterate_changes().for_each(|change| map.apply_change(change));
         if self.previous_map.sequence == 0 {
             place_first_followers(&mut map);

@@ -70,7 +70,8 @@ fn administer_cluster(run: &mut Run, random: &mut Rng) {
 }
 
 /// Empties the disks of any servers but one, and starts those first. A group may lose records only
-/// if all its members are among them.
+/// if all its members are among them. If most voters are, each group with such a member must wait
+/// for a recovery.
 fn lose_disks(cluster: &mut Cluster, random: &mut Rng) {
     let map = cluster.get_map();
     cluster.crash_all();
@@ -86,21 +87,26 @@ fn lose_disks(cluster: &mut Cluster, random: &mut Rng) {
     let served_flags =
         Vec::from_iter(map.iterate_groups().map(|(group, _)| cluster.is_served(group)));
     cluster.run_for(HANDOVER_TIMEOUT);
+    let are_votes_lost = map.has_quorum(|voter| empty_servers.contains(&voter));
     for ((group, entry), was_served) in map.iterate_groups().zip(served_flags) {
         let is_lost = entry.members.iter().all(|member| empty_servers.contains(&member.server));
-        assert!(!(is_lost && was_served), "group {group} served without its records");
+        let needs_recovery =
+            is_lost || (are_votes_lost && empty_servers.iter().any(|it| entry.has_member(*it)));
+        assert!(!(needs_recovery && was_served), "group {group} served without a recovery");
         // A group that has recovered in time may now be returning to its preferred leader.
         if was_served && !cluster.is_served(group) {
             cluster.run_for(HANDOVER_TIMEOUT);
         }
         assert_eq!(
             cluster.is_served(group),
-            !is_lost,
+            !needs_recovery,
             "group {group}:\n{}",
             cluster.format_state()
         );
         if is_lost {
             cluster.world.oracle.accept_loss(group);
+        }
+        if needs_recovery {
             cluster.recover_group(group);
         }
     }

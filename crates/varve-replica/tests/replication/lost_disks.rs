@@ -3,6 +3,7 @@
 use varve_proto::MetadataServerId;
 use varve_replica::{GroupId, ReplicationRequest, ServerState};
 
+use crate::cluster::Cluster;
 use crate::scenarios::{GROUP, SECOND, get_targets, start_cluster, submit_request};
 
 #[test]
@@ -18,7 +19,49 @@ fn empty_majority_founds_no_map() {
     assert_eq!(cluster.get_replicator(MetadataServerId(0)).unwrap().get_map().sequence, 0);
     assert_eq!(cluster.get_map(), expected_map);
     cluster.start_all();
-    cluster.run_until("the intact copy serves", |it| it.is_served(GROUP));
+    recover_unconfirmed_group(&mut cluster, GROUP);
+}
+
+/// The oracle checks that the recovered copy has every durable record.
+#[track_caller]
+fn recover_unconfirmed_group(cluster: &mut Cluster, group: GroupId) {
+    cluster.run_for(30 * SECOND);
+    assert!(!cluster.is_served(group), "{}", cluster.format_state());
+    assert!(!cluster.recover_group(group).unwrap().is_complete);
+}
+
+#[test]
+fn outdated_sole_survivor_waits_for_a_recovery() {
+    let faults: [fn(&mut Cluster, MetadataServerId); 2] =
+        [Cluster::crash_server, Cluster::isolate_server];
+    for (inject_fault, rank) in faults.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut cluster = start_cluster(4);
+        let survivor = get_targets(&cluster)[rank];
+        let surviving_map = cluster.get_map();
+        inject_fault(&mut cluster, survivor);
+        cluster.run_for(5 * SECOND);
+        cluster.world.oracle.forget_maps_after(&surviving_map);
+        let others = cluster.list_servers().into_iter().filter(|it| *it != survivor);
+        others.for_each(|server| cluster.format_server(server));
+        cluster.world.network.unblock_all();
+        cluster.start_all();
+        cluster.run_for(30 * SECOND);
+        cluster.world.oracle.accept_loss(GROUP);
+        recover_unconfirmed_group(&mut cluster, GROUP);
+    }
+}
+
+#[test]
+fn group_with_all_its_members_intact_survives_the_loss_of_most_votes() {
+    let mut cluster = start_cluster(8);
+    let members = get_targets(&cluster);
+    let others = cluster.list_servers().into_iter().filter(|it| !members.contains(it));
+    others.for_each(|server| cluster.format_server(server));
+    let epoch = cluster.get_map().groups[0].epoch;
+    cluster.start_all();
+    cluster.run_until("a member has taken over", |it| {
+        it.get_map().groups[0].epoch > epoch && it.is_served(GROUP)
+    });
 }
 
 #[test]
@@ -32,7 +75,7 @@ fn first_voters_with_empty_disks_found_no_map() {
     cluster.run_for(30 * SECOND);
     assert_eq!(cluster.get_replicator(MetadataServerId(0)).unwrap().get_map().sequence, 0);
     cluster.start_all();
-    cluster.run_until("the intact copy serves", |it| it.is_served(GroupId(4)));
+    recover_unconfirmed_group(&mut cluster, GroupId(4));
 }
 
 #[test]
@@ -98,7 +141,7 @@ fn empty_voters_wait_for_the_server_that_has_the_latest_map() {
     cluster.run_for(30 * SECOND);
     assert_eq!(cluster.get_map(), expected_map);
     cluster.start_server(current);
-    cluster.run_until("the current copy serves", |it| it.is_served(GroupId(8)));
+    recover_unconfirmed_group(&mut cluster, GroupId(8));
 }
 
 #[test]

@@ -111,6 +111,11 @@ impl Oracle {
         self.get_history(group).accepts_loss = true;
     }
 
+    /// Accepts that no disk has a later map than `map`.
+    pub(crate) fn forget_maps_after(&mut self, map: &ClusterMap) {
+        self.maps.retain(|sequence, _| *sequence <= map.sequence);
+    }
+
     pub(crate) fn get_latest_map(&self) -> Option<&Arc<ClusterMap>> {
         self.maps.values().next_back()
     }
