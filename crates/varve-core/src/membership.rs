@@ -102,6 +102,8 @@ pub(crate) struct Membership {
     start_deadline: MonotonicTime,
     /// Peers for which a starting shard does not wait.
     absent: ShardSet,
+    /// A starting shard waits even for absent and unresponsive peers.
+    requires_all_peers: bool,
     next_usage_update: MonotonicTime,
     /// The time and the request count of the last rate sample.
     rate_sample: (MonotonicTime, u64),
@@ -126,6 +128,7 @@ impl Membership {
             total_bytes: 0,
             start_deadline: MonotonicTime::NEVER,
             absent: ShardSet::EMPTY,
+            requires_all_peers: false,
             next_usage_update: MonotonicTime::default(),
             rate_sample: Default::default(),
             slow_sample_count: 0,
@@ -226,6 +229,10 @@ impl Membership {
 
     pub(crate) fn set_absent_peers(&mut self, peers: ShardSet) {
         self.absent = peers - self.connected;
+    }
+
+    pub(crate) fn require_all_peers(&mut self) {
+        self.requires_all_peers = true;
     }
 
     pub(crate) fn connect_peer(&mut self, peer: ShardId, sequence_bound: u64, outbox: &mut Outbox) {
@@ -438,12 +445,11 @@ impl Membership {
         if self.is_serving() {
             return false;
         }
-        if now >= self.start_deadline
-            || (self.verified | self.absent | self.shard.into()).contains_all(self.all_shards)
-        {
+        let unverified = self.all_shards - self.verified - self.shard.into();
+        if now >= self.start_deadline || self.absent.contains_all(unverified) {
             self.start_deadline = MonotonicTime::NEVER;
         }
-        if self.start_deadline != MonotonicTime::NEVER || self.get_own_version(outbox).is_none() {
+        if self.start_deadline != MonotonicTime::NEVER || (self.requires_all_peers && !unverified.is_empty()) || self.get_own_version(outbox).is_none() {
             return false;
         }
         self.reachable.insert(self.shard);

@@ -308,6 +308,11 @@ impl ShardStateMachine {
         self.context.membership.set_absent_peers(peers);
     }
 
+    /// Makes the start wait until every peer has checked this shard's log.
+    pub fn require_all_peers(&mut self) {
+        self.context.membership.require_all_peers();
+    }
+
     /// Reports a new connection to `peer`, which replaces any earlier one. `peer` may be new.
     pub fn connect_peer(&mut self, peer: ShardId) {
         self.disconnect_peer(peer);

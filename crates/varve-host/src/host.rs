@@ -1,5 +1,6 @@
 //! The calls of a server's driver.
 
+mod copied_disk;
 mod recovery;
 mod storage;
 
@@ -63,6 +64,8 @@ pub struct Host {
     storage_monitor: StorageMonitor,
     shards: LedShards,
     empty_disk: EmptyDisk,
+    /// See [`Self::mark_disk_copied`].
+    is_disk_copied: bool,
     /// Each shard's leader, as the led shards know it, and the sequence number of that map.
     leaders: (u64, Arc<[MetadataServerId]>),
     /// The first call for each shard, if its next takeover here is a forced recovery.
@@ -99,6 +102,7 @@ impl Host {
             empty_stores: BTreeSet::new(),
             shards: LedShards::default(),
             empty_disk: EmptyDisk::default(),
+            is_disk_copied: false,
             leaders: (0, config.first_leaders.clone().into()),
             clients: ClientRouter::new(config.settings.client_queue_bytes),
             client_window: ClientWindow::new(config.settings.client_window_packet_count),
@@ -317,6 +321,7 @@ impl Host {
         };
         self.call_server(leadership, Box::new(call));
         self.send_leaders(leadership);
+        self.require_check_of_copy(leadership);
     }
 
     fn stop_leading(&mut self, shard: ShardId) {

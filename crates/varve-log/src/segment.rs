@@ -4,7 +4,8 @@ use crate::error::IoContext;
 use crate::{LogError, LogHeader, Storage};
 
 const HEADER_FILE_NAME: &str = "header";
-const SEGMENT_PREFIX: &str = "segment-";
+/// Starts the name of each segment file.
+pub const SEGMENT_PREFIX: &str = "segment-";
 /// Bytes per write while a segment is pre-written. Each is synced by itself, so that a commit on
 /// the same disk never queues behind a whole segment.
 const PREPARATION_CHUNK_BYTES: usize = 1 << 20;

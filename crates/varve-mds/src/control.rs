@@ -19,6 +19,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
+use varve_host::Host;
 use varve_log::server_directory::count_free_bytes;
 use varve_net::{
     DescriptorClass, Purpose, Role, ServerIdentity, ServerTable, StartedHandshake,
@@ -34,6 +35,7 @@ use self::store_probe::probe_store_volume;
 use crate::directory::{ClosureMarker, ServerDirectory, get_server_address};
 use crate::event_loop::TlsSocket;
 use crate::inbox::{Event, Inbox};
+use crate::log_fingerprint::record_fingerprint;
 use crate::metrics::Metrics;
 use crate::server::ServerOptions;
 use crate::store::Database;
@@ -130,6 +132,17 @@ impl ControlThreads {
         move || control.list_absent_peers(timeout)
     }
 
+    /// Records the fingerprint of a copied log, once the peers have confirmed that it is current.
+    pub(crate) fn record_confirmed_fingerprint(&self, directory: PathBuf) {
+        let control = self.control.clone();
+        self.control.handshake_runtime.spawn(async move {
+            while !control.call_host(Host::try_confirm_disk).await? {
+                tokio::time::sleep(DISK_SPACE_INTERVAL).await;
+            }
+            anyhow::Ok(tokio::task::spawn_blocking(move || record_fingerprint(&directory)).await?)
+        });
+    }
+
     pub(crate) fn set_database(&self, database: &Arc<Database>) {
         self.control.database.get_or_init(|| Arc::downgrade(database));
     }
@@ -193,12 +206,8 @@ impl Control {
     /// Fails if this server would answer as the only copy of its shard.
     async fn check_replication(&self) -> Result<()> {
         if self.servers.get_file_config().replica_count == 1 {
-            let (sender, is_active) = tokio::sync::oneshot::channel();
-            self.inbox.push_event(Event::CallHost(Box::new(move |host| {
-                let _ = sender.send(host.get_replicator().is_active());
-            })));
             anyhow::ensure!(
-                is_active.await?,
+                self.call_host(|host| host.get_replicator().is_active()).await?,
                 "the client's cluster file has replicas, but this server's disk and cluster file have none"
             );
         }

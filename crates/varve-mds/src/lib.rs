@@ -25,6 +25,7 @@ mod event_loop;
 mod hold_term;
 mod inbox;
 mod lease_term;
+mod log_fingerprint;
 mod log_thread;
 mod metrics;
 mod panics;

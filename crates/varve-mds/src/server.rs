@@ -16,6 +16,7 @@ use crate::event_loop::EventLoop;
 use crate::hold_term::adopt_hold_term;
 use crate::inbox::{Event, Inbox};
 use crate::lease_term::adopt_lease_term;
+use crate::log_fingerprint::{detect_copied_log, record_fingerprint};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
 use crate::recovery::{open_log, read_replica_count};
@@ -130,6 +131,7 @@ fn join_thread(thread: JoinHandle<Result<()>>) -> Result<()> {
 fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> Result<()> {
     get_server_address(&options.config, options.server)?;
     let mut directory = ServerDirectory::open(&options.config, options.server, &options.directory)?;
+    let is_log_copied = detect_copied_log(&options.directory)?;
     adopt_lease_term(&options.directory, options.settings.lease_term)?;
     let poll = mio::Poll::new()?;
     let inbox = Arc::new(Inbox::new(&poll)?);
@@ -171,7 +173,13 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
             ..options.settings.clone()
         },
     };
-    let host = Host::new(config, restored, read_monotonic_time()).with_context(describe_failure)?;
+    let mut host = Host::new(config, restored, read_monotonic_time()).with_context(describe_failure)?;
+    if is_log_copied {
+        host.mark_disk_copied();
+        control.record_confirmed_fingerprint(options.directory.clone());
+    } else {
+        record_fingerprint(&options.directory);
+    }
     let log = LogThread::start(log, log_start, inbox.clone(), metrics.clone())?;
     let prepare_shard = create_shard_hook(options, &control, inbox.clone());
     let worker = Worker::new(database, inbox.clone(), metrics.clone(), prepare_shard);

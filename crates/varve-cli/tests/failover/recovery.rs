@@ -1,7 +1,7 @@
 //! `varve recover`: silent members, and rejected, damaged or old copies.
 
 use varve_cluster::testing::{TestCluster, expect_intermittent_failure, wait_until};
-use varve_cluster::{ClusterSpecification, Redundancy, Signal};
+use varve_cluster::{ClusterSpecification, LocalCluster, Redundancy, Signal};
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use crate::damaged_stores::{assert_files_exist, create_files, find_table, flip_bit, is_healthy};
@@ -142,6 +142,12 @@ fn old_copy_with_followers_on_new_disks_is_recovered() {
     cluster.run_successfully(["touch", "/directory/file"]);
 }
 
+/// Without the fingerprint, the copied files count as the original ones, as those of a snapshot do.
+fn restore_volume_snapshot(cluster: &LocalCluster, server: MetadataServerId) -> anyhow::Result<()> {
+    cluster.restore_disk(server)?;
+    Ok(std::fs::remove_file(cluster.get_server_directory(server).join("log-fingerprint"))?)
+}
+
 #[test]
 fn old_disk_does_not_stop_a_server_that_was_replaced_since() {
     let cluster = TestCluster::start(PROGRAM, 3, 0);
@@ -159,7 +165,7 @@ fn old_disk_does_not_stop_a_server_that_was_replaced_since() {
     cluster.start_server(replaced).unwrap();
     cluster.run_successfully(["mkdir", "--stripe-count=-1", "/later"]);
     cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
-    cluster.restore_disk(old).unwrap();
+    restore_volume_snapshot(&cluster, old).unwrap();
     cluster.start_server(old).unwrap();
     cluster.start_server(replaced).unwrap();
     wait_until("a server has exited", || {
@@ -181,7 +187,7 @@ fn disk_and_cluster_file_from_before_the_replicas_serve_no_client_that_knows_of_
     cluster.run_successfully(["touch", "/directory/file"]);
     let config = std::fs::read(cluster.get_config_path()).unwrap();
     cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
-    cluster.restore_disk(server).unwrap();
+    restore_volume_snapshot(&cluster, server).unwrap();
     std::fs::write(cluster.get_config_path(), old_config).unwrap();
     cluster.start_server(server).unwrap();
     std::fs::write(cluster.get_config_path(), config).unwrap();
@@ -220,19 +226,48 @@ fn outdated_sole_survivor_does_not_take_over_by_itself() {
     cluster.run_successfully(["mkdir", "--stripe-count=-1", "/striped"]);
 }
 
+/// Server 0 of 3 returns to an earlier copy of its directory with `restore_disk`.
+/// Only server 1 has seen its later state, and is down. Fails if server 0 answers from the copy.
+fn start_only_copy_on_an_old_disk(restore_disk: fn(&LocalCluster, MetadataServerId) -> anyhow::Result<()>) -> anyhow::Result<TestCluster> {
+    let cluster = TestCluster::start(PROGRAM, 3, 0);
+    let [server, informed, uninformed] = [0, 1, 2].map(MetadataServerId);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    cluster.kill_server(uninformed).unwrap();
+    cluster.save_disk(server).unwrap();
+    cluster.start_server(server).unwrap();
+    cluster.run_successfully(["touch", "/directory/file"]);
+    cluster.run_successfully(["mkdir", "--servers", "0,1", "/directory/striped"]);
+    cluster.kill_server(informed).unwrap();
+    restore_disk(&cluster, server).unwrap();
+    cluster.start_server(uninformed).unwrap();
+    cluster.launch_server(server.into()).unwrap();
+    let output = cluster.run_command(["stat", "--timeout", "3", "/directory/file"]);
+    anyhow::ensure!(output.exit_code == Some(75), "{}", output.stderr);
+    Ok(cluster)
+}
+
 #[test]
 fn only_copy_on_an_old_disk_does_not_serve_while_its_peers_are_down() {
-    expect_intermittent_failure("shards-21", || {
-        let (cluster, server) = (TestCluster::start(PROGRAM, 2, 0), MetadataServerId(0));
-        cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
-        cluster.save_disk(server).unwrap();
-        cluster.start_server(server).unwrap();
-        cluster.run_successfully(["touch", "/directory/file"]);
-        cluster.kill_server(MetadataServerId(1)).unwrap();
-        cluster.restore_disk(server).unwrap();
-        cluster.start_server(server).unwrap();
-        let errors = cluster.run_command(["stat", "--timeout", "5", "/directory/file"]).stderr;
-        anyhow::ensure!(!errors.contains("ENOENT"), "{errors}");
-        Ok(())
-    });
+    let cluster = start_only_copy_on_an_old_disk(LocalCluster::restore_disk).unwrap();
+    cluster.start_server(MetadataServerId(1)).unwrap();
+    wait_until("the old disk is refused", || cluster.get_pid(MetadataServerId(0)).is_none());
+}
+
+#[test]
+fn only_copy_on_a_snapshot_of_its_volume_does_not_serve_while_its_peers_are_down() {
+    expect_intermittent_failure("shards-21", || start_only_copy_on_an_old_disk(restore_volume_snapshot).map(drop));
+}
+
+#[test]
+fn moved_directory_needs_all_peers_only_at_its_first_start() {
+    let (cluster, server) = (TestCluster::start(PROGRAM, 2, 0), MetadataServerId(0));
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    let path = cluster.get_server_directory(server).join("log-fingerprint");
+    let old_fingerprint = std::fs::read(&path).unwrap();
+    cluster.save_disk(server).and_then(|()| cluster.restore_disk(server)).unwrap();
+    cluster.start_server(server).unwrap();
+    wait_until("the copy is confirmed", || std::fs::read(&path).unwrap() != old_fingerprint);
+    cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
+    cluster.start_server(server).unwrap();
+    cluster.run_successfully(["touch", "/directory/file"]);
 }

@@ -32,7 +32,7 @@ impl Control {
         }
     }
 
-    async fn call_host<T: Send + 'static>(
+    pub(super) async fn call_host<T: Send + 'static>(
         &self,
         call: impl FnOnce(&mut Host) -> T + Send + 'static,
     ) -> Result<T> {

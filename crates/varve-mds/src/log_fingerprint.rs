@@ -1,0 +1,118 @@
+//! Detects that the update log's files are copies, such as a restored backup.
+//!
+//! A copied file has another inode or birth time. One that was restored in place with its
+//! modification time has a later change time, which the server's own writes never cause.
+//! A snapshot of the whole volume preserves all of these.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use varve_log::server_directory::replace_file;
+use varve_proto::codec::{decode_value, encode_value};
+
+use crate::directory::get_log_directory;
+
+const FILE_NAME: &str = "log-fingerprint";
+
+#[derive(Serialize, Deserialize)]
+struct FileFingerprint {
+    inode: u64,
+    birth_time: Option<SystemTime>,
+    /// `None` if it equals the modification time.
+    change_time: Option<(i64, i64)>,
+}
+
+/// By the name of the segment.
+type LogFingerprint = BTreeMap<String, FileFingerprint>;
+
+fn compute_fingerprint(directory: &Path) -> std::io::Result<LogFingerprint> {
+    let mut fingerprint = LogFingerprint::new();
+    for entry in get_log_directory(directory).read_dir()? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with(varve_log::SEGMENT_PREFIX) {
+            let metadata = entry.metadata()?;
+            let modification_time = (metadata.mtime(), metadata.mtime_nsec());
+            let change_time = Some((metadata.ctime(), metadata.ctime_nsec()));
+            let file = FileFingerprint {
+                inode: metadata.ino(),
+                birth_time: metadata.created().ok(),
+                change_time: change_time.filter(|time| *time != modification_time),
+            };
+            fingerprint.insert(name, file);
+        }
+    }
+    Ok(fingerprint)
+}
+
+/// Returns whether the log of the server's `directory` was copied since [`record_fingerprint`].
+pub(crate) fn detect_copied_log(directory: &Path) -> Result<bool> {
+    let path = directory.join(FILE_NAME);
+    let recorded: Option<LogFingerprint> = match std::fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        result => result.ok().and_then(|bytes| decode_value(&bytes).ok()),
+    };
+    let current = compute_fingerprint(directory).context("cannot stat the log's segments")?;
+    let is_original = recorded.is_some_and(|recorded| {
+        current.iter().all(|(name, file)| {
+            let known = recorded.get(name);
+            known.is_none_or(|it| (it.inode, it.birth_time) == (file.inode, file.birth_time))
+                && [None, known.and_then(|it| it.change_time)].contains(&file.change_time)
+        })
+    });
+    if !is_original {
+        tracing::warn!(
+            "the update log is a copy, so a shard without another replica waits until all shards \
+             have checked it. If they cannot, and the copy is current, delete {path:?} and restart"
+        );
+    }
+    Ok(!is_original)
+}
+
+/// Makes the present files the original ones. A full disk must not stop the server.
+pub(crate) fn record_fingerprint(directory: &Path) {
+    let result = compute_fingerprint(directory)
+        .and_then(|fingerprint| replace_file(directory, FILE_NAME, &encode_value(&fingerprint)));
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot record the fingerprint of the update log");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+
+    use super::*;
+
+    #[test]
+    fn restored_segment_is_detected_and_written_one_is_not() {
+        let replace_segment = |path: &Path| {
+            fs::copy(path, path.with_extension("new")).unwrap();
+            fs::rename(path.with_extension("new"), path).unwrap();
+        };
+        let restore_time = |path: &Path| {
+            File::create(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        };
+        let cases: [(fn(&Path), _); 3] =
+            [(replace_segment, 0), (restore_time, 0), (restore_time, 1)];
+        for (restore_segment, index) in cases {
+            let directory = tempfile::tempdir().unwrap();
+            let (directory, log_directory) = (directory.path(), get_log_directory(directory.path()));
+            let paths = ["segment-0", "segment-1"].map(|name| log_directory.join(name));
+            fs::create_dir(&log_directory).unwrap();
+            fs::write(&paths[0], "old").unwrap();
+            record_fingerprint(directory);
+            paths.iter().for_each(|path| fs::write(path, "new").unwrap());
+            assert!(!detect_copied_log(directory).unwrap());
+            restore_segment(&paths[index]);
+            assert!(detect_copied_log(directory).unwrap());
+            record_fingerprint(directory);
+            assert!(!detect_copied_log(directory).unwrap());
+        }
+    }
+}
