@@ -53,6 +53,12 @@ impl Context {
         self.iterate_members(shard).any(|member| member != self.config.server)
     }
 
+    /// Returns whether this server is the sole member of some shard.
+    pub(crate) fn has_only_copy(&self) -> bool {
+        let mut entries = self.logs.replicator.get_map().groups.iter();
+        entries.any(|entry| entry.members.len() == 1 && entry.leader == self.config.server)
+    }
+
     pub(crate) fn iterate_members(&self, shard: ShardId) -> impl Iterator<Item = MetadataServerId> {
         self.find_entry(shard).into_iter().flat_map(|entry| &entry.members).map(|it| it.server)
     }

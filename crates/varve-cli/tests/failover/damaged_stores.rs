@@ -278,6 +278,20 @@ fn damage_log_record(cluster: &TestCluster, server: MetadataServerId, text: &[u8
 }
 
 #[test]
+fn damage_to_the_last_acknowledged_record_of_an_only_copy_is_reported() {
+    let (cluster, server) = (TestCluster::start(PROGRAM, 1, 0), MetadataServerId(0));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    // The client outlives the server, because the end of its session would be a later record.
+    let client = varve_client::Client::from_cluster_file(cluster.get_config_path()).unwrap();
+    runtime.block_on(client.create("/damaged-record", 0o644)).unwrap();
+    cluster.kill_server(server).unwrap();
+    damage_log_record(&cluster, server, b"damaged-record");
+    let error = format!("{:#}", cluster.start_server(server).unwrap_err());
+    assert!(error.contains("the log is damaged"), "{error}");
+}
+
+#[test]
 fn unread_damage_in_the_log_does_not_outlast_the_other_copies() {
     let cluster = start_cluster(4);
     wait_for_redundancy(&cluster, "all copies exist", is_healthy);

@@ -144,7 +144,14 @@ impl Host {
 
     /// Reports that the physical log is durable through `position`.
     /// `sync_duration` is the time that the batch took on the disk, without any wait for the driver.
-    pub fn handle_log_durable(&mut self, position: LogPosition, sync_duration: Duration) {
+    pub fn handle_log_durable(&mut self, mut position: LogPosition, sync_duration: Duration) {
+        // A start cuts off a damaged last batch, so an only copy counts records once another follows.
+        if let Some(batch_start) = self.context.logs.physical.get_taken_records_position()
+            && self.context.has_only_copy()
+        {
+            position = batch_start;
+            self.context.logs.physical.confirm_last_batch();
+        }
         self.context.logs.handle_log_durable(position, sync_duration);
         self.stores.obsolete_stores.set_durable_position(position);
         self.apply_effects();
