@@ -449,7 +449,10 @@ impl Membership {
         if now >= self.start_deadline || self.absent.contains_all(unverified) {
             self.start_deadline = MonotonicTime::NEVER;
         }
-        if self.start_deadline != MonotonicTime::NEVER || (self.requires_all_peers && !unverified.is_empty()) || self.get_own_version(outbox).is_none() {
+        if self.start_deadline != MonotonicTime::NEVER
+            || (self.requires_all_peers && !unverified.is_empty())
+            || self.get_own_version(outbox).is_none()
+        {
             return false;
         }
         self.reachable.insert(self.shard);

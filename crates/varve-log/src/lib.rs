@@ -38,7 +38,9 @@ pub use error::LogError;
 pub use format::{LOG_VERSION, LogHeader, compute_checksum};
 pub use reader::{Batch, LogReader};
 pub use repair::{erase_unreadable_blocks, restore_log_header};
-pub use segment::{SEGMENT_PREFIX, Segment, SegmentPlan, format_log, read_log_header, write_log_header};
+pub use segment::{
+    SEGMENT_PREFIX, Segment, SegmentPlan, format_log, read_log_header, write_log_header,
+};
 #[cfg(feature = "test-support")]
 pub use simulated::SimulatedStorage;
 pub use start::LogStart;

@@ -102,7 +102,8 @@ mod tests {
             [(replace_segment, 0), (restore_time, 0), (restore_time, 1)];
         for (restore_segment, index) in cases {
             let directory = tempfile::tempdir().unwrap();
-            let (directory, log_directory) = (directory.path(), get_log_directory(directory.path()));
+            let (directory, log_directory) =
+                (directory.path(), get_log_directory(directory.path()));
             let paths = ["segment-0", "segment-1"].map(|name| log_directory.join(name));
             fs::create_dir(&log_directory).unwrap();
             fs::write(&paths[0], "old").unwrap();

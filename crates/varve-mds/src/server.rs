@@ -173,7 +173,8 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
             ..options.settings.clone()
         },
     };
-    let mut host = Host::new(config, restored, read_monotonic_time()).with_context(describe_failure)?;
+    let mut host =
+        Host::new(config, restored, read_monotonic_time()).with_context(describe_failure)?;
     if is_log_copied {
         host.mark_disk_copied();
         control.record_confirmed_fingerprint(options.directory.clone());

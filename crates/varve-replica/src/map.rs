@@ -270,7 +270,10 @@ impl ClusterMap {
     }
 
     /// Returns whether the servers for which `is_included` holds meet every majority of the voters.
-    pub(crate) fn has_half_of_voters(&self, is_included: impl Fn(MetadataServerId) -> bool) -> bool {
+    pub(crate) fn has_half_of_voters(
+        &self,
+        is_included: impl Fn(MetadataServerId) -> bool,
+    ) -> bool {
         2 * self.voters.iter().filter(|voter| is_included(**voter)).count() >= self.voters.len()
     }
 

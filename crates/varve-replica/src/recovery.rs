@@ -23,7 +23,8 @@ impl GroupEntry {
         statuses: impl Iterator<Item = &'a ReplicationStatus>,
     ) -> Option<RecoverySource> {
         let statuses = Vec::from_iter(statuses);
-        let is_outdated = self.is_unconfirmed() || statuses.iter().any(|it| it.storage.outdated_groups.contains(&group));
+        let is_outdated = self.is_unconfirmed()
+            || statuses.iter().any(|it| it.storage.outdated_groups.contains(&group));
         let copies = Vec::from_iter(statuses.iter().filter_map(|status| {
             let server = status.server;
             let replica = status.replicas.iter().find(|replica| replica.group == group)?;

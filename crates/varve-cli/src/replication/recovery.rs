@@ -380,6 +380,8 @@ async fn send_rollback(
     let mut connection =
         AdminConnection::connect_server(&operator.config, &operator.credentials, recovery.server)
             .await?;
-    connection.send_request(&AdminRequest::PrepareRollback(recovery.shard, rollback.into())).await?;
+    connection
+        .send_request(&AdminRequest::PrepareRollback(recovery.shard, rollback.into()))
+        .await?;
     Ok(())
 }

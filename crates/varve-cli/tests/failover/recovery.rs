@@ -228,7 +228,9 @@ fn outdated_sole_survivor_does_not_take_over_by_itself() {
 
 /// Server 0 of 3 returns to an earlier copy of its directory with `restore_disk`.
 /// Only server 1 has seen its later state, and is down. Fails if server 0 answers from the copy.
-fn start_only_copy_on_an_old_disk(restore_disk: fn(&LocalCluster, MetadataServerId) -> anyhow::Result<()>) -> anyhow::Result<TestCluster> {
+fn start_only_copy_on_an_old_disk(
+    restore_disk: fn(&LocalCluster, MetadataServerId) -> anyhow::Result<()>,
+) -> anyhow::Result<TestCluster> {
     let cluster = TestCluster::start(PROGRAM, 3, 0);
     let [server, informed, uninformed] = [0, 1, 2].map(MetadataServerId);
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
@@ -255,7 +257,9 @@ fn only_copy_on_an_old_disk_does_not_serve_while_its_peers_are_down() {
 
 #[test]
 fn only_copy_on_a_snapshot_of_its_volume_does_not_serve_while_its_peers_are_down() {
-    expect_intermittent_failure("shards-21", || start_only_copy_on_an_old_disk(restore_volume_snapshot).map(drop));
+    expect_intermittent_failure("shards-21", || {
+        start_only_copy_on_an_old_disk(restore_volume_snapshot).map(drop)
+    });
 }
 
 #[test]

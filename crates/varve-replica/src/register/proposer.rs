@@ -76,7 +76,8 @@ impl Attempt {
         self.previous_map = self.vote.map.clone();
         let mut map = ClusterMap::clone(&self.previous_map);
         // Without a chosen map, the few votes are those of an interrupted first ballot.
-        if self.known_sequence > 0 && !map.has_half_of_voters(|it| self.informed_voters.contains(&it))
+        if self.known_sequence > 0
+            && !map.has_half_of_voters(|it| self.informed_voters.contains(&it))
         {
             map.mark_entries_unconfirmed();
         }
