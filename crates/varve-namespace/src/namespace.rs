@@ -59,8 +59,8 @@ pub struct Namespace {
     pub(crate) file_usage: FileUsage,
     pub(crate) file_locks: FileLockTable,
     pub(crate) truncation_deferrals: TruncationDeferrals,
-    /// The fewest failure domains of a new stripe that has two copies in one of them. The repair
-    /// worker resets it.
+    /// The fewest failure domains of a new stripe that has two copies in one of them, or 0 if
+    /// one has a copy on a draining server. The repair worker resets it.
     pub min_domain_count: Option<usize>,
     /// Those that the repair worker cannot use.
     pub down_data_servers: Vec<DataServerId>,

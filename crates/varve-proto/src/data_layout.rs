@@ -236,6 +236,7 @@ mod tests {
 
     fn create_proposal(servers: &[u16]) -> LayoutProposal {
         let propose_server = |&index| crate::ProposedServer {
+            is_draining: false,
             server: DataServerId(index),
             incarnation: 1,
             domain_index: 0,

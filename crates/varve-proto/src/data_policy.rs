@@ -65,6 +65,8 @@ pub struct ProposedServer {
     pub incarnation: u32,
     /// Equal for the servers of one proposal that share a failure domain.
     pub domain_index: u8,
+    /// It gets only a copy that a stripe would otherwise lack.
+    pub is_draining: bool,
 }
 
 /// The data servers that a client has chosen for a file. Only the home knows the file's
@@ -111,6 +113,11 @@ impl LayoutProposal {
         let mut servers = SmallVec::<[_; MAX_DATA_STRIPE_COUNT]>::from_slice(&self.servers);
         servers.rotate_left(primary_index);
         let copy_count = servers.len().min(copy_count.into());
+        while servers.len() > copy_count
+            && let Some(index) = servers.iter().rposition(|server| server.is_draining)
+        {
+            servers.remove(index);
+        }
         for chosen_count in 1..copy_count {
             let (chosen, unused) = servers.split_at_mut(chosen_count);
             let has_new_domain = |candidate: &ProposedServer| {

@@ -111,11 +111,13 @@ impl DataSettings {
     /// Returns whether `proposal` follows these settings, or later ones.
     pub fn allows_layout(&self, proposal: &LayoutProposal) -> bool {
         let servers = || proposal.servers.iter().map(|it| it.server);
-        let draining_count = servers().filter(|server| self.is_draining(*server)).count();
+        let draining_servers = || proposal.servers.iter().filter(|it| self.is_draining(it.server));
+        let draining_count = draining_servers().count();
         let (server_count, copy_count) = (proposal.servers.len(), proposal.default_copy_count);
         // A draining server only adds a copy that the file would otherwise lack.
-        let needs_draining_servers =
-            draining_count < server_count && server_count <= copy_count.into();
+        let needs_draining_servers = draining_count < server_count
+            && server_count <= copy_count.into()
+            && draining_servers().all(|it| it.is_draining);
         proposal.is_empty()
             || (self.copy_count.value.is_none_or(|count| count == copy_count)
                 && !servers().any(|server| self.is_removed(server))

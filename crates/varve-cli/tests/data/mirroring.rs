@@ -2,6 +2,7 @@
 
 mod administration;
 mod checks;
+mod failed_moves;
 mod faults;
 mod load;
 mod redundancy;

@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -50,7 +51,7 @@ pub trait ShardAccess {
     fn publish_down_servers(&self, servers: Vec<DataServerId>);
     fn read_hold_clock(&self) -> impl Future<Output = io::Result<HoldClock>>;
     /// Returns the fewest failure domains of a stripe that has got two copies in one of them since
-    /// the last call.
+    /// the last call, or 0 if one has got a copy on a draining server.
     fn take_min_domain_count(&self) -> impl Future<Output = io::Result<Option<usize>>>;
     /// Reads up to `max_count` inodes of the store, from `start` on.
     fn scan_files(&self, start: InodeId, max_count: usize) -> io::Result<FilePage>;
@@ -87,6 +88,8 @@ struct Worker<'a> {
     count_requests: Notify,
     /// The files whose bytes a task is copying.
     busy_inodes: Mutex<BTreeSet<InodeId>>,
+    /// Since the latest scan began, a file has left the queue with a copy that must still move.
+    has_failed_move: AtomicBool,
 }
 
 #[derive(Default)]
@@ -119,6 +122,7 @@ pub async fn run_repair_worker(
         counts: Mutex::default(),
         count_requests: Notify::new(),
         busy_inodes: Mutex::default(),
+        has_failed_move: AtomicBool::new(false),
     };
     tokio::select! {
         biased;
@@ -141,9 +145,11 @@ impl Worker<'_> {
 
     fn get_status(&self, scan: ScanCounts) -> DataRepairStatus {
         let Counts { queue, repaired_file_count, copied_bytes, .. } = *self.counts.lock();
+        let queued_move_count =
+            if queue.has_transfers() { queue.moving_file_count } else { scan.queued_move_count };
         DataRepairStatus {
             degraded_file_count: queue.degraded_file_count + scan.degraded_file_count,
-            moving_file_count: queue.moving_file_count + scan.moving_file_count,
+            moving_file_count: queued_move_count + scan.moving_file_count,
             repaired_file_count,
             copied_bytes,
             scanned_server_digest: scan.server_digest,

@@ -61,7 +61,8 @@ pub(super) fn propose_layout(
         let (server, status) = &servers[index];
         let first_index = servers.iter().position(|(_, it)| it.shares_failure_domain(status));
         let domain_index = first_index.unwrap_or(index) as u8;
-        ProposedServer { server: *server, incarnation: status.incarnation, domain_index }
+        let DataServerStatus { incarnation, is_draining, .. } = *status;
+        ProposedServer { server: *server, incarnation, domain_index, is_draining }
     };
     LayoutProposal {
         servers: (0..server_count).map(propose_server).collect(),

@@ -74,12 +74,16 @@ impl Namespace {
         }
     }
 
-    /// Tells the repair worker if stripes of `copy_count` copies from `proposal` share a domain.
+    /// Tells the repair worker if stripes of `copy_count` copies from `proposal` share a domain,
+    /// or may use a draining server.
     pub(super) fn record_domain_count(&mut self, proposal: &LayoutProposal, copy_count: u8) {
         let domains = proposal.servers.iter().map(|server| server.domain_index);
         let is_first =
             |(index, domain): &(usize, u8)| !domains.clone().take(*index).any(|it| it == *domain);
-        let count = domains.clone().enumerate().filter(is_first).count();
+        let count = match proposal.servers.iter().any(|server| server.is_draining) {
+            true => 0,
+            false => domains.clone().enumerate().filter(is_first).count(),
+        };
         if count < proposal.servers.len().min(copy_count.into()) {
             self.min_domain_count = Some(self.min_domain_count.map_or(count, |it| it.min(count)));
         }

@@ -30,6 +30,7 @@ impl Fixture {
             server: DataServerId(100 + u16::from(index)),
             incarnation: u32::MAX - u32::from(index),
             domain_index: index % 2,
+            is_draining: false,
         };
         let layout = LayoutProposal {
             servers: (0..8).map(propose_server).collect(),

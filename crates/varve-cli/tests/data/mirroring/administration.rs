@@ -229,6 +229,7 @@ async fn create_with_layout(client: &Client, servers: &[u16], copy_count: u8) ->
         server: DataServerId(index),
         incarnation: 0,
         domain_index: index as u8,
+        is_draining: false,
     };
     let servers = servers.iter().map(propose_server).collect();
     let layout = LayoutProposal { servers, default_copy_count: copy_count, settings_version: 0 };

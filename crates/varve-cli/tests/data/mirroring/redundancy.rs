@@ -1,18 +1,22 @@
 //! Copies that are listed but give no protection, and removed copies that are still needed.
 
-use varve_client::{Client, ClientOptions, Connector, OpenOptions};
+use varve_client::{Client, OpenOptions};
 use varve_proto::DataState;
 
 use super::*;
 use crate::loop_disk::{LoopDisk, has_loop_devices};
 
-async fn read_data_state(client: &Client, path: &str) -> DataState {
+pub(super) async fn read_data_state(client: &Client, path: &str) -> DataState {
     let inode = client.stat(path).await.unwrap().node.get_inode();
     client.get_file_state(inode, 0).await.unwrap().data.unwrap()
 }
 
 /// Waits until the servers of each stripe of `path` satisfy `is_expected`.
-async fn wait_for_servers(client: &Client, path: &str, is_expected: impl Fn(&[u16]) -> bool) {
+pub(super) async fn wait_for_servers(
+    client: &Client,
+    path: &str,
+    is_expected: impl Fn(&[u16]) -> bool,
+) {
     let has_expected_servers = async || {
         read_data_state(client, path).await.layout.stripes.iter().all(|stripe| {
             let servers = stripe.list_in_sync_copies().map(|copy| copy.server.0);
@@ -23,7 +27,7 @@ async fn wait_for_servers(client: &Client, path: &str, is_expected: impl Fn(&[u1
 }
 
 /// Servers 0 and 1 are in one rack, and 2 and 3 in another.
-fn start_two_racks() -> TestCluster {
+pub(super) fn create_two_racks() -> TestCluster {
     let cluster = create_cluster(4);
     let mut config = cluster.load_config().unwrap();
     config.data_replica_count = 2;
@@ -32,11 +36,16 @@ fn start_two_racks() -> TestCluster {
         entry.failure_domain = Some(format!("rack-{}", index / 2));
     }
     config.save_file(&cluster.get_config_path()).unwrap();
+    cluster
+}
+
+fn start_two_racks() -> TestCluster {
+    let cluster = create_two_racks();
     cluster.start_all().unwrap();
     cluster
 }
 
-fn spans_both_racks(servers: &[u16]) -> bool {
+pub(super) fn spans_both_racks(servers: &[u16]) -> bool {
     servers.iter().any(|server| *server < 2) && servers.iter().any(|server| *server >= 2)
 }
 
@@ -57,12 +66,7 @@ async fn copies_move_to_a_failure_domain_that_returns() {
 async fn copies_move_to_a_failure_domain_that_only_their_writer_could_not_reach() {
     let cluster = start_two_racks();
     wait_for_repair(&cluster).await;
-    let mut config = cluster.load_config().unwrap();
-    for index in [2, 3] {
-        config.data_servers[index].address = format!("127.0.0.1:{}", cluster.get_spare_port(0));
-    }
-    config.file_path = None;
-    let writer = Connector::new(config).unwrap().create_client(ClientOptions::default());
+    let writer = super::failed_moves::create_partitioned_client(&cluster, &[2, 3]);
     write_file(&writer, "/file", &generate_bytes(1, 3 * MIB)).await.unwrap();
     wait_for_servers(&create_client(&cluster), "/file", spans_both_racks).await;
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -31,8 +32,17 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
 pub(super) struct ScanCounts {
     pub(super) degraded_file_count: u64,
     pub(super) moving_file_count: u64,
+    /// Files that it left to the queue with a copy on a draining server. A file also leaves the queue
+    /// if its move fails, so only another scan shows that these have moved.
+    pub(super) queued_move_count: u64,
     pub(super) server_digest: u32,
     pub(super) max_copy_count: Option<(u8, InodeId)>,
+}
+
+impl ScanCounts {
+    fn is_settled(&self) -> bool {
+        self.degraded_file_count + self.moving_file_count + self.queued_move_count == 0
+    }
 }
 
 /// Calls `visit_page` with all files of the shard that have a data state.
@@ -55,8 +65,10 @@ pub(super) async fn visit_files(
 /// Scans all inodes at the start, and after each change of a data server or of the settings.
 pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> Infallible {
     let (mut retry_delay, mut is_repetition) = (MIN_RETRY_DELAY, false);
+    let mut previous_move_count = u64::MAX;
     loop {
         let servers = worker.get_servers();
+        worker.has_failed_move.store(false, Relaxed);
         // The scan finds the layouts from before these settings, and the shard refuses later ones.
         shard.publish_settings(servers.settings.clone());
         shard.publish_down_servers(servers.list_down_servers());
@@ -81,18 +93,25 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
         let may_miss_files = !is_repetition
             && (servers.settings.get_version() > 0
                 || servers.list_conditions().any(|it| it != Condition::Up));
-        let delay = if !is_complete || counts.degraded_file_count + counts.moving_file_count > 0 {
+        let delay = if !is_complete || !counts.is_settled() {
             retry_delay
         } else if may_miss_files {
             worker.service.get_hold_term()
         } else {
             Duration::MAX
         };
-        let has_changed = || worker.get_servers().has_changed_since(&servers);
+        let has_changed = || {
+            let current = worker.get_servers();
+            current.has_changed_since(&servers)
+                || (!counts.is_settled() && current.has_gained_space_since(&servers))
+        };
+        // Moves that all fail again are repeated only after `retry_delay`.
+        let are_moves_progressing = (1..previous_move_count).contains(&counts.queued_move_count);
         let has_misplaced_file = tokio::select! {
             biased;
             () = worker.wait_until(delay, has_changed) => false,
-            () = wait_for_misplaced_file(worker, shard) => true,
+            () = wait_for_transfers(worker), if are_moves_progressing => false,
+            () = wait_for_misplaced_file(worker, shard, counts.is_settled()) => true,
         };
         if has_misplaced_file {
             // The counts omit that file until the next scan has ended.
@@ -100,19 +119,28 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
             worker.count_requests.notify_one();
         }
         is_repetition = !has_changed() && !has_misplaced_file;
+        previous_move_count = if is_repetition { counts.queued_move_count } else { u64::MAX };
         retry_delay =
             if is_repetition { MAX_RETRY_DELAY.min(2 * retry_delay) } else { MIN_RETRY_DELAY };
     }
 }
 
-/// Returns once a client has put two copies in one failure domain, although another is up.
-async fn wait_for_misplaced_file(worker: &Worker<'_>, shard: &impl ShardAccess) {
+async fn wait_for_transfers(worker: &Worker<'_>) {
+    worker.service.engine.sleep(POLL_PERIOD).await;
+    worker.wait_until(Duration::MAX, || !worker.counts.lock().queue.has_transfers()).await;
+}
+
+/// Returns once a file has become [misplaced](is_misplaced). Unless `is_first`, the status reports a
+/// problem already, so only a file that can move counts.
+async fn wait_for_misplaced_file(worker: &Worker<'_>, shard: &impl ShardAccess, is_first: bool) {
     loop {
         worker.service.engine.sleep(POLL_PERIOD).await;
         let servers = worker.get_servers();
-        let domain_count = servers.count_domains(servers.list_targets().map(|(server, _)| server));
-        if let Ok(Some(count)) = shard.take_min_domain_count().await
-            && count < domain_count
+        let targets = servers.list_up_servers().filter(|(_, it)| is_first || !it.is_full());
+        let domain_count = servers.count_domains(targets.map(|(server, _)| server));
+        let is_too_low = |count| count < domain_count && (is_first || domain_count > 1);
+        if shard.take_min_domain_count().await.is_ok_and(|count| count.is_some_and(is_too_low))
+            || (is_first && worker.has_failed_move.load(Relaxed))
         {
             return;
         }
@@ -174,21 +202,33 @@ impl Scan<'_> {
     }
 
     fn count_file(&mut self, data: &DataState, servers: &ServerView) {
+        let is_moving = uses_draining_server(data, servers);
         match data.get_queue_reason() {
-            Some(QueueReason::MissingCopy) => return,
+            Some(QueueReason::MissingCopy) => {
+                return self.counts.queued_move_count += u64::from(is_moving);
+            }
             _ if lacks_domain(data, servers) => return self.counts.degraded_file_count += 1,
-            Some(QueueReason::ExtraCopy) => return,
+            Some(QueueReason::ExtraCopy) => {
+                return self.counts.queued_move_count += u64::from(is_moving);
+            }
             _ => {}
         }
         let versions = data.copy_versions.list_versions();
         let is_degraded = (data.layout.is_mirrored()
             && versions.iter().any(|(copy, _)| servers.get_status(copy.server).is_none()))
             || data.layout.list_copies().any(|(_, copy)| servers.is_removed(copy.server));
-        let is_moving =
-            data.layout.list_copies().any(|(_, it)| servers.settings.is_draining(it.server));
         self.counts.degraded_file_count += u64::from(is_degraded);
         self.counts.moving_file_count += u64::from(is_moving && !is_degraded);
     }
+}
+
+/// Returns whether a copy must move off a draining server, or to another failure domain.
+pub(super) fn is_misplaced(data: &DataState, servers: &ServerView) -> bool {
+    uses_draining_server(data, servers) || lacks_domain(data, servers)
+}
+
+fn uses_draining_server(data: &DataState, servers: &ServerView) -> bool {
+    data.layout.list_copies().any(|(_, copy)| servers.settings.is_draining(copy.server))
 }
 
 fn lacks_domain(data: &DataState, servers: &ServerView) -> bool {

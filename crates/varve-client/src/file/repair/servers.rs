@@ -91,25 +91,34 @@ impl ServerView {
         BTreeSet::from_iter(servers.map(get_domain)).len()
     }
 
+    pub(super) fn list_up_servers(&self) -> impl Iterator<Item = Candidate> {
+        self.list_statuses().filter(|(server, _)| self.get_condition(*server) == Condition::Up)
+    }
+
     /// Returns the servers that may take a new copy.
     pub(super) fn list_targets(&self) -> impl Iterator<Item = Candidate> {
-        let is_target = |(server, status): &Candidate| {
-            self.get_condition(*server) == Condition::Up && !status.is_full()
-        };
-        self.list_statuses().filter(is_target)
+        self.list_up_servers().filter(|(_, status)| !status.is_full())
+    }
+
+    /// Returns whether a server has over twice the free space that it had in the view `earlier`.
+    pub(super) fn has_gained_space_since(&self, earlier: &Self) -> bool {
+        self.list_targets().any(|(server, status)| {
+            let earlier_status = earlier.get_status(server);
+            earlier_status.is_some_and(|it| it.is_full() || status.free_bytes / 2 > it.free_bytes)
+        })
     }
 
     /// Returns whether a stripe of `copy_count` copies on `servers` has two in one failure domain,
-    /// although another domain could take one.
+    /// although another domain is up. That one may be full.
     pub(super) fn lacks_domain(
         &self,
         servers: impl Iterator<Item = DataServerId> + Clone,
         copy_count: u8,
     ) -> bool {
         let count = self.count_domains(servers.clone());
-        let targets = self.list_targets().map(|(server, _)| server);
+        let up_servers = self.list_up_servers().map(|(server, _)| server);
         count < servers.clone().count().min(copy_count.into())
-            && count < self.count_domains(servers.chain(targets))
+            && count < self.count_domains(servers.chain(up_servers))
     }
 
     fn list_servers(&self) -> impl Iterator<Item = DataServerId> {
