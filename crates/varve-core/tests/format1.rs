@@ -80,6 +80,7 @@ fn list_repairs() -> Vec<Repair> {
         default_stripe_count: -1,
         entry_count: 1,
         version: 12_345,
+        time_offsets: Default::default(),
         is_modify_time_explicit: true,
         position: Some(ParentLink {
             parent: PARENT,

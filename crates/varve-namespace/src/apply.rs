@@ -5,7 +5,8 @@ mod applicability;
 use std::sync::Arc;
 
 use varve_proto::{
-    DirectoryEntry, FileHandle, InodeId, Name, Node, QueueReason, Timestamp, TransactionId,
+    DirectoryEntry, DirectoryHandle, FileHandle, InodeId, Name, Node, QueueReason, Timestamp,
+    TransactionId,
 };
 
 pub use self::applicability::ApplyError;
@@ -20,7 +21,7 @@ impl Inode {
     pub fn change_link_count(&mut self, difference: i32, time: Timestamp) {
         self.link_count = self.link_count.strict_add_signed(difference);
         // Concurrent changes of a link count commit in any order.
-        self.times.change = self.times.change.max(time);
+        self.times.change = self.times.change.add_nanoseconds(1).max(time);
     }
 }
 
@@ -35,7 +36,7 @@ impl Stripe {
         // The ID of a record that a crash has lost is used again, but not with the same time.
         let hash = mix_bits(mix_bits(InodeId::new(id, id.coordinator).0) ^ time.0 as u64);
         self.version = self.version.wrapping_add(hash);
-        self.times.change = self.times.change.max(time);
+        advance_time(&self.handle, &mut self.times.change, &mut self.time_offsets.change, time);
     }
 
     /// Updates everything but the entries for a change of one entry from `old` to `new`.
@@ -47,13 +48,7 @@ impl Stripe {
         id: TransactionId,
         time: Timestamp,
     ) {
-        // A change may commit after one with a later time, and must still raise the times. The two
-        // copies of the root apply changes in different orders, and must stay equal.
-        let step = i64::from(self.handle.inode != InodeId::ROOT);
-        let [min_modify_time, min_change_time] =
-            [self.times.modify, self.times.change].map(|it| Timestamp(it.0.saturating_add(step)));
         self.record_change(id, time);
-        self.times.change = self.times.change.max(min_change_time);
         let count_directories =
             |node: Option<Node>| u32::from(node.is_some_and(|node| node.is_directory()));
         self.entry_count = self
@@ -64,9 +59,27 @@ impl Stripe {
             .subdirectory_count
             .saturating_add(count_directories(new))
             .saturating_sub(count_directories(old));
-        let was_explicit = std::mem::take(&mut self.is_modify_time_explicit);
-        self.times.modify = if was_explicit { time } else { min_modify_time.max(time) };
+        advance_time(&self.handle, &mut self.times.modify, &mut self.time_offsets.modify, time);
+        if std::mem::take(&mut self.is_modify_time_explicit) {
+            self.times.modify = time;
+        }
     }
+}
+
+/// Changes a time of `directory`, even if a change with a later time than `time` has committed first.
+#[inline]
+fn advance_time(
+    directory: &DirectoryHandle,
+    stored_time: &mut Timestamp,
+    offset: &mut u16,
+    time: Timestamp,
+) {
+    if directory.shards.len() == 1 {
+        *stored_time = stored_time.add_nanoseconds(1);
+    } else {
+        *offset = offset.wrapping_add(1);
+    }
+    *stored_time = time.max(*stored_time);
 }
 
 impl Namespace {
@@ -114,8 +127,10 @@ impl Namespace {
                 stripe.permissions = changes.permissions;
                 stripe.default_stripe_count = changes.default_stripe_count;
                 stripe.times.access = changes.access_time.unwrap_or(stripe.times.access);
-                stripe.times.modify = changes.modify_time.unwrap_or(stripe.times.modify);
-                stripe.is_modify_time_explicit |= changes.modify_time.is_some();
+                if let Some(modify_time) = changes.modify_time {
+                    (stripe.times.modify, stripe.time_offsets.modify) = (modify_time, 0);
+                    stripe.is_modify_time_explicit = true;
+                }
             }
             Action::SetDirectoryXattrs { directory, xattrs } => {
                 self.change_stripe(*directory, id, time).xattrs = xattrs.clone();

@@ -96,6 +96,7 @@ impl Stripe {
             attributes: self.get_attributes(),
             is_modify_time_explicit: self.is_modify_time_explicit,
             version: self.version,
+            time_offsets: self.time_offsets,
         }
     }
 

@@ -7,7 +7,7 @@ mod migration;
 use serde::{Deserialize, Serialize};
 use varve_proto::{
     Attributes, ContentState, DataState, DirectoryEntry, DirectoryHandle, FileHandle, FileKind,
-    InodeId, Node, Permissions, QueueReason, Sharing, Timestamp,
+    InodeId, Node, Permissions, QueueReason, Sharing, TimeOffsets, Timestamp,
 };
 
 use self::encoding::{deserialize_extension, serialize_extension};
@@ -140,6 +140,8 @@ pub struct Stripe {
     /// return to an earlier value when a crash reorders commuting transactions.
     pub version: u64,
     pub times: Times,
+    /// Zero in a single directory. `modify` is zero while that time is explicit.
+    pub time_offsets: TimeOffsets,
     /// `times.modify` was set by utimens, and no entry of this stripe has changed since.
     pub is_modify_time_explicit: bool,
     /// On the home shard only, and not for the root.
@@ -161,6 +163,7 @@ impl Stripe {
             subdirectory_count: 0,
             version: 0,
             times: Times::new(time),
+            time_offsets: TimeOffsets::default(),
             is_modify_time_explicit: false,
             position: None,
             xattrs: Xattrs::default(),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attributes, FileHandle, FileState, InodeId, Name, Node, Permissions, ShardId, ShardIncarnation,
-    Xattrs,
+    Timestamp, Xattrs,
 };
 
 /// What one lease covers, on the shard that granted it.
@@ -49,22 +49,40 @@ pub struct StripeHeader {
     pub is_modify_time_explicit: bool,
     /// Equal versions of one stripe have equal entries.
     pub version: u64,
+    /// What `attributes` includes.
+    pub time_offsets: TimeOffsets,
+}
+
+/// Wrapping counts of a stripe's changes, which add as many nanoseconds to its directory's times.
+///
+/// Those are the maximum over the stripes, which a change with an earlier time does not raise. The
+/// sum of the counts makes each change visible, in any order, and adds at most 66 µs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeOffsets {
+    pub modify: u16,
+    pub change: u16,
 }
 
 /// Returns the attributes of the directory that consists of `stripes`, which must not be empty.
 pub fn merge_stripes(stripes: &[StripeHeader]) -> Attributes {
     let mut merged = Attributes { size: 0, link_count: 2, ..stripes[0].attributes };
-    let mut latest_modification = (!stripes[0].is_modify_time_explicit, merged.modify_time);
-    for StripeHeader { attributes, is_modify_time_explicit, .. } in stripes {
+    let mut latest_modification = (false, Timestamp(i64::MIN));
+    let mut latest_change = Timestamp(i64::MIN);
+    let mut offsets = TimeOffsets::default();
+    for StripeHeader { attributes, is_modify_time_explicit, time_offsets, .. } in stripes {
         merged.size = merged.size.saturating_add(attributes.size);
         merged.link_count =
             merged.link_count.saturating_add(attributes.link_count.saturating_sub(2));
-        merged.change_time = merged.change_time.max(attributes.change_time);
+        let modify_time = attributes.modify_time.add_nanoseconds(-i64::from(time_offsets.modify));
+        let change_time = attributes.change_time.add_nanoseconds(-i64::from(time_offsets.change));
         // An entry change overrides an earlier utimens, even one that set a later time.
-        latest_modification =
-            latest_modification.max((!is_modify_time_explicit, attributes.modify_time));
+        latest_modification = latest_modification.max((!is_modify_time_explicit, modify_time));
+        latest_change = latest_change.max(change_time);
+        offsets.modify = offsets.modify.wrapping_add(time_offsets.modify);
+        offsets.change = offsets.change.wrapping_add(time_offsets.change);
     }
-    merged.modify_time = latest_modification.1;
+    merged.modify_time = latest_modification.1.add_nanoseconds(offsets.modify.into());
+    merged.change_time = latest_change.add_nanoseconds(offsets.change.into());
     merged
 }
 

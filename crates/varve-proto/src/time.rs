@@ -11,6 +11,14 @@ use serde::{Deserialize, Serialize};
 )]
 pub struct Timestamp(#[serde(with = "crate::codec::fixed_i64")] pub i64);
 
+impl Timestamp {
+    #[inline]
+    #[must_use]
+    pub fn add_nanoseconds(self, nanoseconds: i64) -> Self {
+        Self(self.0.saturating_add(nanoseconds))
+    }
+}
+
 /// Nanoseconds on one machine's `CLOCK_BOOTTIME`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MonotonicTime(pub u64);

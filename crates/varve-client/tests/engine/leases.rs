@@ -228,7 +228,12 @@ fn stripe_keeps_only_the_entries_of_its_own_version() {
         DirectoryEntry { name: create_name("a"), node: Node::Directory(create_directory(2, 3)) };
     let grant_stripe = |harness: &mut Harness, base_version, version| {
         let attributes = Attributes { size: 1, ..create_attributes(Node::Directory(directory)) };
-        let header = StripeHeader { attributes, is_modify_time_explicit: false, version };
+        let header = StripeHeader {
+            attributes,
+            is_modify_time_explicit: false,
+            version,
+            time_offsets: Default::default(),
+        };
         let grant = Grant::Stripe { header, base_version, entries: Vec::new() };
         let update = harness.create_update(SHARD, vec![grant]);
         relay_update(harness, update);

@@ -11,7 +11,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
-use varve_proto::{DirectoryEntry, DirectoryHandle, Permissions};
+use varve_proto::{DirectoryEntry, DirectoryHandle, Permissions, TimeOffsets};
 
 use super::data_encoding::{DataField, build_data_state, list_data_fields};
 use super::migration::{Format1Extension, Format2DataState, OptionalStripeFields};
@@ -89,6 +89,7 @@ pub(super) enum StripeField<'a> {
     ExplicitModifyTime,
     ParentLink(ParentLink),
     Xattrs(Cow<'a, Xattrs>),
+    TimeOffsets(TimeOffsets),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +114,9 @@ impl Serialize for Stripe {
         fields.extend(self.position.map(StripeField::ParentLink));
         if self.xattrs != Xattrs::default() {
             fields.push(StripeField::Xattrs(Cow::Borrowed(&self.xattrs)));
+        }
+        if self.time_offsets != TimeOffsets::default() {
+            fields.push(StripeField::TimeOffsets(self.time_offsets));
         }
         let encoded = EncodedStripe {
             handle: self.handle,
@@ -140,6 +144,7 @@ impl<'de> Deserialize<'de> for Stripe {
             subdirectory_count: encoded.subdirectory_count,
             version: encoded.version,
             times: encoded.times,
+            time_offsets: TimeOffsets::default(),
             is_modify_time_explicit: false,
             position: None,
             xattrs: Xattrs::default(),
@@ -148,6 +153,7 @@ impl<'de> Deserialize<'de> for Stripe {
         for field in encoded.optional_fields.into_fields() {
             match field {
                 StripeField::ExplicitModifyTime => stripe.is_modify_time_explicit = true,
+                StripeField::TimeOffsets(offsets) => stripe.time_offsets = offsets,
                 StripeField::ParentLink(position) => stripe.position = Some(position),
                 StripeField::Xattrs(xattrs) => stripe.xattrs = xattrs.into_owned(),
             }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{Client, Error};
-use varve_proto::{DirectoryHandle, LayoutRequest, Query, ShardId};
+use varve_proto::{Change, DirectoryHandle, Errno, LayoutRequest, Query, ShardId};
 use varve_sim::Cluster;
 
 use crate::support::*;
@@ -166,4 +166,37 @@ fn old_directory_moves_below_a_deep_new_tree() {
     let deepest = deepest.last().unwrap();
     cluster.run_change(build_rename((archive, "old"), (deepest, "old"))).unwrap();
     cluster.finish_scenario();
+}
+
+#[test]
+fn removals_that_require_a_path_neither_starve_nor_follow_its_rename() {
+    for moved_path in ["/scratch", "/scratch/run"] {
+        let mut cluster = start_cluster(4);
+        let root = cluster.run_task(0, async |client| client.get_root());
+        let scratch = cluster.create_directory("/scratch", &[2]);
+        let parent = cluster.create_directory("/scratch/run", &[0, 1, 3]);
+        let expected_path = vec![(root, create_name("scratch")), (scratch, create_name("run"))];
+        let removers = Vec::from_iter((0..64).map(|index| {
+            let (name, expected_path) = (create_name(&index.to_string()), expected_path.clone());
+            let creation = build_create(parent, name.clone());
+            let removal = Change::RemoveEntry { parent, name, expected_node: None, expected_path };
+            cluster.spawn_task(1, async move |client| {
+                loop {
+                    client.change(creation.clone()).await.unwrap();
+                    if let Err(error) = client.change(removal.clone()).await {
+                        return error;
+                    }
+                }
+            })
+        }));
+        cluster.run_for(MILLISECOND * 50);
+        let rename =
+            cluster.spawn_task(0, async move |client| client.rename(moved_path, "/archive").await);
+        assert!(cluster.run_until(MILLISECOND * 200, |_| rename.is_finished()), "{moved_path}");
+        cluster.finish_task(&rename).unwrap();
+        for remover in &removers {
+            assert_eq!(cluster.finish_task(remover), Errno::ENOENT);
+        }
+        cluster.finish_scenario();
+    }
 }
