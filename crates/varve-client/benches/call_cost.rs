@@ -60,6 +60,7 @@ fn answer_frame(shard: ShardId, sequence: u64, frame: &[u8], output: &mut Vec<u8
             socket: 0,
             hold_microseconds: 0,
             queue_delay_milliseconds: 0,
+            link_delay_milliseconds: 0,
             shards: vec![(shard, Some(timer))],
         };
         append_encoded(&renewal, output);

@@ -112,6 +112,8 @@ impl ClientRouter {
                     if let Some(led) = shards.0.values_mut().next() {
                         led.uncounted_request_count += 1;
                     }
+                } else if client.needs_congestion_report(context) {
+                    client.send_renewal(shards, context);
                 }
             }
             (SectionKind::Relay, _) => relay::forward_request(socket, decode_value(body)?, context),

@@ -1,6 +1,7 @@
 //! What all parts of a host share.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use varve_proto::{LeaderHint, MetadataServerId, MonotonicTime, PeerTraffic, ShardId};
 use varve_replica::{GroupEntry, StoreCondition};
@@ -21,6 +22,7 @@ pub(crate) struct Context {
     pub(crate) config: HostConfig,
     pub(crate) conditions: Conditions,
     pub(crate) now: MonotonicTime,
+    pub(crate) link_delay: Duration,
     pub(crate) logs: ShardLogs,
     pub(crate) queues: FrameQueues,
     pub(crate) jobs: VecDeque<Job>,

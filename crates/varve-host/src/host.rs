@@ -6,6 +6,7 @@ mod storage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use varve_core::{FatalError, ProtocolError, Replacement, ShardStateMachine};
@@ -25,6 +26,7 @@ use crate::empty_disk::{self, EmptyDisk};
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::{LedShard, LedShards};
 use crate::monitor::{ShardMonitor, handle_progress};
+use crate::pacing::MAX_IDLE_LINK_DELAY;
 use crate::peer_router::PeerRouter;
 use crate::shard::{Input, Output};
 use crate::shard_logs::{ShardLogs, to_group, to_shard};
@@ -119,6 +121,7 @@ impl Host {
                 },
                 config,
                 now,
+                link_delay: Duration::ZERO,
                 logs: ShardLogs::new(replicator, restored.log),
                 queues: FrameQueues::default(),
                 jobs: restored.partial_copies.into_iter().map(Job::DeleteStore).collect(),
@@ -149,6 +152,15 @@ impl Host {
     pub fn set_time(&mut self, now: MonotonicTime) {
         self.context.now = now;
         self.context.logs.replicator.set_time(now);
+    }
+
+    /// Sets the [`Pacer::get_link_delay`](crate::Pacer::get_link_delay) that renewals report to
+    /// clients. Few clients cannot cause such a delay, so they are not slowed.
+    pub fn set_link_delay(&mut self, delay: Duration) {
+        let min_client_count = self.context.config.settings.client_window_packet_count;
+        let is_congested =
+            delay > MAX_IDLE_LINK_DELAY && self.clients.get_socket_count() > min_client_count;
+        self.context.link_delay = if is_congested { delay } else { Duration::ZERO };
     }
 
     /// Returns when [`Self::start_due_work`] has work without further input.

@@ -28,8 +28,18 @@ const MAX_ROUND_TRIP_FACTOR: f64 = 4.0;
 /// At a lower rate of socket calls, delayed acknowledgements dominate the measured round trip.
 const MIN_LOADED_CALLS_PER_SECOND: f64 = 8000.0;
 
+/// A link delay beyond any delayed acknowledgement shows a queue. Each iteration adds a packet per
+/// peer to it, however little the server commits, so the period is at least a share of the excess.
+pub(crate) const MAX_IDLE_LINK_DELAY: Duration = Duration::from_millis(50);
+const PERIODS_PER_EXCESS: u32 = 8;
+const MAX_CONGESTED_PERIOD: Duration = Duration::from_millis(32);
+/// At a lower rate of socket calls, this server's packets do not cause a long round trip.
+const MIN_CONGESTED_CALLS_PER_SECOND: f64 = 1000.0;
+
 #[derive(Default)]
 pub struct Pacer {
+    min_round_trip: Option<Duration>,
+    link_delay: Duration,
     /// To the median peer. Zero while the server is not under load.
     round_trip: Duration,
     /// Socket calls since `round_trip` was set.
@@ -53,9 +63,21 @@ impl Pacer {
 
     /// Sets the round trip to the median peer, `elapsed_time` after the previous call.
     pub fn set_round_trip(&mut self, round_trip: Duration, elapsed_time: Duration) {
-        let call_count = std::mem::take(&mut self.system_call_count) as f64;
-        let is_loaded = call_count >= MIN_LOADED_CALLS_PER_SECOND * elapsed_time.as_secs_f64();
-        self.round_trip = if is_loaded { round_trip } else { Duration::ZERO };
+        let call_rate =
+            std::mem::take(&mut self.system_call_count) as f64 / elapsed_time.as_secs_f64();
+        let get_round_trip =
+            |min_rate| if call_rate >= min_rate { round_trip } else { Duration::ZERO };
+        self.round_trip = get_round_trip(MIN_LOADED_CALLS_PER_SECOND);
+        if !round_trip.is_zero() && self.min_round_trip.is_none_or(|minimum| round_trip < minimum) {
+            self.min_round_trip = Some(round_trip);
+        }
+        self.link_delay = get_round_trip(MIN_CONGESTED_CALLS_PER_SECOND)
+            .saturating_sub(self.min_round_trip.unwrap_or_default());
+    }
+
+    /// Returns the excess of the round trip over its minimum, or zero while the server is idle.
+    pub fn get_link_delay(&self) -> Duration {
+        self.link_delay
     }
 
     /// Ends an iteration, and returns the minimum time from its start to the start of the next.
@@ -81,6 +103,11 @@ impl Pacer {
         let period = max_period.min(PERIOD_PER_SYSTEM_CALL * paced_count);
         self.period =
             period.mul_f64(factor.clamp(1.0, MAX_ROUND_TRIP_FACTOR)).max(stretched_period);
+        // The delay to a sole peer may be that of its link.
+        if peer_count > 1 {
+            let excess = self.link_delay.saturating_sub(MAX_IDLE_LINK_DELAY);
+            self.period = self.period.max(MAX_CONGESTED_PERIOD.min(excess / PERIODS_PER_EXCESS));
+        }
         self.period
     }
 }
@@ -125,6 +152,21 @@ mod tests {
         };
         let periods = [(1, 1), (6, 1), (40, 1), (40, 10)].map(measure_period);
         assert_eq!(periods, [1, 3, 4, 1].map(Duration::from_millis));
+    }
+
+    #[test]
+    fn congested_link_sets_a_minimum_period_unless_the_server_is_idle() {
+        let measure_period = |(link_delay, elapsed_seconds): (u64, u64)| {
+            let mut pacer = Pacer::default();
+            pacer.set_round_trip(Duration::from_millis(70), Duration::from_secs(1));
+            pacer.end_iteration(Duration::ZERO, 2000, 15);
+            pacer.set_round_trip(
+                Duration::from_millis(70 + link_delay),
+                Duration::from_secs(elapsed_seconds),
+            );
+            pacer.end_iteration(Duration::ZERO, 1, 15).as_millis()
+        };
+        assert_eq!([(50, 1), (130, 1), (900, 1), (900, 3)].map(measure_period), [0, 10, 32, 0]);
     }
 
     #[test]

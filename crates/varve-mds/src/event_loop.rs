@@ -136,7 +136,9 @@ impl EventLoop {
         let sample_age = start_time - self.round_trip_sample_time;
         if sample_age >= ROUND_TRIP_SAMPLE_INTERVAL {
             self.round_trip_sample_time = start_time;
-            self.pacer.set_round_trip(self.connections.read_median_round_trip(), sample_age);
+            let round_trip = self.connections.read_median_round_trip();
+            self.pacer.set_round_trip(round_trip, sample_age);
+            self.host.set_link_delay(self.pacer.get_link_delay());
         }
         let wait_time = self.run_iteration(start_time)?;
         let elapsed_time = read_monotonic_time() - start_time;

@@ -105,6 +105,8 @@ pub struct Renewal {
     pub hold_microseconds: u64,
     /// How long a new change waits for admission on this server.
     pub queue_delay_milliseconds: u16,
+    /// The queueing delay of the server's link, if its clients' packets congest it. Otherwise 0.
+    pub link_delay_milliseconds: u16,
     /// The shards of the connection's channels that the server serves under a valid leader lease.
     pub shards: Vec<(ShardId, Option<TimerRenewal>)>,
 }

@@ -226,11 +226,16 @@ impl<P> Engine<P> {
         id: TransactionId,
         promised: Ballot,
     ) {
+        let (shard, now) = (self.shard, self.now);
         let Some((_, recovery)) = self.get_or_create_recovery(id) else { return };
         let has_promised = recovery.promised != Ballot::default();
         if recovery.proposer.as_ref().is_some_and(|proposer| proposer.ballot < promised) {
             record_mark("ballot_rejected");
             self.defer_to_proposer(id, promised);
+        } else if promised.shard == shard && promised > recovery.promised {
+            // The others defer to a ballot that this shard sent before a restart, but never logged.
+            recovery.highest_round = recovery.highest_round.max(promised.round);
+            recovery.deferral_end = now;
         }
         // A coordinator that defers gets only rejections, and an undecidable transaction must not
         // fill a live peer's window. `mark_prepared` only frees the window slot: `handle_vote`
@@ -366,6 +371,16 @@ mod tests {
         let effects = &mut LastQuery(Ballot::default());
         engine.handle_query(ShardId(1), ID, create_ballot(21, 1, 1), false, effects);
         assert_eq!(find_query_at(&mut engine, 62), create_ballot(21, 2, 5));
+    }
+
+    #[test]
+    fn deferral_ends_when_a_peer_reports_a_higher_ballot_of_an_earlier_incarnation() {
+        let mut engine = start_late_ballot();
+        let effects = &mut LastQuery(Ballot::default());
+        engine.handle_query(ShardId(1), ID, create_ballot(22, 1, 1), false, effects);
+        assert_eq!(find_query_at(&mut engine, 61), Ballot::default());
+        engine.handle_rejection(ShardId(1), ID, create_ballot(23, 2, 4));
+        assert_eq!(find_query_at(&mut engine, 62), create_ballot(24, 2, 5));
     }
 
     #[test]

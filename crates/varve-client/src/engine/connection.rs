@@ -260,8 +260,8 @@ impl Connection {
             self.is_sender_woken = false;
             let now = get_time();
             self.pacer.record_packet(now);
+            self.pause_start = now;
             if !self.latency.get_packet_spacing().is_zero() {
-                self.pause_start = now;
                 self.pause_end = Some(now + self.latency.get_current(now).get_packet_spacing());
                 driver.schedule_tick(self.get_output_deadline());
             }
@@ -295,9 +295,15 @@ impl Connection {
         driver: &mut Driver,
     ) {
         self.latency.record_renewal(renewal, now);
-        if let Some(pause_end) = &mut self.pause_end {
-            *pause_end = (self.pause_start + self.latency.get_packet_spacing()).min(*pause_end);
-            driver.schedule_tick(*pause_end);
+        let spacing_end = self.pause_start + self.latency.get_packet_spacing();
+        // Output that is already due may be urgent.
+        let is_output_due =
+            self.is_sender_woken || self.pause_end.is_none() && !self.ready_shards.is_empty();
+        if self.latency.is_link_congested() && !is_output_due && now < spacing_end
+            || self.pause_end > Some(spacing_end)
+        {
+            self.pause_end = Some(spacing_end);
+            driver.schedule_tick(spacing_end);
         }
         if renewal.request.is_probe {
             self.probe = Probe::Absent;

@@ -16,7 +16,8 @@ const MIN_RENEWAL_MARGIN: Duration = Duration::from_millis(60);
 const ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
 /// A network queue up to this length delays no call.
 const MAX_UNPACED_QUEUE: Duration = Duration::from_millis(20);
-/// Packets are spaced by this multiple of the excess, up to one lease term.
+/// Packets are spaced by this multiple of the excess, up to one lease term, or two if the server
+/// reports congestion.
 const SPACING_FACTOR: u32 = 6;
 /// Older measurements are not used.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(8);
@@ -32,6 +33,8 @@ pub(super) struct Latency {
     sustained_sample: Duration,
     last_sample: Duration,
     queue_delay: Duration,
+    /// See `Renewal::link_delay_milliseconds`. No pause of a process causes it, so it counts at once.
+    link_delay: Duration,
     pub(super) update_time: MonotonicTime,
 }
 
@@ -44,6 +47,7 @@ impl Latency {
             sustained_sample: Duration::ZERO,
             last_sample: Duration::ZERO,
             queue_delay: Duration::ZERO,
+            link_delay: Duration::ZERO,
             update_time: MonotonicTime::default(),
         }
     }
@@ -54,10 +58,13 @@ impl Latency {
         let sample = elapsed_time.saturating_sub(Duration::from_micros(renewal.hold_microseconds));
         let estimate = self.get_current(now).round_trip;
         let limit = (self.lease_term * 2).min(estimate * 2 + ROUND_TRIP_STEP);
+        let link_delay = (self.lease_term * 2)
+            .min(Duration::from_millis(renewal.link_delay_milliseconds.into()));
         *self = Self {
             lease_term: self.lease_term,
             // A short sample proves that the queue has drained, so the estimate falls at once.
-            round_trip: limit.min((estimate + sample) / 2).min(sample),
+            round_trip: limit.min((estimate + sample) / 2).min(sample).max(link_delay),
+            link_delay,
             sustained_sample: self.last_sample.min(sample),
             last_sample: sample,
             queue_delay: Duration::from_millis(renewal.queue_delay_milliseconds.into()),
@@ -77,6 +84,11 @@ impl Latency {
 
     pub(super) fn get_queue_delay(self) -> Duration {
         self.queue_delay
+    }
+
+    #[inline]
+    pub(super) fn is_link_congested(self) -> bool {
+        !self.link_delay.is_zero()
     }
 
     /// Returns a bound on a request's wait for a healthy shard's queue, locks, leases and recovery.
@@ -114,7 +126,9 @@ impl Latency {
     #[inline]
     pub(super) fn get_packet_spacing(self) -> Duration {
         let threshold = self.min_sample.unwrap_or_default() + MAX_UNPACED_QUEUE;
-        self.lease_term.min(self.round_trip.saturating_sub(threshold) * SPACING_FACTOR)
+        let term_count = if self.is_link_congested() { 2 } else { 1 };
+        (self.lease_term * term_count)
+            .min(self.round_trip.saturating_sub(threshold) * SPACING_FACTOR)
     }
 
     /// Returns the time to add to the backoff of a refused request.

@@ -287,6 +287,7 @@ impl Harness {
             socket: 0,
             hold_microseconds: 0,
             queue_delay_milliseconds: self.queue_delay_milliseconds,
+            link_delay_milliseconds: 0,
             shards: shards.iter().map(|shard| (shard, Some(renew_timer(shard)))).collect(),
         };
         self.send_section(

@@ -202,6 +202,7 @@ impl Run {
                     socket: 0,
                     hold_microseconds: 0,
                     queue_delay_milliseconds: 0,
+                    link_delay_milliseconds: 0,
                     shards: socket.channels.iter().map(renew_timer).collect(),
                 };
                 socket

@@ -36,6 +36,7 @@ fn answer_as_host(shard: ShardId, header: ChannelHeader, body: &[u8]) -> Vec<u8>
         socket: 0,
         hold_microseconds: 0,
         queue_delay_milliseconds: 0,
+        link_delay_milliseconds: 0,
         shards: vec![(shard, None)],
     }))
 }

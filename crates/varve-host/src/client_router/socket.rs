@@ -1,5 +1,7 @@
 //! One client connection: its channels, and the sections that the host sends on it by itself.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use smallvec::SmallVec;
 use varve_core::{LeaseTimer, ProtocolError};
@@ -11,6 +13,7 @@ use varve_proto::{
 
 use crate::context::Context;
 use crate::led_shards::LedShards;
+use crate::pacing::MAX_IDLE_LINK_DELAY;
 use crate::shard_logs::to_shard;
 use crate::{Endpoint, SocketId};
 
@@ -37,6 +40,8 @@ pub(super) struct ClientSocket {
     pub(super) relayed_renewals: Vec<(MetadataServerId, RelayedRenewal)>,
     /// The map's sequence number and the server count of the last summary.
     map_version: Option<(u64, usize)>,
+    /// The `Context::link_delay` of the last renewal.
+    reported_link_delay: Duration,
 }
 
 impl ClientSocket {
@@ -50,6 +55,7 @@ impl ClientSocket {
             renewal_request: None,
             relayed_renewals: Vec::new(),
             map_version: None,
+            reported_link_delay: Duration::ZERO,
         }
     }
 
@@ -138,6 +144,13 @@ impl ClientSocket {
         })
     }
 
+    /// Returns whether the link is far more congested than the client knows. The renewal that slows
+    /// the client must then not wait for a reply, which the congestion delays.
+    #[inline]
+    pub(super) fn needs_congestion_report(&self, context: &Context) -> bool {
+        context.link_delay > self.reported_link_delay.max(MAX_IDLE_LINK_DELAY) * 2
+    }
+
     /// Sends the relayed renewals, and answers the renewal request if there is one.
     #[inline]
     pub(super) fn send_renewal(&mut self, shards: &LedShards, context: &mut Context) {
@@ -146,6 +159,7 @@ impl ClientSocket {
         }
         let Some((request, receive_time)) = self.renewal_request.take() else { return };
         self.send_map_summary(context);
+        self.reported_link_delay = context.link_delay;
         let served_shards = Vec::from_iter(self.renew_timers(receive_time, shards, context.now));
         let queue_delays = served_shards.iter().map(|(shard, _)| shards.0[shard].queue_delay);
         let queue_delay = queue_delays.max().unwrap_or_default();
@@ -154,6 +168,7 @@ impl ClientSocket {
             socket: self.id.0,
             hold_microseconds: (context.now - receive_time).as_micros() as u64,
             queue_delay_milliseconds: queue_delay.as_millis().try_into().unwrap_or(u16::MAX),
+            link_delay_milliseconds: context.link_delay.as_millis().try_into().unwrap_or(u16::MAX),
             shards: served_shards,
         };
         self.send_value(ChannelHeader::from_kind(SectionKind::Renewal), &renewal, context);

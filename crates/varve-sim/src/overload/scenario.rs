@@ -27,6 +27,8 @@ pub enum Scenario {
     Flood,
     /// One server's link has a quarter of its capacity for 10 s, which is less than the load needs.
     SlowLink,
+    /// The same, with an eighth of its capacity.
+    VerySlowLink,
     /// All links have a quarter of their capacity for 10 s.
     SlowNetwork,
     KilledServer,
@@ -106,6 +108,7 @@ impl Scenario {
             Self::Overload => check.check_overload(),
             Self::OverloadWithLostServer => check.check_overload_with_lost_server(),
             Self::SlowLink => check.check_slow_links(FAULTY_SERVER.into(), 4),
+            Self::VerySlowLink => check.check_slow_links(FAULTY_SERVER.into(), 8),
             Self::SlowNetwork => check.check_slow_links(check.run.cluster.get_all_servers(), 4),
             Self::Flood => check.check_flood(),
             Self::KilledServer => check.check_failover([Fault::KillServer(FAULTY_SERVER)]),

@@ -85,14 +85,19 @@ impl EventLoop {
             process.handle_event(event, host, environment)?;
         }
         process.finish_iteration(host, environment)?;
-        self.pace_next_iteration(host, environment);
+        self.pace_next_iteration(process, host, environment);
         if !self.client_sockets.is_empty() {
             self.schedule_iteration(host, environment);
         }
         Ok(())
     }
 
-    fn pace_next_iteration(&mut self, host: &Host, environment: &mut Environment) {
+    fn pace_next_iteration(
+        &mut self,
+        process: &mut Process,
+        host: &Host,
+        environment: &mut Environment,
+    ) {
         let Environment { config, scheduler, network, .. } = environment;
         let (now, index) = (scheduler.get_time(), host.id.to_index());
         let capacity = network.capacity.as_mut().expect("capacity is limited");
@@ -101,6 +106,7 @@ impl EventLoop {
             self.round_trip_sample_time = now;
             let round_trip = config.network_latency * 3 + capacity.get_link_delay(index, now);
             self.pacer.set_round_trip(round_trip, sample_age);
+            process.server.set_link_delay(self.pacer.get_link_delay());
         }
         let work = capacity.take_work(index);
         let busy_time = work.get_cpu_time();

@@ -55,7 +55,7 @@ struct RunningShard {
 }
 
 pub(super) struct Process {
-    server: varve_host::Host,
+    pub(super) server: varve_host::Host,
     shards: BTreeMap<Leadership, RunningShard>,
     shard_input: ShardInput,
     connections: Connections,

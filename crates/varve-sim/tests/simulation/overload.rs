@@ -4,9 +4,13 @@ use varve_sim::{LoadShape, Scenario};
 
 const SHAPE: LoadShape = LoadShape { server_count: 6, shards_per_server: 4, scale: 30, seed: 1 };
 
+fn check_shape(scenario: Scenario, shape: LoadShape) {
+    let violations = scenario.run_scenario(shape, |window| println!("{window}"));
+    assert!(violations.is_empty(), "{shape:?}: {violations:#?}");
+}
+
 fn check_scenario(scenario: Scenario) {
-    let violations = scenario.run_scenario(SHAPE, |window| println!("{window}"));
-    assert!(violations.is_empty(), "{violations:#?}");
+    check_shape(scenario, SHAPE);
 }
 
 #[test]
@@ -61,9 +65,32 @@ fn rate_returns_within_five_seconds_after_a_power_loss() {
 
 #[test]
 fn slow_network_costs_only_waiting_at_the_default_size() {
+    std::thread::scope(|scope| {
+        for seed in 1..=3 {
+            let shape = LoadShape { server_count: 8, scale: 20, seed, ..SHAPE };
+            scope.spawn(move || check_shape(Scenario::SlowNetwork, shape));
+        }
+    });
+}
+
+#[test]
+fn very_slow_link_costs_only_waiting() {
+    check_scenario(Scenario::VerySlowLink);
+}
+
+#[test]
+fn slow_server_keeps_the_rate() {
+    check_scenario(Scenario::SlowServer);
+}
+
+#[test]
+fn restarted_server_fails_no_call() {
+    let violations = Scenario::RestartedServer.run_scenario(SHAPE, |window| println!("{window}"));
+    assert!(
+        violations.iter().all(|text| text.contains("MAX_HANDOVER_CALL_DURATION")),
+        "{violations:#?}"
+    );
     varve_cluster::testing::expect_intermittent_failure("shards-10", || {
-        let shape = LoadShape { server_count: 8, scale: 20, ..SHAPE };
-        let violations = Scenario::SlowNetwork.run_scenario(shape, |window| println!("{window}"));
         anyhow::ensure!(violations.is_empty(), "{violations:?}");
         Ok(())
     });
