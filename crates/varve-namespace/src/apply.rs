@@ -21,7 +21,7 @@ impl Inode {
     pub fn change_link_count(&mut self, difference: i32, time: Timestamp) {
         self.link_count = self.link_count.strict_add_signed(difference);
         // Concurrent changes of a link count commit in any order.
-        self.times.change = self.times.change.add_nanoseconds(1).max(time);
+        self.times.change = self.times.change.max(time);
     }
 }
 
