@@ -2,6 +2,27 @@
 
 **Found by** the simulator's overload scenarios: [admission.md](admission.md) has the runs.
 
-**Open, with no new attempt.** Nothing is lost, and no answer is wrong.
+**Causes,** from the queues and the use of each link in steps of 250 ms:
 
-**Expected failure.** `slow_network_costs_only_waiting_at_the_default_size`. It has the mark of a race, because any change of timing gives its one seed another history.
+1. The event loop sent each peer a packet every 4 ms, however little it committed. That took 25% to 30% of a link with a quarter of its capacity.
+2. A client trusts a long round trip only after several samples, because a pause gives one too. It has one sample per reply, and a congested shard
+   withholds its replies. So the incoming queues of the root's servers reached 860 ms before clients slowed down.
+3. A client that had learned of the congestion still sent its next packet at once.
+
+**Fix.** The period follows the link's delay. The server reports that delay, without waiting for a reply, and the report starts the client's pause.
+Servers with few clients report nothing: their delay may be that of their peers' links.
+
+| Variant, seed 1 | `slow-network`: rate of each half; recoveries | One link at an eighth: the same; map changes |
+|---|---|---|
+| Before | 5,400 and 12,000; 3 | |
+| Clients trust each sample | 11,000 and 11,800; 0 | |
+| The longer period | 11,000 and 15,800; 0 | |
+| That, and a report with each reply | 14,800 and 15,800; 0 | 4,100 and 7,700; 136; 8 |
+| That, and a report at once | | 5,200 and 11,100; 1; 8 |
+| That, and it starts a pause | | 7,500 and 10,600; 0; 0, but 1 to 5 in three other seeds |
+| That, and pauses of up to 2 s from the report alone | 15,600 and 15,900; 0 | 11,100 and 9,600; 0; 0 |
+
+**Tests.** `slow_network_costs_only_waiting_at_the_default_size`, with three seeds, and `very_slow_link_costs_only_waiting`.
+
+**Still open.** At an eighth, one seed of four has one change of the map. The longest call of `restarted-server` takes 0.5 to 0.6 s:
+`restarted_server_fails_no_call` expects that failure, and requires the scenario's other conditions. The flood of 300,000 processes was not attempted.

@@ -4,8 +4,11 @@
 
 **Cause.** The coordinator picks a change's time when it plans. A later change can commit first, and the stripe kept the maximum.
 
-**Fix, in part.** Each change of an entry raises its stripe's times by at least 1 ns. Test: `overtaken_rename_changes_the_times_of_a_single_directory`.
+**Fix.** In a single directory, each change raises the times by at least 1 ns. A striped directory's times are the maximum over its stripes, and the root's
+copies apply changes in different orders, so that does not work there. Each stripe now counts its changes in 16 bits, and the sum of the counts is added as nanoseconds.
+The sum wraps, because no order-independent time can rise with every change and also stay near the clock. So once in 65,536 changes, the times may fall by up to 66 µs.
 
-**Still open** for a striped directory and the root. A striped directory's times are the maximum over its stripes, and a stripe does not know the others'.
-The two copies of the root would differ, because they apply concurrent changes in different orders. Refusing an overtaken change would starve renames into
-a busy directory, and fail them for as long as two clocks differ. Expected failure: `overtaken_rename_changes_the_times_of_a_striped_directory`.
+**Rejected.** Refusing an overtaken change would starve renames into a busy directory. Raising a file's ctime by 1 ns for an overtaken `link` made the inode depend on
+the order of commits; the link count shows that change.
+
+**Tests.** `overtaken_rename_changes_the_times_of_a_single_directory`, `..._of_a_striped_directory` and `..._of_the_root`.
