@@ -153,6 +153,10 @@ impl ShardAccess for LedShard {
         self.0.submit_call(move |shard| shard.set_data_repair_status(status));
     }
 
+    async fn read_settings(&self) -> io::Result<DataSettings> {
+        self.0.call_server(|shard| shard.get_data_settings()).await.map_err(convert_call_error)
+    }
+
     fn publish_settings(&self, settings: DataSettings) {
         self.0.submit_call(move |shard| shard.set_data_settings(settings));
     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use varve_proto::{ContentState, Credentials, Errno, FileHandle, FileLock, LockClass, LockRequest};
 
 use crate::Error;
+use crate::data_engine::split_into_units;
 use crate::file::{FileLocks, PageLease};
 
 /// Implements [`File`]. The defaults suit a backend without buffers, leases and locks of its own.
@@ -22,6 +23,10 @@ pub(crate) trait FileBackend: Send + Sync {
     async fn sync(&self) -> Result<(), Error>;
     async fn flush(&self) -> Result<(), Error>;
     async fn close(self: Box<Self>) -> Result<(), Error>;
+
+    async fn append_prefix(&self, _data: &[u8]) -> Result<usize, Error> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
 
     fn try_write_at(&self, _offset: u64, _data: &[u8]) -> Result<bool, Error> {
         Ok(false)
@@ -55,6 +60,16 @@ pub(crate) trait FileBackend: Send + Sync {
 
     fn get_locks(&self) -> Result<FileLocks<'_>, Errno> {
         Err(Errno::EOPNOTSUPP)
+    }
+}
+
+/// Returns the result of a write that has met `error` after `byte_count` bytes.
+pub(crate) fn convert_short_write(byte_count: usize, error: Error) -> Result<usize, Error> {
+    match byte_count {
+        0 => Err(error),
+        // A count would deny that the rest may still be applied.
+        _ if error.is_retryable() => Err(error.into_outcome_unknown()),
+        _ => Ok(byte_count),
     }
 }
 
@@ -116,6 +131,26 @@ impl File {
     /// after an error, it may then have been applied in part or in full.
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
         self.0.write_at(offset, data).await
+    }
+
+    /// Like `pwrite`: returns the count of bytes that were written, which is short if the rest was
+    /// refused. A refusal such as `ENOSPC` is returned only if it has left the file unchanged.
+    pub async fn write_prefix_at(&self, offset: u64, data: &[u8]) -> Result<usize, Error> {
+        crate::file::check_range(offset, 0)?;
+        let mut byte_count = 0;
+        for (start, length) in split_into_units(offset, offset + data.len() as u64) {
+            match self.write_at(start, &data[byte_count..][..length]).await {
+                Ok(()) => byte_count += length,
+                Err(error) => return convert_short_write(byte_count, error),
+            }
+        }
+        Ok(byte_count)
+    }
+
+    /// Like [`Self::append`], with the result of [`Self::write_prefix_at`]. On a client of a mount,
+    /// it gives `EOPNOTSUPP`.
+    pub async fn append_prefix(&self, data: &[u8]) -> Result<usize, Error> {
+        self.0.append_prefix(data).await
     }
 
     /// Like [`Self::write_at`], but returns false and changes nothing if that would have to wait.

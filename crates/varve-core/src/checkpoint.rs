@@ -140,6 +140,10 @@ impl Checkpoint {
             }
         }
         engine.export_records(|record| append_encoded(&LogRecord::Engine(record), &mut records));
+        if namespace.data_settings.get_version() > 0 {
+            let record = LogRecord::DataSettings(namespace.data_settings.clone().into());
+            append_encoded(&record, &mut records);
+        }
         let discards = context.discarded_ranges.export_records(namespace);
         for record in context.leases.registry.export_records().chain(discards) {
             append_encoded(&record, &mut records);

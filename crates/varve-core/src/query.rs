@@ -225,6 +225,9 @@ impl Reads {
             };
         }
         let result = match step {
+            Ok(_) if let Query::ProbeHolder { holder, .. } = task.query => {
+                return self.recalls.probe_holder(context, task.origin, holder);
+            }
             Ok(QueryStep::Done(QueryOutput::FileUse(file_use))) => {
                 let policy = context.get_read_policy(&locks);
                 return self.recalls.answer_query(context, task, file_use, policy);
@@ -355,6 +358,7 @@ impl Reads {
                 add_read(*inode);
                 context.database.namespace.query_file_locks(*inode, query)?
             }
+            Query::ProbeHolder { .. } => QueryOutput::Done,
             Query::ReportWrites { holder, tag, report, .. } => {
                 self.recalls.handle_report(context, *holder, *tag, *report);
                 QueryOutput::Done

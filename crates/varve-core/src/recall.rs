@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use varve_proto::limits::add_drift_margin;
 use varve_proto::{
-    ClientId, FileGeneration, FileIntent, FileUse, InodeId, MonotonicTime, Notice, Query,
+    ClientId, Errno, FileGeneration, FileIntent, FileUse, InodeId, MonotonicTime, Notice, Query,
     QueryOutput, ShardMessage, Sharing, WriteReport,
 };
 use varve_txn::coverage::record_mark;
@@ -18,6 +18,7 @@ use varve_txn::{SendPolicy, WaiterId};
 
 use crate::ConnectionId;
 use crate::context::Context;
+use crate::message::ReadFailure;
 use crate::query::{Origin, QueryTask};
 use crate::task::Task;
 
@@ -32,7 +33,8 @@ const RECALL_TAG_BIT: u64 = 1;
 struct WaitingQuery {
     origin: Origin,
     inode: InodeId,
-    file_use: Box<FileUse>,
+    /// `None` for `Query::ProbeHolder`.
+    file_use: Option<Box<FileUse>>,
     /// The lease to recall, or `None` for a stat.
     recalled_generation: Option<FileGeneration>,
     /// `SendPolicy` of the query that read the inode.
@@ -98,6 +100,31 @@ impl Recalls {
         if file_use.can_end_writing || file_use.is_holder_silent {
             return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy);
         }
+        let subject = (inode, Some(file_use), recalled_generation);
+        self.start_wait(context, origin, holder, subject, policy);
+    }
+
+    /// Answers `Query::ProbeHolder`.
+    pub(crate) fn probe_holder(&mut self, context: &mut Context, origin: Origin, holder: ClientId) {
+        let policy = SendPolicy::Immediate;
+        if context.leases.find_connection(holder).is_none() || self.is_silent(context, holder) {
+            return origin.send_response(context, Err(ReadFailure::Errno(Errno::ESTALE)), policy);
+        }
+        self.start_wait(context, origin, holder, (InodeId::ROOT, None, None), policy);
+    }
+
+    fn start_wait(
+        &mut self,
+        context: &mut Context,
+        origin: Origin,
+        holder: ClientId,
+        (inode, file_use, recalled_generation): (
+            InodeId,
+            Option<Box<FileUse>>,
+            Option<FileGeneration>,
+        ),
+        policy: SendPolicy,
+    ) {
         self.last_tag += 2 * RECALL_TAG_BIT;
         let key = (holder, self.last_tag);
         let mut query = WaitingQuery {
@@ -180,10 +207,14 @@ impl Recalls {
             return;
         }
         let mut query = self.queries.remove(&key).expect("the query was found above");
+        query.file_use.iter_mut().for_each(|it| it.report = report);
+        self.answer_before_timeout(context, query);
+    }
+
+    fn answer_before_timeout(&mut self, context: &mut Context, query: WaitingQuery) {
         let timer = query.timer.expect("`suspend_query` sets the timer");
         self.timer_tags.remove(&timer);
         context.tasks.take_task(timer, |_| true);
-        query.file_use.report = report;
         query.send_answer(context);
     }
 
@@ -199,7 +230,7 @@ impl Recalls {
             return self.suspend_query(context, key, query);
         }
         // After an acknowledgement, the holder is still flushing, and the sender asks again.
-        query.file_use.is_holder_silent = !query.is_acknowledged;
+        query.file_use.iter_mut().for_each(|it| it.is_holder_silent = !query.is_acknowledged);
         if !query.has_holder_contact {
             record_mark("lease_holder_silent");
             let silence = Silence {
@@ -208,6 +239,11 @@ impl Recalls {
                 removal_time: context.now.monotonic + 2 * context.settings.hold_term,
             };
             self.silences.insert(holder, silence);
+            let keys = (holder, 0)..=(holder, u64::MAX);
+            let probes = self.queries.extract_if(keys, |_, query| query.file_use.is_none());
+            for (_, probe) in Vec::from_iter(probes) {
+                self.answer_before_timeout(context, probe);
+            }
         }
         query.send_answer(context);
     }
@@ -238,6 +274,11 @@ impl WaitingQuery {
     }
 
     fn send_answer(self, context: &mut Context) {
-        self.origin.send_response(context, Ok(QueryOutput::FileUse(self.file_use)), self.policy);
+        let result = match self.file_use {
+            Some(file_use) => Ok(QueryOutput::FileUse(file_use)),
+            None if self.has_holder_contact => Ok(QueryOutput::Done),
+            None => Err(ReadFailure::Errno(Errno::ESTALE)),
+        };
+        self.origin.send_response(context, result, self.policy);
     }
 }

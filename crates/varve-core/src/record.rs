@@ -109,4 +109,6 @@ pub enum LogRecord {
         is_registered: bool,
     },
     KeysDiscarded(Box<crate::DiscardedKeys>),
+    /// The shard refuses layouts that these settings do not allow.
+    DataSettings(Box<varve_proto::DataSettings>),
 }

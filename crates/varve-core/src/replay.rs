@@ -191,6 +191,7 @@ impl Replay {
                 self.context.leases.registry.apply_record(client, is_registered)
             }
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
+            LogRecord::DataSettings(settings) => database.namespace.data_settings = *settings,
             LogRecord::KeysDiscarded(record) => {
                 discarded_ranges.apply_record(*record, &mut self.sessions, &mut database.namespace)
             }

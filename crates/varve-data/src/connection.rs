@@ -157,7 +157,9 @@ impl Service {
             let buffer = tokio::time::timeout(IDLE_TIMEOUT, buffer).await?;
             let write_buffer = acquire_permits(&self.write_buffers, payload.len()).await;
             let request_slot = acquire_permits(&self.request_slots, 1).await;
-            let running_request = self.watchdog.register_request();
+            let is_read =
+                matches!(request, DataRequest::Read { .. } | DataRequest::ReadUnit { .. });
+            let running_request = self.watchdog.register_request(is_read);
             let service = self.clone();
             let session = session.clone();
             let replies = replies.clone();

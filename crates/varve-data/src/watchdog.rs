@@ -2,9 +2,10 @@
 //!
 //! A request's latency cannot do that, because it includes the wait behind other requests. A slow
 //! request therefore only starts a *probe*: one small synchronous write. The disk is hung if
-//! neither the probe nor any other write completes for [`HUNG_TICK_COUNT`] ticks.
+//! neither the probe nor any other write completes for [`HUNG_TICK_COUNT`] ticks, or if one read
+//! outlasts [`MAX_READ_PROBE_COUNT`] probes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, ScopedJoinHandle};
@@ -22,6 +23,8 @@ const TICK_PERIOD: Duration = Duration::from_millis(100);
 const HUNG_TICK_COUNT: u32 = 18;
 /// Ends the wait for a hung file system on a device that others keep busy: 60 s.
 const MAX_PROBE_TICK_COUNT: u32 = 600;
+/// A probe and the wait before it take at least two ticks, which gives 5 s on an idle disk.
+const MAX_READ_PROBE_COUNT: u32 = 25;
 
 /// The ticks for which a probe has run.
 #[derive(Default)]
@@ -45,6 +48,8 @@ impl ProbeTimer {
 struct Requests {
     next_sequence: u64,
     running_sequences: BTreeSet<u64>,
+    /// For each running read, the probes that have completed while it was the oldest.
+    read_probe_counts: BTreeMap<u64, u32>,
 }
 
 #[derive(Default)]
@@ -63,16 +68,19 @@ pub(crate) struct RunningRequest {
 
 impl Drop for RunningRequest {
     fn drop(&mut self) {
-        self.requests.lock().running_sequences.remove(&self.sequence);
+        let mut requests = self.requests.lock();
+        requests.running_sequences.remove(&self.sequence);
+        requests.read_probe_counts.remove(&self.sequence);
     }
 }
 
 impl DiskWatchdog {
-    pub(crate) fn register_request(&self) -> RunningRequest {
+    pub(crate) fn register_request(&self, is_read: bool) -> RunningRequest {
         let mut requests = self.requests.lock();
         let sequence = requests.next_sequence;
         requests.next_sequence += 1;
         requests.running_sequences.insert(sequence);
+        requests.read_probe_counts.extend(is_read.then_some((sequence, 0)));
         RunningRequest { requests: self.requests.clone(), sequence }
     }
 
@@ -92,7 +100,9 @@ impl DiskWatchdog {
         // The first probe needs no request. It allocates the block that later ones overwrite.
         loop {
             thread::scope(|scope| self.wait_for_probe(disk, &scope.spawn(|| disk.write_probe())));
-            self.wait_for_slow_request();
+            if !*self.is_hung.borrow() {
+                self.wait_for_slow_request();
+            }
         }
     }
 
@@ -115,7 +125,7 @@ impl DiskWatchdog {
         loop {
             thread::sleep(TICK_PERIOD);
             if probe.is_finished() {
-                return self.set_hung(false);
+                return self.set_hung(self.count_completed_probe() >= MAX_READ_PROBE_COUNT);
             }
             let current = disk.read_counters();
             let is_busy = current.is_busy_since(previous, TICK_PERIOD);
@@ -129,11 +139,19 @@ impl DiskWatchdog {
         }
     }
 
+    /// Returns the probes that the oldest running read has outlasted.
+    fn count_completed_probe(&self) -> u32 {
+        self.requests.lock().read_probe_counts.values_mut().next().map_or(0, |count| {
+            *count += 1;
+            *count
+        })
+    }
+
     fn set_hung(&self, is_hung: bool) {
         if self.is_hung.send_if_modified(|value| std::mem::replace(value, is_hung) != is_hung) {
             match is_hung {
-                true => tracing::error!("the disk has stopped completing writes"),
-                false => tracing::info!("the disk completes writes again"),
+                true => tracing::error!("the disk has stopped completing requests"),
+                false => tracing::info!("the disk completes requests again"),
             }
         }
     }

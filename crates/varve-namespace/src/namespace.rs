@@ -54,8 +54,11 @@ pub struct Namespace {
     pub holds: OpenFileLeases,
     /// The repair worker's latest report, plus the files that have lost a copy since.
     pub data_repair: DataRepairStatus,
-    /// The latest that the repair worker knows. Layouts that contradict them are refused.
+    /// The latest that a repair worker has logged. Layouts that contradict them are refused.
     pub data_settings: DataSettings,
+    /// From the time of the first data change since the shard started. A file with an earlier epoch
+    /// may have had changes that this start has discarded.
+    pub(crate) start_epoch: Option<varve_proto::DataEpoch>,
     pub(crate) file_usage: FileUsage,
     pub(crate) file_locks: FileLockTable,
     pub(crate) truncation_deferrals: TruncationDeferrals,
@@ -76,6 +79,7 @@ impl Namespace {
             counts,
             holds: OpenFileLeases::default(),
             data_repair: DataRepairStatus::default(),
+            start_epoch: None,
             data_settings: DataSettings::default(),
             file_usage: FileUsage::default(),
             file_locks: FileLockTable::default(),

@@ -37,7 +37,12 @@ impl Namespace {
             _ if inode.link_count > 0 || self.holds.is_file_held(id) => ReclaimPlan::default(),
             _ if data.layout.is_empty() && data.removed_copies.is_empty() => removal,
             // A move that did not commit has kept its lease, or has been fenced by a new epoch.
-            _ if data.is_inline() && data.sharing == Sharing::None && data.epoch.0 == 0 => removal,
+            _ if data.is_inline()
+                && data.sharing == Sharing::None
+                && data.epoch == data.first_epoch =>
+            {
+                removal
+            }
             _ => {
                 data.is_reclaiming = true;
                 data.contents = InlineContents::default();

@@ -87,7 +87,12 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         let is_reset = self.is_reset_by(reference);
         // Requests omit confirmed truncations, so such an object would keep bytes that were truncated.
         let lacks_truncation = self.row.epoch < reference.confirmed_epoch && self.row.length > 0;
-        if !self.contains_version(reference.version) || (lacks_truncation && !is_reset) {
+        // A discarded truncation may have removed committed bytes.
+        let is_replaced = self.is_foreign(reference) && reference.version.is_some();
+        if !self.contains_version(reference.version)
+            || (lacks_truncation && !is_reset)
+            || is_replaced
+        {
             self.set_damage(self.row.damage.max(Some(Damage::Outdated)))?;
             return Err(DataError::OutdatedObject.into());
         }
@@ -103,7 +108,14 @@ impl<'a, D: Disk> LockedObject<'a, D> {
     /// Returns whether `reference` starts an epoch that relies on none of the object's bytes.
     fn is_reset_by(&self, reference: &ObjectReference) -> bool {
         get_size_after_truncations(&reference.truncations, self.row.epoch) == Some(0)
+            || self.is_foreign(reference)
             || (reference.is_joining && self.row.epoch < reference.epoch)
+    }
+
+    /// See [`ObjectReference::foreign_epochs`].
+    fn is_foreign(&self, reference: &ObjectReference) -> bool {
+        let is_used = self.row.epoch > DataEpoch(0) || self.row.length > 0;
+        is_used && reference.foreign_epochs.iter().any(|it| it.contains(&self.row.epoch))
     }
 
     /// Returns false if the disk or the row is from before `version`.
@@ -126,7 +138,8 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         // Such stamps do not describe the file, so the repair must not compare them.
         let has_invalid_stamps =
             self.row.damage == Some(Damage::LostRecord) || file_length.is_none();
-        let size = match reference.is_joining && has_invalid_stamps {
+        let size = match (reference.is_joining && has_invalid_stamps) || self.is_foreign(reference)
+        {
             true => Some(0),
             false => get_size_after_truncations(&reference.truncations, self.row.epoch),
         };

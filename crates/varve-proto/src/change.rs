@@ -48,18 +48,19 @@ pub enum NewFile {
 
 impl NewFile {
     /// Returns the data state that the file starts with in a directory that has `policy`.
-    pub fn create_data_state(&self, policy: DataPolicy) -> Option<DataState> {
+    pub fn create_data_state(&self, policy: DataPolicy, time: Timestamp) -> Option<DataState> {
         match *self {
             Self::OpenRegular { ref layout } => {
-                Some(DataState { layout: DataLayout::new(layout, policy), ..DataState::default() })
+                Some(DataState { layout: DataLayout::new(layout, policy), ..DataState::new(time) })
             }
             Self::LeasedRegular { ref layout, holder } => Some(DataState {
                 layout: DataLayout::new(layout, policy),
                 sharing: Sharing::Exclusive(holder),
-                ..DataState::default()
+                ..DataState::new(time)
             }),
             Self::Regular if policy != DataPolicy::default() => {
-                Self::OpenRegular { layout: LayoutProposal::default() }.create_data_state(policy)
+                Self::OpenRegular { layout: LayoutProposal::default() }
+                    .create_data_state(policy, time)
             }
             _ => None,
         }

@@ -48,6 +48,11 @@ impl DataServerId {
 }
 
 impl DataEpoch {
+    /// Returns an epoch above all that a file can have reached before `time`.
+    pub fn from_time(time: crate::Timestamp) -> Self {
+        Self(time.0.max(0) as u64)
+    }
+
     #[must_use]
     pub const fn get_next(self) -> Self {
         Self(self.0 + 1)

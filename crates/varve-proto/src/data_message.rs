@@ -78,6 +78,9 @@ pub struct ObjectReference {
     pub confirmed_epoch: DataEpoch,
     /// That of the latest committed write. With one, a missing object is damage and not a hole.
     pub version: Option<DiskVersion>,
+    /// The file has never had these epochs. An object with one is from a discarded history. It is
+    /// emptied, or counts as lost if there is a `version`.
+    pub foreign_epochs: Vec<std::ops::Range<DataEpoch>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! What a metadata server keeps about a regular file's data, and the operations on it.
 //! `docs/data.md` describes the protocol.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,10 @@ pub struct DataState {
     pub aborted_generation: Option<FileGeneration>,
     /// A write-shared file has no bytes here.
     pub contents: InlineContents,
+    /// An object of an earlier epoch is from a discarded file that had the same inode number.
+    pub first_epoch: DataEpoch,
+    /// The epochs above `confirmed_epoch` that [`Self::skip_epochs`] has omitted.
+    pub skipped_epochs: Vec<Range<DataEpoch>>,
 }
 
 /// A range that an append has reserved and may not have written yet.
@@ -100,6 +105,12 @@ pub struct PendingAppend {
 }
 
 impl DataState {
+    /// Returns the state of an empty file without a layout, whose epochs start at `time`.
+    pub fn new(time: Timestamp) -> Self {
+        let epoch = DataEpoch::from_time(time);
+        Self { epoch, first_epoch: epoch, ..Self::default() }
+    }
+
     /// Returns whether the inode holds the file's contents.
     pub fn is_inline(&self) -> bool {
         !self.contents.bytes.is_empty()
@@ -161,6 +172,9 @@ impl DataState {
             truncations: self.get_unconfirmed_truncations().map(convert_truncation).collect(),
             confirmed_epoch: if copy.is_joining { DataEpoch(0) } else { self.confirmed_epoch },
             version: self.copy_versions.get_version(copy.get_id()),
+            foreign_epochs: std::iter::once(DataEpoch(0)..self.first_epoch)
+                .chain(self.skipped_epochs.iter().cloned())
+                .collect(),
         }
     }
 
@@ -219,6 +233,36 @@ impl DataState {
 
     /// Starts an epoch in which the objects' bytes from file offset `size` on are discarded.
     pub fn truncate_objects(&mut self, size: u64) {
+        self.raise_epoch();
+        self.record_truncation(size);
+    }
+
+    /// Replaces the epochs after `published_epoch` by one of at least `min_epoch`, which truncates
+    /// the objects to `size`.
+    ///
+    /// A recovery or a restored disk may have discarded changes of the inode that its objects still
+    /// have. Their epochs must not be used again, and their bytes must not appear in a hole.
+    pub fn skip_epochs(
+        &mut self,
+        published_epoch: DataEpoch,
+        min_epoch: DataEpoch,
+        size: Option<u64>,
+    ) {
+        self.epoch = self.epoch.max(min_epoch);
+        if self.layout.is_empty() {
+            self.confirmed_epoch = self.epoch;
+        }
+        self.skipped_epochs.retain(|epochs| epochs.end > self.confirmed_epoch);
+        self.skipped_epochs.push(published_epoch.get_next()..self.epoch);
+        match (self.truncations.last_mut().filter(|it| it.epoch > published_epoch), size) {
+            (Some(truncation), _) => truncation.epoch = self.epoch,
+            (None, Some(size)) => self.record_truncation(size),
+            (None, None) => {}
+        }
+    }
+
+    /// Makes the current epoch, which must be new, discard the bytes from file offset `size` on.
+    fn record_truncation(&mut self, size: u64) {
         // The objects of an inline file may hold the bytes of an unfinished move.
         let size = if self.is_inline() { 0 } else { size };
         self.truncations.retain(|truncation| truncation.size < size);
@@ -230,7 +274,6 @@ impl DataState {
         {
             self.forgotten_epoch = self.truncations.remove(0).epoch;
         }
-        self.raise_epoch();
         self.truncations.push(Truncation { epoch: self.epoch, size });
         self.reserved_size = self.reserved_size.min(size);
         for (stripe_index, copy) in self.layout.list_copies() {
@@ -331,6 +374,8 @@ pub enum DataChange {
     AcquireLease {
         holder: ClientId,
         generation: FileGeneration,
+        /// As in `Truncate`. The sender reads the inode before it uses a lease of a later generation.
+        content_digest: u64,
         is_append: bool,
         requires_sharing: bool,
     },
@@ -430,6 +475,9 @@ pub enum DataChange {
     /// States that an object has `epoch`, which the inode has not reached, so that none can be
     /// trusted. They then count as lost until the file is truncated to 0. Requires root.
     InvalidateObjects { epoch: DataEpoch },
+    /// Precedes the first write under the exclusive lease of `generation` that leaves a hole beyond
+    /// the size. It may start an epoch: see [`DataState::skip_epochs`]. The generation stays.
+    PrepareHole { holder: ClientId, generation: FileGeneration },
 }
 
 /// What a client is about to do with a file that has a writer.

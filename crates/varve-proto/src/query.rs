@@ -117,6 +117,12 @@ pub enum Query {
         tag: u64,
         report: Option<WriteReport>,
     },
+    /// Returns `Done` if `holder` answers a notice of `shard`, and gives `ESTALE` if it is silent
+    /// or not connected.
+    ProbeHolder {
+        shard: ShardId,
+        holder: ClientId,
+    },
     FileLocks {
         inode: InodeId,
         query: Box<LockQuery>,
@@ -157,6 +163,7 @@ impl Query {
             Self::GetPreferredLeaders { shards } => *shards,
             Self::GetStatus { shard }
             | Self::GetActivity { shard }
+            | Self::ProbeHolder { shard, .. }
             | Self::ReportWrites { shard, .. }
             | Self::RenewOpenLeases { shard, .. } => (*shard).into(),
         }

@@ -39,7 +39,8 @@ async fn missing_orphaned_and_outdated_objects_are_reported() {
     client.open("/run/outdated", OpenOptions::WRITE).await.unwrap().truncate(1).await.unwrap();
     let get_data = async |inode| client.get_file_state(inode, 0).await.unwrap().data.unwrap();
     wait_until("the cut is confirmed", async || {
-        get_data(paths[1].0).await.confirmed_epoch == DataEpoch(1)
+        let data = get_data(paths[1].0).await;
+        data.confirmed_epoch == data.first_epoch.get_next()
     })
     .await;
     assert_eq!(list_faults(&cluster, &[]), [""; 0]);
@@ -154,9 +155,9 @@ async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
     file.truncate(MIB as u64).await.unwrap();
     let get_data = async || client.get_file_state(file.get_handle().inode, 0).await.unwrap().data;
     wait_until("the cuts are confirmed", async || {
-        get_data()
-            .await
-            .is_some_and(|it| it.epoch >= DataEpoch(2) && it.confirmed_epoch == it.epoch)
+        get_data().await.is_some_and(|it| {
+            it.epoch >= DataEpoch(it.first_epoch.0 + 2) && it.confirmed_epoch == it.epoch
+        })
     })
     .await;
 
@@ -225,28 +226,4 @@ async fn old_copy_of_a_data_disk_refuses_files_that_were_open_before_the_lost_ch
     assert_eq!(intact.read_at(0, 9).await.unwrap(), b"old bytes"[..]);
     let expected_faults = ["lost_data /first-connection", "lost_data /read", "lost_data /written"];
     assert_eq!(list_faults(&cluster, &[]), expected_faults);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn new_file_has_no_discarded_bytes_after_all_metadata_disks_are_restored() {
-    let cluster = start_cluster(1);
-    let servers = [0, 1].map(|index| varve_proto::MetadataServerId(index).into());
-    cluster.kill_servers(&servers).unwrap();
-    servers.iter().for_each(|server| cluster.save_disk(*server).unwrap());
-    cluster.start_all().unwrap();
-    write_file(&connect_client(&cluster).await, "/file", &generate_bytes(1, 100_000))
-        .await
-        .unwrap();
-    cluster.kill_servers(&servers).unwrap();
-    servers.iter().for_each(|server| cluster.restore_disk(*server).unwrap());
-    cluster.start_all().unwrap();
-
-    let file = connect_client(&cluster).await.create_and_open("/file", 0o644).await.unwrap();
-    file.write_at(50_000, b"x").await.unwrap();
-    file.sync().await.unwrap();
-    let hole = file.read_at(0, 50_000).await.unwrap();
-    varve_cluster::testing::expect_intermittent_failure("data-16", || {
-        anyhow::ensure!(hole.iter().all(|byte| *byte == 0), "the hole has another file's bytes");
-        Ok(())
-    });
 }

@@ -13,5 +13,6 @@ mod locks;
 mod loop_disk;
 mod mirroring;
 mod reclaim;
+mod restored_metadata;
 mod semantics;
 mod support;

@@ -54,6 +54,12 @@ impl WriteBuffer {
         self.extents.last_key_value().map_or(0, |(start, extent)| start + extent.len() as u64)
     }
 
+    /// Returns whether these writes leave a hole beyond the end of a file of `size`.
+    pub(super) fn has_hole_beyond(&self, size: u64) -> bool {
+        let end = self.get_end_offset().max(size);
+        self.find_extents(size, end).map(|(_, it)| it.len() as u64).sum::<u64>() < end - size
+    }
+
     /// Adds the non-empty `data`, and counts its memory in `usage`.
     pub(super) fn insert_data(&mut self, offset: u64, data: Bytes, usage: &Arc<BufferUsage>) {
         let end = offset + data.len() as u64;

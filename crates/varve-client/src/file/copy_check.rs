@@ -10,6 +10,7 @@ use varve_proto::{
 };
 
 use super::home::{FileHome, get_data};
+use super::repair::ServerView;
 use crate::data_engine::convert_data_error;
 use crate::{Client, Error};
 
@@ -81,11 +82,14 @@ impl CopyChecker<'_> {
         data: &DataState,
     ) -> Result<CopyReport, Error> {
         let mut report = CopyReport::default();
+        let server_view = ServerView::from_active_servers(home.get_engine());
         for (stripe_index, stripe) in data.layout.stripes.iter().enumerate() {
             let copies = stripe.list_in_sync_copies();
             if copies.clone().all(|copy| data.copy_versions.get_version(copy.get_id()).is_none()) {
                 continue;
             }
+            let servers = copies.clone().map(|copy| copy.server);
+            report.is_degraded |= server_view.lacks_domain(servers, data.layout.get_copy_count());
             let (down_copies, copies): (Vec<&DataCopy>, Vec<_>) =
                 copies.partition(|copy| self.down_servers.contains(&copy.server));
             let list_copy = |copy: &&DataCopy| {

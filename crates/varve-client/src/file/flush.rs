@@ -254,6 +254,18 @@ impl<'a> Batch<'a> {
                 }
                 (buffer, data, state.cache.get_size())
             };
+            if self.contents.is_none()
+                && file.state.lock().get_lease().is_some_and(|lease| !lease.permits_holes)
+                && buffer.has_hole_beyond(committed_size)
+            {
+                let (holder, generation) = (file.service.holder, data.generation);
+                let change = DataChange::PrepareHole { holder, generation };
+                file.change_layout(&self.writer, change).await?;
+                if let Some(lease) = file.state.lock().get_lease_mut() {
+                    lease.permits_holes = true;
+                }
+                continue;
+            }
             let size = buffer.get_end_offset();
             if self.contents.is_some() {
                 self.epoch = data.epoch;

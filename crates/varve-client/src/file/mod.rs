@@ -11,6 +11,7 @@ mod copy_check;
 mod flush;
 mod flush_wait;
 mod hold;
+mod holder_probe;
 mod home;
 mod lock;
 mod objects;
@@ -63,7 +64,7 @@ use self::read_ahead::ReadPattern;
 pub use self::reclaim::run_reclaim_worker;
 pub use self::repair::{ShardAccess, run_repair_worker};
 pub(crate) use self::service::DataService;
-use crate::file_backend::FileBackend;
+use crate::file_backend::{FileBackend, convert_short_write};
 use crate::{Client, Error};
 
 /// A longer write is done in parts, so that the buffers stay bounded.
@@ -176,12 +177,16 @@ impl FileBackend for InProcessFile {
         Ok(bytes)
     }
 
-    async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+    async fn write_at(&self, start: u64, data: &[u8]) -> Result<(), Error> {
         self.check_writable()?;
-        check_range(offset, data.len())?;
-        for (offset, part) in split_write(offset, data, MAX_WRITE_PART_BYTES) {
+        check_range(start, data.len())?;
+        for (offset, part) in split_write(start, data, MAX_WRITE_PART_BYTES) {
             if self.shared.try_buffer_write(&self.client, Some(offset), part)?.is_none() {
-                Box::pin(self.shared.write_data(&self.client, Some(offset), part)).await?;
+                Box::pin(self.shared.write_data(&self.client, Some(offset), part, &mut 0))
+                    .await
+                    .map_err(
+                        |error| if offset > start { error.into_outcome_unknown() } else { error },
+                    )?;
             }
         }
         Ok(())
@@ -196,8 +201,19 @@ impl FileBackend for InProcessFile {
     async fn append(&self, data: &[u8]) -> Result<u64, Error> {
         match self.try_append(data)? {
             Some(offset) => Ok(offset),
-            None => Box::pin(self.shared.write_data(&self.client, None, data)).await,
+            None => Box::pin(self.shared.write_data(&self.client, None, data, &mut 0)).await,
         }
+    }
+
+    async fn append_prefix(&self, data: &[u8]) -> Result<usize, Error> {
+        let mut prefix_bytes = 0;
+        if self.try_append(data)?.is_none()
+            && let Err(error) =
+                Box::pin(self.shared.write_data(&self.client, None, data, &mut prefix_bytes)).await
+        {
+            return convert_short_write(prefix_bytes, error);
+        }
+        Ok(data.len())
     }
 
     fn try_append(&self, data: &[u8]) -> Result<Option<u64>, Error> {
@@ -286,6 +302,6 @@ async fn yield_once() {
     .await;
 }
 
-fn check_range(offset: u64, length: usize) -> Result<(), Errno> {
+pub(crate) fn check_range(offset: u64, length: usize) -> Result<(), Errno> {
     if offset.saturating_add(length as u64) <= MAX_FILE_BYTES { Ok(()) } else { Err(Errno::EFBIG) }
 }

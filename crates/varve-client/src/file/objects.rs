@@ -63,6 +63,7 @@ impl<'a> ObjectClient<'a> {
             epoch,
             truncations: Vec::new(),
             confirmed_epoch: DataEpoch(0),
+            foreign_epochs: Vec::new(),
             version: None,
         };
         self.send_object_request(server, DataRequest::DeleteCopy { object }).await.map(drop)

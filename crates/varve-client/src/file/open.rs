@@ -155,9 +155,9 @@ pub(crate) async fn create_file(
         ChangeOutput::CreatedWithPolicy { policy, .. } => policy,
         _ => DataPolicy::default(),
     };
-    let data = new_file.create_data_state(policy).expect("the file is regular");
     let created = changed.into_file()?;
     let time = created.time;
+    let data = new_file.create_data_state(policy, time).expect("the file is regular");
     let contents = ContentState::Stable(data.generation);
     let data = Some(data);
     let file_state =

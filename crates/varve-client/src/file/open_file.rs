@@ -203,10 +203,13 @@ impl OpenFile {
         }
         let order = self.lease_order.write().await;
         let holder = self.service.holder;
-        let generation = {
+        let (generation, content_digest) = {
             let state = self.state.lock();
             match state.get_access_mode(FileIntent::Write, self.get_time()) {
-                Some(AccessMode::ReadOnly) => state.get_data().generation,
+                Some(AccessMode::ReadOnly) => {
+                    let data = state.get_data();
+                    (data.generation, data.compute_content_digest(state.get_size()))
+                }
                 _ => return Ok(()),
             }
         };
@@ -215,6 +218,7 @@ impl OpenFile {
             _ => DataChange::AcquireLease {
                 holder,
                 generation,
+                content_digest,
                 is_append: purpose == LeasePurpose::Append,
                 requires_sharing: self.requires_sharing(),
             },

@@ -31,6 +31,7 @@ struct ReadPlan {
     data: Arc<DataState>,
     /// The requested range, up to the known size.
     range: Range<u64>,
+    committed_size: u64,
     /// With their offsets. What leaves the buffers later is on the data servers by then.
     buffered_parts: Vec<(u64, Bytes)>,
     /// This client has the exclusive lease of `data`.
@@ -44,7 +45,8 @@ impl ReadPlan {
         let data = state.get_data().clone();
         let holds_lease =
             state.get_lease().is_some_and(|it| it.get_generation() == data.generation);
-        Self { data, buffered_parts: parts.collect(), range, holds_lease }
+        let committed_size = state.cache.get_size();
+        Self { data, buffered_parts: parts.collect(), range, committed_size, holds_lease }
     }
 }
 
@@ -234,6 +236,10 @@ impl OpenFile {
                 return Ok(None);
             };
             parts = stored_parts;
+            // What the objects have beyond the committed size is buffered, or was discarded.
+            for (offset, part) in &mut parts {
+                part.truncate(plan.committed_size.saturating_sub(*offset) as usize);
+            }
         }
         parts.extend(plan.buffered_parts);
         Ok(Some(assemble_parts(start, end, parts)))

@@ -32,8 +32,7 @@ use self::additions::RecentAdditions;
 use self::compare::{Throttle, VerifiedUnits};
 use self::queue::QueueCounts;
 use self::scan::ScanCounts;
-use self::servers::ServerView;
-pub(super) use self::servers::fetch_settings;
+pub(super) use self::servers::{ServerView, fetch_settings};
 use super::home::FileHome;
 use super::service::DataService;
 use crate::{Client, Error};
@@ -68,6 +67,8 @@ pub trait ShardAccess {
     fn publish_status(&self, status: DataRepairStatus);
     /// Makes the shard refuse layouts that `settings` do not allow, before any later call.
     fn publish_settings(&self, settings: DataSettings);
+    /// Returns the merge of all published settings, including those from before the shard's start.
+    fn read_settings(&self) -> impl Future<Output = io::Result<DataSettings>>;
     /// Returns once the changes are durable.
     fn reclaim_files(
         &self,
@@ -111,7 +112,14 @@ pub async fn run_repair_worker(
     while service.engine.get_driver().get_server_count() == 0 {
         service.engine.sleep(POLL_PERIOD).await;
     }
-    let servers = ServerView::new(rebuild_delay).refresh_view(&service.engine).await;
+    // The shard enforces these, so data servers that have lost them must get them back.
+    let settings = loop {
+        match shard.read_settings().await {
+            Ok(settings) => break settings,
+            Err(_) => service.engine.sleep(POLL_PERIOD).await,
+        }
+    };
+    let servers = ServerView::new(settings, rebuild_delay).refresh_view(&service.engine).await;
     let worker = Worker {
         client,
         service,

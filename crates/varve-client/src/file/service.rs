@@ -135,6 +135,12 @@ impl DataService {
         let known_file;
         let mut files = self.files.lock();
         known_file = files.get(&inode).and_then(Weak::upgrade);
+        if let (Some(file), Some(data)) = (&known_file, &file_state.data)
+            && file.get_data().first_epoch != data.first_epoch
+        {
+            // A restored shard has discarded that file, and used its inode number again.
+            file.mark_stale();
+        }
         if let Some(file) =
             known_file.as_ref().filter(|file| !file.state.lock().open_lease.is_stale())
         {

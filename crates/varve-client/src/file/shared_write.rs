@@ -27,6 +27,8 @@ pub(super) struct SharedWrite<'a> {
     client: &'a Client,
     deadline: MonotonicTime,
     bytes: Bytes,
+    /// The leading bytes that the latest attempt has written on all copies.
+    written_bytes: usize,
     /// By position among the write's units. Every attempt uses the same IDs.
     unit_writes: Vec<PendingWrite<'a>>,
     /// What the flush must do if the call fails or is cancelled now.
@@ -55,6 +57,7 @@ impl<'a> SharedWrite<'a> {
             client,
             deadline: client.compute_deadline(),
             bytes: Bytes::copy_from_slice(bytes),
+            written_bytes: 0,
             unit_writes: Vec::new(),
             abandonment: Abandonment::default(),
             is_repeated: false,
@@ -142,6 +145,7 @@ impl<'a> SharedWrite<'a> {
         file: &'a Arc<OpenFile>,
         client: &'a Client,
         bytes: &[u8],
+        prefix_bytes: &mut usize,
     ) -> Result<Option<u64>, Error> {
         // This guard outlives `write`, so that the next append sees its abandonment.
         let _order = file.append_order.lock().await;
@@ -156,13 +160,15 @@ impl<'a> SharedWrite<'a> {
         let change = DataChange::ReserveAppend { holder, epoch: data.epoch, sequence, length };
         let expiry = AtomicU64::new((file.get_time() + file.service.get_hold_term()).0);
         match file.change_data(client, change).await {
-            Ok(ChangeOutput::AppendReserved { offset }) => tokio::select! {
-                biased;
-                result = write.write_reserved_range(data, offset, &expiry) => {
-                    result.map(|()| Some(offset))
-                }
-                never = renew_append(file, &expiry) => match never {},
-            },
+            Ok(ChangeOutput::AppendReserved { offset }) => {
+                let result = tokio::select! {
+                    biased;
+                    result = write.write_reserved_range(data, offset, &expiry) => result,
+                    never = renew_append(file, &expiry) => match never {},
+                };
+                *prefix_bytes = write.written_bytes;
+                result.map(|()| Some(offset))
+            }
             Err(error) if error != Errno::ESTALE && error != Errno::EBUSY => Err(error),
             result => {
                 write.abandonment = Abandonment::default();
@@ -246,6 +252,7 @@ impl<'a> SharedWrite<'a> {
         // In file order, so that a reader at the end of the file never sees a gap.
         let units = split_into_units(start, start + self.bytes.len() as u64);
         for (position, (offset, length)) in units.enumerate() {
+            self.written_bytes = (offset - start) as usize;
             if position == self.unit_writes.len() {
                 self.unit_writes.push(engine.start_write());
             }

@@ -5,6 +5,7 @@ use varve_proto::{
     DataChange, DataCopy, DataState, Errno, FileIntent, FileState, FileUse, MonotonicTime, Sharing,
 };
 
+use super::holder_probe::query_confirmed_use;
 use super::home::{FileHome, get_data};
 use super::placement::is_connected;
 use super::starvation::StarvationGuard;
@@ -53,7 +54,7 @@ pub(super) async fn query_file_use(
 ) -> Result<FileUse, Error> {
     let mut starvation_guard = StarvationGuard::default();
     loop {
-        let file_use = home.query_use(intent, deadline).await?;
+        let file_use = query_confirmed_use(home, intent, deadline).await?;
         let data = get_data(&file_use.state)?;
         let result = if data.barrier.is_some() {
             starvation_guard.record_attempt(home, data).await;

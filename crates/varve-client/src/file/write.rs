@@ -106,12 +106,14 @@ impl OpenFile {
         error.get().cloned().map_or(Ok(Some(offset)), Err)
     }
 
-    /// Writes `bytes` at `offset`, or at the end of the file, and returns that offset.
+    /// Writes `bytes` at `offset`, or at the end of the file, and returns that offset. An append
+    /// that is refused sets `prefix_bytes` to the count of its bytes that stay in the file.
     pub(super) async fn write_data(
         self: &Arc<Self>,
         client: &Client,
         offset: Option<u64>,
         bytes: &[u8],
+        prefix_bytes: &mut usize,
     ) -> Result<u64, Error> {
         let deadline = client.compute_deadline();
         let mut starvation_guard = StarvationGuard::default();
@@ -137,7 +139,7 @@ impl OpenFile {
                     Some(offset)
                 }
                 (AccessMode::Shared, None) => {
-                    let append = SharedWrite::append(self, client, bytes);
+                    let append = SharedWrite::append(self, client, bytes, prefix_bytes);
                     Box::pin(append).await.map_err(Error::into_outcome_unknown)?
                 }
                 (AccessMode::SilentHolder, _) => unreachable!("a writer waits for a silent holder"),

@@ -68,9 +68,19 @@ impl ShardStateMachine {
         self.context.database.namespace.data_repair = status;
     }
 
-    /// From now on, the shard refuses layouts that `settings` do not allow.
+    /// From now on, the shard refuses layouts that `settings` do not allow. It logs them.
     pub fn set_data_settings(&mut self, settings: DataSettings) {
-        self.context.database.namespace.data_settings = settings;
+        let Context { database, outbox, .. } = &mut self.context;
+        let settings = settings.merge_settings(&database.namespace.data_settings);
+        if settings != database.namespace.data_settings {
+            outbox.append_record(&crate::LogRecord::DataSettings(settings.clone().into()));
+            outbox.request_flush();
+            database.namespace.data_settings = settings;
+        }
+    }
+
+    pub fn get_data_settings(&self) -> DataSettings {
+        self.context.database.namespace.data_settings.clone()
     }
 
     /// Returns the changes of the queue of background work that the store may lack, oldest first.

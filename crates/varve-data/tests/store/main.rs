@@ -80,6 +80,7 @@ impl Fixture {
             epoch,
             truncations,
             confirmed_epoch: DataEpoch(0),
+            foreign_epochs: Vec::new(),
             version: None,
         }
     }

@@ -138,10 +138,11 @@ impl Planner<'_> {
             (Some(data), _) if data.is_reclaiming => return Err(Errno::ENOENT.into()),
             (Some(data), _) => data,
             (None, DataChange::Initialize { .. } | DataChange::SetCopyCount { .. }) => {
-                DataState::default()
+                DataState::new(self.context.time)
             }
             (None, _) => return Err(Errno::EBADF.into()),
         };
+        let (old_epoch, was_shared) = (data.epoch, data.sharing.is_shared());
         let mut update = FileUpdate {
             id,
             inode: &mut inode,
@@ -154,6 +155,17 @@ impl Planner<'_> {
             deferrals: &mut self.namespace.truncation_deferrals,
         };
         let output = update.apply_change(change)?;
+        let time_epoch = DataEpoch::from_time(self.context.time);
+        let start_epoch = *self.namespace.start_epoch.get_or_insert(time_epoch);
+        if old_epoch < start_epoch
+            && (data.epoch > old_epoch
+                || (data.sharing.is_shared() && !was_shared)
+                || matches!(change, DataChange::PrepareHole { .. }))
+        {
+            // Shared writes may have extended the objects, and await their commit.
+            let size = (!was_shared).then_some(inode.size);
+            data.skip_epochs(old_epoch, time_epoch.max(start_epoch), size);
+        }
         if let DataChange::Initialize { layout } | DataChange::AddSegment { segment: layout, .. } =
             change
         {
@@ -212,7 +224,16 @@ impl FileUpdate<'_> {
                 }
                 self.add_segment(segment, written_end)?;
             }
-            DataChange::AcquireLease { holder, generation, is_append, requires_sharing } => {
+            DataChange::AcquireLease {
+                holder,
+                mut generation,
+                content_digest,
+                is_append,
+                requires_sharing,
+            } => {
+                if self.data.time_floor.is_some() && self.has_contents(content_digest) {
+                    generation = self.data.generation;
+                }
                 return self.acquire_lease(holder, generation, is_append, requires_sharing);
             }
             DataChange::CommitExclusive {
@@ -278,9 +299,8 @@ impl FileUpdate<'_> {
                 size,
                 acquires_lease,
             } => {
-                let is_unchanged = generation == self.data.generation
-                    || (self.data.sharing == Sharing::None
-                        && content_digest == self.data.compute_content_digest(self.inode.size));
+                let is_unchanged =
+                    generation == self.data.generation || self.has_contents(content_digest);
                 if !is_unchanged
                     || eviction_count != self.data.eviction_count
                     || (self.data.sharing.is_shared() && self.get_time_floor() > max_write_time)
@@ -305,6 +325,9 @@ impl FileUpdate<'_> {
                 }
                 self.truncate_file(size, None)?;
                 return Ok(self.grant_lease(holder));
+            }
+            DataChange::PrepareHole { holder, generation } => {
+                self.check_lease(holder, generation)?
             }
             DataChange::RaiseEpoch => {
                 // The end of sharing has raised it otherwise.
@@ -361,6 +384,12 @@ impl FileUpdate<'_> {
             }
         }
         Ok(ChangeOutput::Done)
+    }
+
+    /// Returns whether the file has no writer, and the contents of `content_digest`.
+    fn has_contents(&self, content_digest: u64) -> bool {
+        self.data.sharing == Sharing::None
+            && content_digest == self.data.compute_content_digest(self.inode.size)
     }
 
     fn check_lease(&self, holder: ClientId, generation: FileGeneration) -> Result<(), Errno> {
@@ -521,6 +550,7 @@ impl FileUpdate<'_> {
             }
         }
         self.data.confirmed_epoch = epoch;
+        self.data.skipped_epochs.retain(|epochs| epochs.end > epoch);
         Ok(())
     }
 

@@ -1,8 +1,8 @@
 //! create, mknod and symlink. The inode is made on the shard of its entry.
 
 use varve_proto::{
-    CapabilitySet, ChangeOutput, DataPolicy, DirectoryHandle, Errno, FileHandle, InodeId,
-    MODE_MASK, MODE_SETGID, Name, NewFile, Node, Permissions, check_symlink_target,
+    CapabilitySet, ChangeOutput, DataEpoch, DataPolicy, DirectoryHandle, Errno, FileHandle,
+    InodeId, MODE_MASK, MODE_SETGID, Name, NewFile, Node, Permissions, check_symlink_target,
 };
 
 use super::PlanResult;
@@ -36,8 +36,10 @@ impl Planner<'_> {
             permissions.mode &= !MODE_SETGID;
         }
         let policy = DataPolicy::from_xattrs(&self.namespace.get_stripe(parent)?.xattrs);
+        let time = self.context.time;
+        self.namespace.start_epoch.get_or_insert(DataEpoch::from_time(time));
         let create_data_extension = || {
-            let data = Some(file.create_data_state(policy)?);
+            let data = Some(file.create_data_state(policy, time)?);
             Some(Box::new(InodeExtension { data, ..Default::default() }))
         };
         let extension = match file {
@@ -72,7 +74,7 @@ impl Planner<'_> {
                 return Err(Errno::EPERM.into());
             }
         };
-        let (shard, time, kind) = (self.get_shard(), self.context.time, file.get_kind());
+        let (shard, kind) = (self.get_shard(), file.get_kind());
         let id = InodeId::new(self.context.id, shard);
         let node = Node::File(FileHandle { inode: id, kind });
         let size = extension.as_ref().map_or(0, |extension| extension.symlink_target.len() as u64);

@@ -75,6 +75,7 @@ macro_rules! define_fields {
             $(if data.$($field).+ != <$type>::default() {
                 fields.push(DataField::$variant(Cow::Borrowed(&data.$($field).+)));
             })*
+            fields.retain(|it| !matches!(it, DataField::Epoch(_)) || data.epoch > data.first_epoch);
             fields
         }
 
@@ -90,6 +91,7 @@ macro_rules! define_fields {
                     $(DataField::$variant(value) => data.$($field).+ = value.into_owned(),)*
                 }
             }
+            data.epoch = data.epoch.max(data.first_epoch);
             data.layout.stripes.iter().all(|stripe| !stripe.copies.is_empty()).then_some(data)
         }
     };
@@ -119,4 +121,6 @@ define_fields! {
     AbortedGeneration(Option<FileGeneration>) = aborted_generation,
     PromotedCopies(Vec<CopyId>) = promoted_copies,
     Contents(InlineContents) = contents,
+    FirstEpoch(DataEpoch) = first_epoch,
+    SkippedEpochs(Vec<std::ops::Range<DataEpoch>>) = skipped_epochs,
 }

@@ -47,18 +47,20 @@ impl Fixture {
         self.shard.run_change(Change::Data { inode: self.inode, change })
     }
 
+    fn get_epoch(&mut self, index: u64) -> DataEpoch {
+        DataEpoch(self.read_state().0.first_epoch.0 + index)
+    }
+
     fn change_copies(&mut self, epoch: u64, change: CopyChange) -> Result<ChangeOutput, PlanError> {
-        self.change_data(DataChange::ChangeCopies {
-            epoch: DataEpoch(epoch),
-            changes: vec![change],
-        })
+        let epoch = self.get_epoch(epoch);
+        self.change_data(DataChange::ChangeCopies { epoch, changes: vec![change] })
     }
 
     fn release_lease(&mut self, epoch: u64, writes: Option<WriteSummary>) -> ChangeOutput {
         let change = DataChange::CommitExclusive {
             holder: HOLDER,
             generation: FileGeneration(0),
-            epoch: DataEpoch(epoch),
+            epoch: self.get_epoch(epoch),
             writes,
             contents: None,
             releases_lease: true,
@@ -80,15 +82,19 @@ impl Fixture {
 }
 
 #[test]
-fn empty_file_with_two_copies_is_no_larger_than_in_format_2() {
+fn empty_file_with_two_copies_exceeds_format_2_only_by_its_first_epoch() {
     // A list of one field, with 8 stripes of 5 bytes and 18 other values of 1 byte.
     const FORMAT_2_DATA_BYTES: usize = 2 + 40 + 18;
+    const FIRST_EPOCH_BYTES: usize = 10;
     let mut fixture = Fixture::new();
     fixture.release_lease(0, None);
     let unopened_file = fixture.shard.create_file(fixture.shard.root, "unopened");
     let data_bytes = fixture.read_stored_bytes(fixture.inode).len()
         - fixture.read_stored_bytes(unopened_file.inode).len();
-    assert!(data_bytes <= FORMAT_2_DATA_BYTES, "the data state has {data_bytes} bytes");
+    assert!(
+        data_bytes <= FORMAT_2_DATA_BYTES + FIRST_EPOCH_BYTES,
+        "the data state has {data_bytes} bytes"
+    );
     assert_eq!(fixture.read_state().0.layout.list_copies().count(), 16);
 }
 
@@ -113,8 +119,10 @@ fn changes_of_copies_compare_and_raise_the_epoch_and_keep_the_lease() {
 
     let mut versions = CopyVersions::default();
     versions.raise_version(primary.get_id(), DiskVersion { position: 9, incarnation: 5 });
-    let finish_repair =
-        |epoch| DataChange::FinishRepair { epoch: DataEpoch(epoch), versions: versions.clone() };
+    let finish_repair = |index| DataChange::FinishRepair {
+        epoch: DataEpoch(data.first_epoch.0 + index),
+        versions: versions.clone(),
+    };
     assert_eq!(fixture.change_data(finish_repair(1)), Err(Errno::ESTALE.into()));
     fixture.change_data(finish_repair(2)).unwrap();
     let (data, reason) = fixture.read_state();

@@ -101,6 +101,7 @@ pub(crate) fn create_reference() -> ObjectReference {
         epoch: DataEpoch(0),
         truncations: Vec::new(),
         confirmed_epoch: DataEpoch(0),
+        foreign_epochs: Vec::new(),
         version: None,
     }
 }

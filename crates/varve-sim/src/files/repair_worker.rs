@@ -143,6 +143,10 @@ impl ShardAccess for SimulatedShardAccess {
         self.status.set(status);
     }
 
+    async fn read_settings(&self) -> io::Result<DataSettings> {
+        Ok(self.call_shard(|shard| shard.get_data_settings()).await)
+    }
+
     fn publish_settings(&self, settings: DataSettings) {
         self.calls.borrow_mut().push(Box::new(move |shard| shard.set_data_settings(settings)));
     }

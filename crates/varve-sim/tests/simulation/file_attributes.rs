@@ -4,10 +4,10 @@ use std::rc::Rc;
 
 use varve_client::{Client, File};
 use varve_proto::{AttributeChanges, Credentials, Node, ShardCounters, TimeChange, Timestamp};
-use varve_sim::{Cluster, ClusterConfig};
+use varve_sim::{Cluster, ClusterConfig, Fault, Machine};
 
-use crate::file_support::create_config;
-use crate::support::SECOND;
+use crate::file_support::{create_config, open_shared_file};
+use crate::support::{MILLISECOND, SECOND};
 
 const ARCHIVED_TIME: Timestamp = Timestamp(1_000_000_000);
 
@@ -91,4 +91,22 @@ fn setuid_bit_survives_the_commit_of_an_earlier_write() {
         file.close().await.unwrap();
         assert_eq!(client.lstat("/file").await.unwrap().permissions.mode, 0o4755);
     });
+}
+
+#[test]
+fn write_of_a_distant_client_ends_beside_a_loop_that_sets_the_time() {
+    let (mut cluster, [_, file]) = open_shared_file();
+    let home = file.get_handle().inode.get_home().to_unreplicated_server();
+    let (source, destination) = (Machine::Client(1), Machine::Server(home));
+    cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: 100 * MILLISECOND });
+    cluster.spawn_task(0, async |client| {
+        let changes = AttributeChanges { modify_time: Some(TimeChange::Now), ..Default::default() };
+        loop {
+            client.set_attributes("/file", changes).await.unwrap();
+        }
+    });
+    cluster.run_for(5 * SECOND);
+    let write = cluster.spawn_task(1, async move |_| file.write_at(0, b"later").await);
+    assert!(cluster.run_until(10 * SECOND, |_| write.is_finished()), "the write waits for 10 s");
+    cluster.finish_task(&write).unwrap();
 }

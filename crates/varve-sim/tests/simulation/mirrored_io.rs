@@ -174,6 +174,10 @@ impl ShardAccess for SingleFileShard {
 
     fn publish_status(&self, _: DataRepairStatus) {}
 
+    async fn read_settings(&self) -> io::Result<varve_proto::DataSettings> {
+        Ok(Default::default())
+    }
+
     fn publish_settings(&self, _: DataSettings) {}
 
     async fn reclaim_files(&self, _: ReclaimStep, _: Vec<InodeId>) -> io::Result<ReclaimBatch> {
@@ -518,8 +522,13 @@ fn truncation_aborts_a_lease_that_only_the_home_lists() {
     let files = open_on_both_clients(&mut cluster);
     // A refused abort leaves the same state: the home lists a lease that its holder lacks.
     let generation = read_data_state(&mut cluster, &files[1]).generation;
-    let change =
-        DataChange::AcquireLease { holder, generation, is_append: false, requires_sharing: false };
+    let change = DataChange::AcquireLease {
+        content_digest: 0,
+        holder,
+        generation,
+        is_append: false,
+        requires_sharing: false,
+    };
     change_data(&mut cluster, &files[1], change);
     let leased = read_data_state(&mut cluster, &files[1]);
     assert_eq!((leased.sharing, leased.may_differ), (sharing, false));
@@ -565,7 +574,8 @@ fn slow_writer_that_alone_is_cut_off_from_a_server_completes_its_sync() {
     });
     scenario.cluster.finish_task(&write);
     scenario.cluster.run_for(10 * SECOND);
-    let epoch = read_data_state(&mut scenario.cluster, &scenario.files[0]).epoch;
-    assert!(epoch.0 <= 6, "the copies were changed {epoch} times");
+    let data = read_data_state(&mut scenario.cluster, &scenario.files[0]);
+    let change_count = data.epoch.0 - data.first_epoch.0;
+    assert!(change_count <= 6, "the copies were changed {change_count} times");
     assert_eq!(scenario.list_in_sync_servers(), [scenario.primary, scenario.get_third_server()]);
 }

@@ -117,3 +117,24 @@ fn stat_returns_the_mode_and_the_size_of_one_instant() {
         cluster.run_for(MILLISECOND);
     }
 }
+
+#[test]
+fn write_that_is_refused_after_its_first_unit_returns_a_short_count() {
+    for is_append in [false, true] {
+        let (mut cluster, [file, _reader], data) = open_write_shared_file(1);
+        let server = data.layout.stripes[1].get_primary().server;
+        cluster.apply_fault(Fault::DataServer(server, DataFault::SetFreeSpace(Some(Space::ZERO))));
+        cluster.apply_fault(Fault::DataServer(server, DataFault::SetFull(true)));
+        cluster.run_task(0, async move |_| {
+            file.write_at(STRIPE_UNIT_BYTES - 101, b"x").await.unwrap();
+            let write_prefix = async |offset| match is_append {
+                true => file.append_prefix(&[1; 200]).await,
+                false => file.write_prefix_at(offset, &[1; 200]).await,
+            };
+            assert_eq!(write_prefix(STRIPE_UNIT_BYTES - 100).await, Ok(100));
+            assert_eq!(write_prefix(STRIPE_UNIT_BYTES).await, Err(Errno::ENOSPC.into()));
+        });
+        let size = cluster.run_task(1, async |client| client.stat("/file").await.unwrap().size);
+        assert_eq!(size, STRIPE_UNIT_BYTES);
+    }
+}

@@ -228,10 +228,40 @@ fn change_on_any_shard_after_a_pause_follows_the_earlier_writes() {
                     .await
                     .unwrap();
             });
-            assert_eq!(get_size(&mut cluster), if is_home_reachable { 7 } else { 5 });
+            assert!(!is_home_reachable || get_size(&mut cluster) == 7);
         }
         assert!(cluster.get_time() - start_time < 1200 * MILLISECOND);
+        if !is_home_reachable {
+            check_reads_wait_for_link(&mut cluster, &files, destination);
+        }
     }
+}
+
+/// Checks that client 1 sees the append of client 0, whose link to `destination` is blocked.
+fn check_reads_wait_for_link(cluster: &mut Cluster, files: &[Rc<File>], destination: Machine) {
+    let file = files[1].clone();
+    let read = cluster.spawn_task(1, async move |_| file.read_at(0, 10).await.unwrap());
+    let stat = cluster.spawn_task(1, async |client| client.stat("/file").await.unwrap().size);
+    cluster.run_for(3 * HOLD_TERM);
+    let source = Machine::Client(0);
+    cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: false });
+    assert_eq!(cluster.finish_task(&stat), 7);
+    assert_eq!(cluster.finish_task(&read), b"first+1"[..]);
+}
+
+#[test]
+fn marker_of_a_partitioned_client_follows_its_earlier_write() {
+    let (mut cluster, files) = buffer_append();
+    let home = files[0].get_handle().inode.get_home();
+    let directory = create_directory(&mut cluster, ShardId(1 - home.0));
+    let (source, destination) =
+        (Machine::Client(0), Machine::Server(home.to_unreplicated_server()));
+    cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
+    cluster.run_task(0, async move |client| {
+        let name = Name::new("done").unwrap();
+        client.create_at(directory, name, NewFile::Regular, 0o666).await.unwrap();
+    });
+    check_reads_wait_for_link(&mut cluster, &files, destination);
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! The commands that set the count of copies, and that move copies between data servers.
 
 use varve_client::{Client, Connector, Error, ObjectClient};
-use varve_cluster::testing::expect_failure;
 use varve_net::Role;
 use varve_proto::MetadataServerId;
 use varve_proto::{
@@ -277,9 +276,5 @@ async fn shard_that_has_reached_no_data_server_refuses_a_removed_one() {
         cluster.start_server(MetadataServerId(index)).unwrap();
     }
     let result = create_with_layout(&create_client(&cluster), &[0], 1).await;
-    expect_failure("data-2", || {
-        assert!(matches!(result, Ok(()) | Err(Error::Errno(Errno::ESTALE))), "{result:?}");
-        anyhow::ensure!(result.is_err(), "the file has its only copy on the removed server");
-        Ok(())
-    });
+    assert_eq!(result.unwrap_err(), Errno::ESTALE);
 }

@@ -1,7 +1,10 @@
 //! Copies that are listed but give no protection, and removed copies that are still needed.
 
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
 use varve_client::{Client, OpenOptions};
-use varve_proto::DataState;
+use varve_proto::{Change, DataChange, DataState};
 
 use super::*;
 use crate::loop_disk::{LoopDisk, has_loop_devices};
@@ -191,4 +194,54 @@ async fn truncation_inside_a_bad_block_keeps_it_restorable() {
         truncation.await.unwrap();
     }
     assert_same_bytes(&read_file(&client, "/file").await.unwrap(), &contents[..6000], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_of_a_write_shared_file_ends_while_its_primary_hangs_on_reads() {
+    let cluster = start_mirrored_cluster(2, 600);
+    let client = connect_client(&cluster).await;
+    let contents = generate_bytes(1, 100_000);
+    write_file(&client, "/file", &contents).await.unwrap();
+    let data = read_data_state(&client, "/file").await;
+    let [path] = list_server_objects(&cluster, data.layout.stripes[0].get_primary().server.0)
+        .try_into()
+        .unwrap();
+    // The lease blocks the server's `open` for `fs.lease-break-time`, which is 45 s.
+    let object = std::fs::File::open(path).unwrap();
+    for (command, argument) in [(libc::F_SETLEASE, libc::F_RDLCK), (libc::F_SETOWN, 0)] {
+        // SAFETY: Both commands take an integer, and `object` is open.
+        let is_set = async || unsafe { libc::fcntl(object.as_raw_fd(), command, argument) } == 0;
+        wait_until("the server has closed the object", is_set).await;
+    }
+    let inode = client.stat("/file").await.unwrap().node.get_inode();
+    let change = DataChange::AcquireLease {
+        holder: client.get_client_id(),
+        generation: data.generation,
+        content_digest: 0,
+        is_append: false,
+        requires_sharing: true,
+    };
+    client.change(Change::Data { inode, change }).await.unwrap();
+    let client = client.with_timeout(Duration::from_secs(40));
+    assert_same_bytes(&read_file(&client, "/file").await.unwrap(), &contents, "/file");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fsck_counts_a_file_whose_copies_share_a_failure_domain() {
+    let cluster = start_two_racks();
+    let mut config = cluster.load_config().unwrap();
+    let fsck_config_path = cluster.get_config_path().with_file_name("fsck.toml");
+    std::fs::copy(cluster.get_config_path(), &fsck_config_path).unwrap();
+    // Neither the writer nor the repair workers reach the second rack.
+    let servers = [0, 1].map(|index| varve_proto::MetadataServerId(index).into());
+    cluster.kill_servers(&servers).unwrap();
+    for index in [0, 1] {
+        config.data_servers[2 + index].address =
+            format!("127.0.0.1:{}", cluster.get_spare_port(index));
+    }
+    config.save_file(&cluster.get_config_path()).unwrap();
+    servers.iter().for_each(|server| cluster.start_server(*server).unwrap());
+    write_file(&create_client(&cluster), "/file", &generate_bytes(1, MIB)).await.unwrap();
+    let output = cluster.run_command(["fsck", "--config", fsck_config_path.to_str().unwrap()]);
+    assert!(output.stdout.contains("1 files lack a copy"), "{}{}", output.stdout, output.stderr);
 }

@@ -26,7 +26,7 @@ pub(super) enum Condition {
 }
 
 #[derive(Clone)]
-pub(super) struct ServerView {
+pub(in crate::file) struct ServerView {
     pub(super) settings: DataSettings,
     pub(super) rebuild_delay: Duration,
     /// For each server, its status, or when it was first seen to be down.
@@ -35,9 +35,19 @@ pub(super) struct ServerView {
 }
 
 impl ServerView {
-    pub(super) fn new(rebuild_delay: Duration) -> Self {
-        let (settings, states, time) = Default::default();
+    pub(super) fn new(settings: DataSettings, rebuild_delay: Duration) -> Self {
+        let (states, time) = Default::default();
         Self { settings, rebuild_delay, states, time }
+    }
+
+    /// Returns a view from the latest heartbeats alone, in which draining servers count as down.
+    pub(in crate::file) fn from_active_servers(engine: &DataEngine) -> Self {
+        let get_state = |index| {
+            let status = engine.get_status(DataServerId(index)).ok();
+            status.filter(|it| !it.is_stalled && !it.is_draining).ok_or(MonotonicTime::default())
+        };
+        let states = (0..engine.get_driver().get_server_count()).map(get_state).collect();
+        Self { states, ..Self::new(DataSettings::default(), Duration::MAX) }
     }
 
     /// Returns the successor of this view. Also gives the latest settings to servers that lack them.
@@ -110,7 +120,7 @@ impl ServerView {
 
     /// Returns whether a stripe of `copy_count` copies on `servers` has two in one failure domain,
     /// although another domain is up. That one may be full.
-    pub(super) fn lacks_domain(
+    pub(in crate::file) fn lacks_domain(
         &self,
         servers: impl Iterator<Item = DataServerId> + Clone,
         copy_count: u8,

@@ -16,6 +16,7 @@ const USAGE_REPORT_PERIOD: Duration = Duration::from_millis(400);
 #[derive(Clone, Copy, Default)]
 pub(crate) struct QueryStart {
     expiration_count: u64,
+    first_epoch: Option<DataEpoch>,
     /// What the inode was known to have reached.
     generation: FileGeneration,
     epoch: DataEpoch,
@@ -30,6 +31,7 @@ impl QueryStart {
     pub(crate) fn is_rolled_back(&self, reply: &FileState) -> bool {
         reply.data.as_ref().is_some_and(|data| {
             data.generation < self.generation
+                || self.first_epoch.is_some_and(|epoch| epoch != data.first_epoch)
                 || data.layout.revision < self.layout_revision
                 || (data.epoch, reply.size) < (self.epoch, self.size)
                 || (data.is_inline() && data.contents.revision < self.contents_revision)
@@ -78,6 +80,7 @@ impl InodeCache {
     pub(crate) fn start_query(&self) -> QueryStart {
         QueryStart {
             expiration_count: self.expiration_count,
+            first_epoch: Some(self.data.first_epoch),
             generation: self.data.generation,
             epoch: self.data.epoch,
             size: self.size,

@@ -35,6 +35,8 @@ pub(crate) struct ExclusiveLease {
     requires_write_through: bool,
     /// Neither the grant nor a commit has cleared the setuid and setgid bits that the file may have.
     pub(crate) may_have_set_id_bits: bool,
+    /// The objects have no bytes beyond the size from before this lease.
+    pub(crate) permits_holes: bool,
     /// The lease serves only to move inline contents to the data servers.
     is_for_move: bool,
 }
@@ -50,6 +52,8 @@ impl ExclusiveLease {
             write_through_error: None,
             requires_write_through: false,
             may_have_set_id_bits: false,
+            // Only a create grants the first generation.
+            permits_holes: generation == FileGeneration(0),
             is_for_move: false,
         }
     }
