@@ -9,7 +9,7 @@ use varve_client::{Client, Error, ObjectClient};
 use varve_net::ClusterConfig;
 use varve_proto::{
     DataRepairStatus, DataServerMode, DataServerStatus, DataSettings, InodeId, ShardStatus,
-    compute_server_digest,
+    compute_server_digest, hash_failure_domain,
 };
 
 /// After a data server's restart, a small cluster's scans end within this time.
@@ -34,6 +34,9 @@ pub(crate) struct DataRedundancy {
     /// Those of the data servers that are up and not draining.
     #[serde(skip)]
     failure_domain_count: usize,
+    /// A data server that reports another failure domain than the cluster file, with the latter.
+    #[serde(skip)]
+    domain_mismatch: Option<(usize, String)>,
 }
 
 impl DataRedundancy {
@@ -82,7 +85,13 @@ impl DataRedundancy {
         let usable_servers = servers.iter().flatten().filter(|status| !status.is_draining);
         let domains =
             usable_servers.enumerate().map(|(index, status)| status.failure_domain.ok_or(index));
+        let mut entries = config.data_servers.iter().zip(servers).enumerate();
+        let domain_mismatch = entries.find_map(|(index, (entry, status))| {
+            let (name, status) = (entry.failure_domain.clone()?, status.as_ref().ok()?);
+            (status.failure_domain != Some(hash_failure_domain(&name))).then_some((index, name))
+        });
         Self {
+            domain_mismatch,
             data_replica_count: settings
                 .copy_count
                 .get_value()
@@ -107,6 +116,11 @@ impl DataRedundancy {
     }
 
     pub(crate) fn find_problem(&self) -> Option<String> {
+        if let Some((index, name)) = &self.domain_mismatch {
+            return Some(format!(
+                "data server {index} is not in the failure domain {name:?}: give it this cluster file"
+            ));
+        }
         let count = HumanCount(self.degraded_file_count);
         if count.0 > 0 {
             return Some(format!("{count} files lack a copy of their contents"));

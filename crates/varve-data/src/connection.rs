@@ -41,7 +41,7 @@ type ReplySender = mpsc::UnboundedSender<BulkFrame<OwnedSemaphorePermit>>;
 pub(crate) struct Service {
     pub store: Store<LocalDisk>,
     pub watchdog: DiskWatchdog,
-    settings: SettingsFile,
+    pub(crate) settings: SettingsFile,
     start_time: Instant,
     write_buffers: Arc<Semaphore>,
     /// Bounds the running requests, so that the objects that they open leave half of the descriptors

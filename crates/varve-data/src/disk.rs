@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use rustix::fs::{Dev, FallocateFlags, OFlags};
+use rustix::fs::{Advice, Dev, FallocateFlags, OFlags};
 use varve_log::DirectoryStorage;
 use varve_log::server_directory::count_free_bytes;
 use varve_log::server_directory::lock_directory;
@@ -29,6 +29,8 @@ use crate::object_files::ObjectFiles;
 
 /// Shorter ranges go through the page cache, so that the `fsync` writes them concurrently.
 const MIN_DIRECT_BYTES: usize = 256 << 10;
+/// The kernel drops only folios that lie wholly within a range.
+const MAX_FOLIO_BYTES: u64 = 2 << 20;
 const MAX_RESERVED_BYTES: u64 = 512 << 20;
 const MAX_RESERVED_INODE_COUNT: u64 = 1024;
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -74,6 +76,8 @@ impl LocalDisk {
         };
         if identity.data_format_version == 2 {
             convert_format_2(&disk).context("cannot convert format 2")?;
+        }
+        if identity.data_format_version < FORMAT_VERSION {
             identity.data_format_version = FORMAT_VERSION;
             identity.write_file(path)?;
         }
@@ -179,6 +183,12 @@ impl Disk for LocalDisk {
         }
         bytes.truncate(length);
         Ok(bytes)
+    }
+
+    fn drop_cached_range(&self, file: &File, offsets: Range<u64>) -> io::Result<()> {
+        let start = offsets.start - offsets.start % MAX_FOLIO_BYTES;
+        let length = offsets.end.next_multiple_of(MAX_FOLIO_BYTES) - start;
+        Ok(rustix::fs::fadvise(file, start, length.try_into().ok(), Advice::DontNeed)?)
     }
 
     fn write_range(&self, file: &File, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -1,4 +1,7 @@
 //! The directory of object files, each named `BUCKET/OBJECT_ID`.
+//!
+//! A name whose inode is corrupt can be neither opened nor removed. Its object counts as missing, and
+//! uses the name with one more [`REPLACEMENT_SUFFIX`].
 
 use std::fs::{self, File};
 use std::io;
@@ -10,6 +13,10 @@ use rustix::io::Errno;
 use varve_log::server_directory::sync_directory;
 use varve_objects::get_bucket_index;
 use varve_proto::{InodeId, OBJECT_BUCKET_COUNT, ObjectId};
+
+const REPLACEMENT_SUFFIX: char = '~';
+/// A corrupt bucket directory gives the same error for every name.
+const MAX_REPLACEMENT_COUNT: usize = 3;
 
 pub(crate) struct ObjectFiles {
     directory: PathBuf,
@@ -57,13 +64,13 @@ impl ObjectFiles {
     fn open_with_flags(&self, id: ObjectId, flags: OFlags) -> Result<File, Errno> {
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
         let mode = Mode::from_raw_mode(0o600);
-        rustix::fs::openat(self.get_bucket_directory(id), id.to_string(), flags, mode)
+        access_file(id, |name| rustix::fs::openat(self.get_bucket_directory(id), name, flags, mode))
             .map(File::from)
     }
 
     pub(crate) fn remove_object(&self, id: ObjectId) -> io::Result<()> {
-        match rustix::fs::unlinkat(self.get_bucket_directory(id), id.to_string(), AtFlags::empty())
-        {
+        let directory = self.get_bucket_directory(id);
+        match access_file(id, |name| rustix::fs::unlinkat(directory, name, AtFlags::empty())) {
             Err(Errno::NOENT) => Ok(()),
             result => Ok(result?),
         }
@@ -79,7 +86,20 @@ impl ObjectFiles {
     }
 }
 
+/// Calls `operation` with the first name of `id` that is not corrupt.
+fn access_file<T>(id: ObjectId, operation: impl Fn(&str) -> Result<T, Errno>) -> Result<T, Errno> {
+    let mut name = id.to_string();
+    for _ in 0..MAX_REPLACEMENT_COUNT {
+        match operation(&name) {
+            Err(Errno::UCLEAN | Errno::BADMSG) => name.push(REPLACEMENT_SUFFIX),
+            result => return result,
+        }
+    }
+    operation(&name)
+}
+
 fn parse_file_name(name: &str) -> Option<ObjectId> {
+    let name = name.trim_end_matches(REPLACEMENT_SUFFIX);
     let (inode, index) = name.split_once('.').unwrap_or((name, "0"));
     Some(ObjectId { inode: InodeId(inode.parse().ok()?), index: index.parse().ok()? })
 }

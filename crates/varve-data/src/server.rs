@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,7 @@ use crate::settings::SettingsFile;
 
 /// Threads for TLS. Each one handles 1 to 2 GB/s.
 const MAX_NETWORK_THREAD_COUNT: usize = 8;
+const CLUSTER_FILE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct DataArgs {
@@ -71,6 +72,10 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
         let service = service.clone();
         move || service.watchdog.monitor_disk(service.store.get_disk())
     })?;
+    std::thread::Builder::new().name("varve-domain".into()).spawn({
+        let (service, config_path) = (service.clone(), args.config.clone());
+        move || watch_failure_domain(&config_path, server, &service.settings)
+    })?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(std::thread::available_parallelism()?.get().min(MAX_NETWORK_THREAD_COUNT))
         .thread_name("varve-data")
@@ -114,6 +119,19 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
     // A stopped server then depends on no journal record.
     service.store.write_checkpoint();
     result
+}
+
+/// Applies what `varve set-domain` writes to the cluster file.
+fn watch_failure_domain(config_path: &Path, server: ServerAddress, settings: &SettingsFile) {
+    loop {
+        std::thread::sleep(CLUSTER_FILE_POLL_INTERVAL);
+        // An editor may be replacing the file.
+        if let Ok(config) = ClusterConfig::load_file(config_path)
+            && let Some(entry) = config.get_server(server)
+        {
+            settings.set_failure_domain(entry);
+        }
+    }
 }
 
 fn bind_listener(server: ServerAddress, address: &str) -> anyhow::Result<TcpListener> {

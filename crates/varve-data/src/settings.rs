@@ -40,7 +40,7 @@ fn decode_settings(text: &str) -> anyhow::Result<DataSettings> {
 pub(crate) struct SettingsFile {
     directory: PathBuf,
     server: DataServerId,
-    failure_domain: Option<u32>,
+    failure_domain: RwLock<Option<u32>>,
     settings: RwLock<DataSettings>,
 }
 
@@ -64,13 +64,19 @@ impl SettingsFile {
         {
             tracing::warn!(%error, "cannot rewrite {FILE_NAME}");
         }
-        let failure_domain = entry.failure_domain.as_deref().map(hash_failure_domain);
-        Self { directory: directory.into(), server, failure_domain, settings: settings.into() }
+        let (failure_domain, settings) = (RwLock::default(), settings.into());
+        let file = Self { directory: directory.into(), server, failure_domain, settings };
+        file.set_failure_domain(entry);
+        file
+    }
+
+    pub(crate) fn set_failure_domain(&self, entry: &ServerEntry) {
+        *self.failure_domain.write() = entry.failure_domain.as_deref().map(hash_failure_domain);
     }
 
     pub(crate) fn complete_status(&self, mut status: DataServerStatus) -> DataServerStatus {
         self.settings.read().update_status(self.server, &mut status);
-        DataServerStatus { failure_domain: self.failure_domain, ..status }
+        DataServerStatus { failure_domain: *self.failure_domain.read(), ..status }
     }
 
     /// Answers `DataRequest::ExchangeSettings` from a sender with `role`.

@@ -31,14 +31,24 @@ impl Checksum {
     /// No contents are valid.
     pub const LOST: Self = Self(2);
 
-    /// Returns the CRC-32C of `block`, padded with zeros and moved above the reserved values.
+    /// Uses XXH3, because all blocks that contain their own CRC-32C have the same CRC-32C.
     pub fn from_block(block: &[u8]) -> Self {
+        Self::hash_block(block, |bytes| xxhash_rust::xxh3::xxh3_64(bytes) as u32)
+    }
+
+    /// Also accepts the CRC-32C that formats 2 and 3 stored, which the scrub replaces.
+    pub(crate) fn matches_block(self, block: &[u8]) -> bool {
+        self == Self::from_block(block) || self == Self::hash_block(block, crc_fast::crc32_iscsi)
+    }
+
+    /// Pads `block` with zeros, and moves the result above the reserved values.
+    fn hash_block(block: &[u8], compute_hash: fn(&[u8]) -> u32) -> Self {
         if block.len() == BLOCK_BYTES as usize {
-            return Self(crc_fast::crc32_iscsi(block).max(Self::LOST.0 + 1));
+            return Self(compute_hash(block).max(Self::LOST.0 + 1));
         }
         let mut padded_block = [0; BLOCK_BYTES as usize];
         padded_block[..block.len()].copy_from_slice(block);
-        Self::from_block(&padded_block)
+        Self::hash_block(&padded_block, compute_hash)
     }
 }
 

@@ -65,6 +65,8 @@ pub trait Disk {
     fn get_length(&self, file: &Self::File) -> io::Result<u64>;
     /// The result is short only at the end of the file.
     fn read_range(&self, file: &Self::File, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    /// Makes the next read of `offsets` come from the device, unless they await their write-back.
+    fn drop_cached_range(&self, file: &Self::File, offsets: Range<u64>) -> io::Result<()>;
     fn write_range(&self, file: &Self::File, offset: u64, data: &[u8]) -> io::Result<()>;
     /// As `write_range`, for bytes that are synced next.
     fn stream_range(&self, file: &Self::File, offset: u64, data: &[u8]) -> io::Result<()>;

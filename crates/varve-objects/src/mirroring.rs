@@ -14,7 +14,7 @@ use crate::disk::Disk;
 use crate::failure::Failure;
 use crate::object::LockedObject;
 use crate::range_lock::Access;
-use crate::read::{get_checksums, read_unit};
+use crate::read::{get_checksums, read_uncached_unit, read_unit};
 use crate::row::{UnitRow, UnitRows};
 use crate::write::{Payload, Write};
 use crate::write_ids::WriteIdUpdate;
@@ -224,7 +224,9 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
 
     /// See [`varve_proto::DataRequest::VerifyUnit`].
     pub(crate) fn verify_blocks(mut self) -> Result<(), Failure> {
-        Ok(read_unit(&mut self.object, self.index, &self.row)?.into_intact_bytes().map(drop)?)
+        Ok(read_uncached_unit(&mut self.object, self.index, &self.row)?
+            .into_intact_bytes()
+            .map(drop)?)
     }
 
     /// See [`varve_proto::DataRequest::ReplaceUnit`].

@@ -56,6 +56,22 @@ pub(crate) fn read_unit<D: Disk>(
     read_blocks(object, &[(unit_index, unit.clone())].into(), indexes)
 }
 
+/// Like [`read_unit`], but from the device, whose damage a cached page would hide.
+pub(crate) fn read_uncached_unit<D: Disk>(
+    object: &mut LockedObject<D>,
+    unit_index: u64,
+    unit: &UnitRow,
+) -> Result<Blocks, Failure> {
+    let disk = &object.database.disk;
+    if let Some(file) = disk.open_object(object.id)? {
+        disk.drop_cached_range(
+            &file,
+            unit_index * STRIPE_UNIT_BYTES..(unit_index + 1) * STRIPE_UNIT_BYTES,
+        )?;
+    }
+    read_unit(object, unit_index, unit)
+}
+
 /// Reads the locked blocks `indexes`, whose rows are in `units`.
 pub(crate) fn read_blocks<D: Disk>(
     object: &mut LockedObject<D>,
@@ -95,7 +111,7 @@ pub(crate) fn read_blocks<D: Disk>(
                 true
             }
             Checksum::TORN => file_end > block * BLOCK_BYTES,
-            _ => checksum == Checksum::from_block(contents),
+            _ => checksum.matches_block(contents),
         };
         if !is_valid {
             bad_indexes.push(block);

@@ -1,4 +1,5 @@
-//! Checks all blocks in the background, and computes the checksums of torn ones.
+//! Checks all blocks in the background, and computes the checksums of torn ones, and of those
+//! from earlier formats.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use crate::disk::Disk;
 use crate::failure::Failure;
 use crate::object::LockedObject;
 use crate::range_lock::{ALL_UNITS, Access};
-use crate::read::read_unit;
+use crate::read::read_uncached_unit;
 use crate::row::{Damage, UnitRow};
 use crate::store::Store;
 
@@ -159,15 +160,16 @@ impl ObjectScrub {
         }
         object.is_being_scrubbed = true;
         let old_unit = object.read_unit_row(index)?;
-        let blocks = read_unit(&mut object, index, &old_unit)?;
+        let blocks = read_uncached_unit(&mut object, index, &old_unit)?;
         let has_bad_blocks = !blocks.bad_indexes.is_empty();
         self.is_intact &= !has_bad_blocks;
         let mut unit = UnitRow { has_bad_blocks, ..old_unit.clone() };
         let contents = blocks.indexes.clone().zip(blocks.bytes.chunks(BLOCK_BYTES as usize));
-        let torn_blocks =
-            contents.filter(|(block, _)| old_unit.checksums.get_checksum(*block) == Checksum::TORN);
-        unit.checksums
-            .set_checksums(torn_blocks.map(|(block, bytes)| (block, Checksum::from_block(bytes))));
+        let stored_blocks =
+            contents.filter(|(block, _)| old_unit.checksums.get_checksum(*block) != Checksum::HOLE);
+        unit.checksums.set_checksums(
+            stored_blocks.map(|(block, bytes)| (block, Checksum::from_block(bytes))),
+        );
         if !has_bad_blocks && unit != old_unit {
             let change = Change { units: [(index, unit)].into(), ..Change::default() };
             database.append_change(self.id, change, |row, _| Some(row))?;

@@ -329,6 +329,11 @@ impl Disk for SimulatedDisk {
         }
     }
 
+    /// Simulated damage changes the cached blocks too.
+    fn drop_cached_range(&self, _: &ObjectId, _: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
     fn discard_range(&self, file: &ObjectId, offsets: Range<u64>) {
         if let Ok(file) = self.state.lock().get_file(file) {
             let blocks = offsets.start.div_ceil(BLOCK_BYTES)..offsets.end / BLOCK_BYTES;

@@ -54,7 +54,8 @@ pub struct FilePage {
 /// index order.
 pub fn compute_server_digest<'a>(statuses: impl Iterator<Item = &'a DataServerStatus>) -> u32 {
     let statuses = statuses.filter(|status| !status.is_stalled);
-    let states = Vec::from_iter(statuses.map(|it| (it.incarnation, it.settings_version)));
+    let states =
+        Vec::from_iter(statuses.map(|it| (it.incarnation, it.settings_version, it.failure_domain)));
     xxhash_rust::xxh3::xxh3_64(&encode_value(&states)) as u32
 }
 

@@ -1,6 +1,7 @@
 //! A real ext4 file system on a loop device, for power loss, a full disk and write errors.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -84,6 +85,32 @@ impl LoopDisk {
 
     /// Discards everything that has not reached the device. No process may be using the disk.
     pub(crate) fn cut_power(&self) {
+        self.detach_image();
+        self.mount_image();
+    }
+
+    /// Zeroes each occurrence of `text` on the device, and leaves it in the page cache.
+    pub(crate) fn erase_on_device(&self, text: &[u8]) {
+        let _freeze = self.freeze_disk();
+        let image = fs::File::options().write(true).open(&self.image).unwrap();
+        for (offset, window) in (0..).zip(fs::read(&self.image).unwrap().windows(text.len())) {
+            if window[0] == text[0] && window == text {
+                image.write_all_at(&vec![0; text.len()], offset).unwrap();
+            }
+        }
+    }
+
+    /// Zeroes an inode of the file system. No process may be using the disk.
+    pub(crate) fn erase_inode(&self, inode_number: u64) {
+        // This empties the journal, whose replay would restore the inode.
+        drop(self.freeze_disk());
+        self.detach_image();
+        let request = format!("clri <{inode_number}>");
+        run_successfully(Command::new("debugfs").args(["-w", "-R", &request]).arg(&self.image));
+        self.mount_image();
+    }
+
+    fn detach_image(&self) {
         let path = &self.mount.0;
         varve_cluster::faults::cut_disk_power(path).unwrap();
         varve_cluster::faults::unmount_disk(path).unwrap();
@@ -91,6 +118,5 @@ impl LoopDisk {
         // superblock the next mount would share. Removing the mount point detaches those copies.
         fs::remove_dir(path).unwrap();
         fs::create_dir(path).unwrap();
-        self.mount_image();
     }
 }

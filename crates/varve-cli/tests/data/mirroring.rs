@@ -4,6 +4,7 @@ mod administration;
 mod checks;
 mod failed_moves;
 mod faults;
+mod hidden_damage;
 mod load;
 mod redundancy;
 

@@ -75,6 +75,29 @@ async fn copies_move_to_a_failure_domain_that_only_their_writer_could_not_reach(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn copies_follow_domains_that_are_set_in_a_running_cluster() {
+    let cluster = start_mirrored_cluster(4, 600);
+    let client = connect_client(&cluster).await;
+    let paths = Vec::from_iter((0..8).map(|index| format!("/file-{index}")));
+    for path in &paths {
+        write_file(&client, path, b"contents").await.unwrap();
+    }
+    let unshared_path = cluster.get_config_path().with_extension("copy");
+    fs::copy(cluster.get_config_path(), &unshared_path).unwrap();
+    let unshared_config = format!("--config={}", unshared_path.display());
+    cluster.run_successfully(["set-domain", "rack-0", "--data-servers", "0,1", &unshared_config]);
+    let status = cluster.run_command(["status", "--check", &unshared_config]);
+    assert!(status.stdout.contains("data server 0 is not in the failure domain"), "{status:?}");
+    assert_eq!(status.exit_code, Some(1));
+
+    cluster.run_successfully(["set-domain", "rack-0", "--data-servers", "0,1"]);
+    cluster.run_successfully(["set-domain", "rack-1", "--data-servers", "2,3"]);
+    for path in &paths {
+        wait_for_servers(&client, path, spans_both_racks).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn copies_on_a_hung_disk_are_rebuilt() {
     if !has_loop_devices() {
         return;
