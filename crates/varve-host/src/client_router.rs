@@ -12,11 +12,14 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use varve_core::{LeaseTimer, ProtocolError};
 use varve_proto::codec::decode_value;
-use varve_proto::{ChannelHeader, MetadataServerId, RenewalRequest, SectionKind, ShardId};
+use varve_proto::{
+    ChannelHeader, MetadataServerId, MonotonicTime, RenewalRequest, SectionKind, ShardId,
+};
 
 use self::redirect::PendingRedirect;
 pub use self::relay::RelayMessage;
 use self::socket::{Channel, ClientSocket};
+use crate::client_contact::ClientContact;
 use crate::context::Context;
 use crate::led_shards::{LedShard, LedShards};
 use crate::shard::{ChannelId, ClientEvent, Input};
@@ -27,6 +30,7 @@ use crate::{Endpoint, SocketId};
 const MAX_OVERFLOW_BYTES: usize = 16 << 20;
 
 pub(crate) struct ClientRouter {
+    pub(crate) contact: ClientContact,
     sockets: FxHashMap<SocketId, ClientSocket>,
     last_socket: u64,
     redirects: BTreeMap<ShardId, PendingRedirect>,
@@ -47,8 +51,9 @@ fn check_overflow(led: &LedShard, queue_bytes: usize) -> Result<(), ProtocolErro
 }
 
 impl ClientRouter {
-    pub(crate) fn new(queue_bytes: usize) -> Self {
+    pub(crate) fn new(queue_bytes: usize, now: MonotonicTime) -> Self {
         Self {
+            contact: ClientContact::new(now),
             sockets: FxHashMap::default(),
             last_socket: 0,
             redirects: BTreeMap::new(),
@@ -87,6 +92,9 @@ impl ClientRouter {
             ChannelHeader::split_frame(frame)?;
         let channel = ChannelId { socket, number };
         let client = self.sockets.get_mut(&socket).expect("the client is connected");
+        if !client.is_administrator {
+            self.contact.record_frame(context.now);
+        }
         let is_open = client.find_channel(shard, number).is_some();
         match (kind, shards.find_shard(shard)) {
             (SectionKind::Opened | SectionKind::MapSummary, _) => {
@@ -105,6 +113,11 @@ impl ClientRouter {
             }
             (SectionKind::Renewal, _) => {
                 let request: RenewalRequest = decode_value(body)?;
+                if let Some(report) =
+                    request.unreachable_server.filter(|_| !client.is_administrator)
+                {
+                    self.contact.forward_report(report, context);
+                }
                 client.renewal_request = Some((request, context.now));
                 if request.is_probe {
                     client.count_unread_reply()?;

@@ -46,6 +46,8 @@ pub struct HostSettings {
     pub client_queue_bytes: usize,
     /// Packets to clients that may be queued on the server's link.
     pub client_window_packet_count: usize,
+    /// Padding that shows whether a link carries packets of full size. It exceeds a jumbo frame.
+    pub path_probe_bytes: usize,
     /// Segment space of the log that one shard may keep from being reused.
     pub pinned_log_bytes: u64,
     /// Bytes of a table file or a full copy in one frame.
@@ -76,6 +78,7 @@ impl HostSettings {
         Self {
             client_queue_bytes: 16 << 20,
             client_window_packet_count: 512,
+            path_probe_bytes: 9216,
             pinned_log_bytes: 64 << 20,
             chunk_bytes: 256 << 10,
             copy_write_bytes: 32 << 20,

@@ -27,6 +27,7 @@ use crate::frame_queue::FrameQueues;
 use crate::led_shards::{LedShard, LedShards};
 use crate::monitor::{ShardMonitor, handle_progress};
 use crate::pacing::MAX_IDLE_LINK_DELAY;
+use crate::path_probe::{PathProbe, send_padding};
 use crate::peer_router::PeerRouter;
 use crate::shard::{Input, Output};
 use crate::shard_logs::{ShardLogs, to_group, to_shard};
@@ -75,6 +76,7 @@ pub struct Host {
     clients: ClientRouter,
     client_window: ClientWindow,
     peers: PeerRouter,
+    path_probe: PathProbe,
     sync_reporter: SyncReporter,
     monitor: ShardMonitor,
     protocol_errors: Vec<(Endpoint, ProtocolError)>,
@@ -106,9 +108,10 @@ impl Host {
             empty_disk: EmptyDisk::default(),
             is_disk_copied: false,
             leaders: (0, config.first_leaders.clone().into()),
-            clients: ClientRouter::new(config.settings.client_queue_bytes),
+            clients: ClientRouter::new(config.settings.client_queue_bytes, now),
             client_window: ClientWindow::new(config.settings.client_window_packet_count),
             peers: PeerRouter::new(config.server),
+            path_probe: PathProbe::default(),
             sync_reporter: SyncReporter::default(),
             monitor: ShardMonitor::default(),
             rollbacks: BTreeMap::new(),
@@ -188,6 +191,8 @@ impl Host {
                 self.context.logs.start_replication(shard, store.get_point());
             }
         }
+        let is_isolated = self.clients.contact.is_isolated(self.context.now);
+        self.context.logs.replicator.set_isolated_from_clients(is_isolated);
         self.update_replicator(Replicator::handle_tick);
         self.monitor.check_shards(&self.peers, &mut self.shards, &mut self.context);
         self.apply_effects();
@@ -400,6 +405,7 @@ impl Host {
             "{endpoint:?} is this server, or is connected"
         );
         self.context.queues.open_queue(endpoint);
+        send_padding(peer, traffic, &mut self.context);
         match traffic {
             PeerTraffic::Control => {}
             PeerTraffic::Commit => {
@@ -417,6 +423,9 @@ impl Host {
     pub fn disconnect_endpoint(&mut self, endpoint: Endpoint) {
         self.context.queues.close_queue(endpoint);
         self.protocol_errors.retain(|(sender, _)| *sender != endpoint);
+        if let Endpoint::Peer(peer, _) = endpoint {
+            self.path_probe.handle_disconnection(peer, &self.context);
+        }
         match endpoint {
             Endpoint::Client(socket) => self.clients.remove_socket(socket, &mut self.shards),
             Endpoint::Peer(_, PeerTraffic::Control) => {}
@@ -489,7 +498,12 @@ impl Host {
             HostMessage::ShardStopped { shard } => {
                 self.peers.remove_route(shard, peer, &mut self.shards);
             }
+            HostMessage::Padding(_) => {}
+            HostMessage::UnreachableFor(client) => {
+                self.clients.contact.handle_report(client, &mut self.context)
+            }
             HostMessage::Progress(shards) => {
+                self.path_probe.handle_heartbeat(peer, &mut self.context);
                 for progress in &shards {
                     handle_progress(
                         peer,

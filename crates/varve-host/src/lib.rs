@@ -5,6 +5,7 @@
 //! the same code. [`Host`] states the driver's contract.
 
 mod backoff;
+mod client_contact;
 mod client_router;
 mod client_window;
 mod config;
@@ -21,6 +22,7 @@ mod log;
 mod monitor;
 mod obsolete_stores;
 mod pacing;
+mod path_probe;
 mod peer_message;
 mod peer_router;
 mod rebuilds;

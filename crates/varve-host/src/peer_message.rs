@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::append_encoded;
-use varve_proto::{LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, ShardId};
+use varve_proto::{ClientId, LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, ShardId};
 use varve_replica::StorageReport;
 
 use crate::direct_ack::{DirectAckMessage, Stamp};
@@ -52,6 +52,9 @@ pub enum HostMessage<'a> {
         frame: &'a [u8],
     },
     DirectAck(DirectAckMessage),
+    Padding(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// This client of the sender cannot reach the receiver.
+    UnreachableFor(ClientId),
 }
 
 /// Moves the contents of stores.
@@ -101,7 +104,11 @@ pub enum TransferMessage {
 impl HostMessage<'_> {
     #[inline]
     pub(crate) fn send_to(&self, server: MetadataServerId, queues: &mut FrameQueues) {
-        let endpoint = Endpoint::Peer(server, self.get_traffic());
+        self.send_on(Endpoint::Peer(server, self.get_traffic()), queues);
+    }
+
+    #[inline]
+    pub(crate) fn send_on(&self, endpoint: Endpoint, queues: &mut FrameQueues) {
         queues.push_frame(endpoint, |output| append_encoded(self, output));
     }
 
@@ -129,7 +136,7 @@ impl HostMessage<'_> {
             | Self::ShardStarted { .. }
             | Self::ShardStopped { .. } => PeerTraffic::Commit,
             Self::Replication(message) => message.get_traffic(),
-            Self::Progress(_) => PeerTraffic::Control,
+            Self::Progress(_) | Self::Padding(_) | Self::UnreachableFor(_) => PeerTraffic::Control,
             Self::Transfer(_) => PeerTraffic::Bulk,
         }
     }

@@ -74,7 +74,7 @@ fn full_queue_of_one_shard_refuses_its_requests_and_closes_no_channel() {
 fn probe_is_answered_despite_a_full_queue_and_lists_no_shard_that_is_not_serving() {
     let (mut host, client) = start_host();
     fill_queue(&mut host, client);
-    let request = RenewalRequest { send_nanoseconds: 5, is_probe: true };
+    let request = RenewalRequest { send_nanoseconds: 5, is_probe: true, unreachable_server: None };
     host.handle_frame(client, &create_section(SectionKind::Renewal, 0, &encode_value(&request)))
         .unwrap();
     let [summary, renewal] = [(); 2].map(|()| {

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, append_encoded, decode_next, encode_value};
-use crate::{LeaderEpoch, MetadataServerId, ShardId, TimerRenewal};
+use crate::{ClientId, LeaderEpoch, MetadataServerId, ShardId, TimerRenewal};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SectionKind {
@@ -93,6 +93,14 @@ pub struct RenewalRequest {
     pub send_nanoseconds: u64,
     /// A probe is answered at once. Otherwise the answer accompanies the next `Data` section.
     pub is_probe: bool,
+    pub unreachable_server: Option<UnreachableServer>,
+}
+
+/// States that `client` has needed `server` for a lease term, and receives nothing from it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreachableServer {
+    pub server: MetadataServerId,
+    pub client: ClientId,
 }
 
 /// A server's statement of which shards it serves, and the renewal of their lease timers.

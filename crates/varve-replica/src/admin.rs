@@ -72,6 +72,7 @@ pub struct ReplicationStatus {
     pub storage: StorageReport,
     /// It has lost its link to another running server, and gives up its roles.
     pub is_yielding: bool,
+    pub is_isolated_from_clients: bool,
     /// It is the map proposer, and may be about to change targets or voters.
     pub is_planning: bool,
     /// Its disk holds a vote for some map.

@@ -25,6 +25,8 @@ pub(crate) struct HealthReport {
     is_yielding: bool,
     /// The server hears a quorum of voters.
     has_quorum: bool,
+    /// Clients report that they cannot reach it. It gives up its leaderships, but keeps its copies.
+    is_isolated_from_clients: bool,
 }
 
 #[derive(Default)]
@@ -131,6 +133,7 @@ impl Health {
             is_stopping: self.is_stopping(),
             is_yielding: self.is_yielding(),
             has_quorum,
+            is_isolated_from_clients: self.is_isolated_from_clients(self.server),
         };
         self.record_report(self.server, report);
     }
@@ -192,6 +195,17 @@ impl Health {
 
     pub(crate) fn is_server_stopping(&self, server: MetadataServerId) -> bool {
         self.servers.get(&server).is_some_and(|health| health.report.is_stopping)
+    }
+
+    pub(crate) fn set_isolated_from_clients(&mut self, is_isolated_from_clients: bool) {
+        self.record_report(
+            self.server,
+            HealthReport { is_isolated_from_clients, ..self.get_own_report() },
+        );
+    }
+
+    pub(crate) fn is_isolated_from_clients(&self, server: MetadataServerId) -> bool {
+        self.servers.get(&server).is_some_and(|health| health.report.is_isolated_from_clients)
     }
 
     pub(crate) fn set_yielding(&mut self, is_yielding: bool) {

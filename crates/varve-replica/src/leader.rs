@@ -343,7 +343,12 @@ impl Leader {
             .filter(|server| environment.can_change_map(*server))
             .filter(|server| self.in_sync_set.get_membership_time(*server, environment).is_some())
             .filter(|server| !environment.storage.is_suspended(*server, self.group))
-            .min_by_key(|server| environment.storage.get_leader_penalty(*server, self.group))
+            .min_by_key(|&server| {
+                (
+                    environment.health.is_isolated_from_clients(server),
+                    environment.storage.get_leader_penalty(server, self.group),
+                )
+            })
     }
 
     /// Returns how long `preferred_leader` must be a member before it receives this group.
@@ -381,6 +386,10 @@ impl Leader {
             Some(cause)
         } else if !environment.health.has_quorum(environment.server) {
             Some("it hears no quorum of the voters")
+        } else if environment.health.is_isolated_from_clients(successor) {
+            None
+        } else if environment.health.is_isolated_from_clients(environment.server) {
+            Some("no client reaches it")
         } else if penalty < own_penalty {
             Some("its store is damaged or its disk is full")
         } else if is_return_due && penalty == own_penalty {

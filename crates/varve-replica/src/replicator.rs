@@ -546,6 +546,11 @@ impl Replicator {
         self.environment.health.set_store_hung(is_hung);
     }
 
+    /// Reports whether no client reaches this server. It then leads only what no other server can.
+    pub fn set_isolated_from_clients(&mut self, is_isolated: bool) {
+        self.environment.health.set_isolated_from_clients(is_isolated);
+    }
+
     /// Replaces the report of `server`, which may be this one.
     pub fn set_storage_report(&mut self, server: MetadataServerId, report: StorageReport) {
         self.environment.storage.set_report(server, report);
@@ -605,6 +610,7 @@ impl Replicator {
             is_disk_slow: health.is_disk_slow(),
             storage: self.environment.storage.find_report(*server).cloned().unwrap_or_default(),
             is_yielding: health.is_yielding(),
+            is_isolated_from_clients: health.is_isolated_from_clients(*server),
             is_planning: self.placement.is_planning(&self.environment.map),
             has_vote: self.acceptor.get_voted_map().is_some(),
             is_voter_repaired: self.proposer.is_repaired(*now),

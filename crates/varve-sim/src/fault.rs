@@ -41,6 +41,12 @@ pub enum Fault {
         destination: Machine,
         is_blocked: bool,
     },
+    /// A longer frame stalls its connection, until a timeout closes that.
+    SetMaxFrameBytes {
+        source: Machine,
+        destination: Machine,
+        byte_count: Option<usize>,
+    },
     SetAddedLatency {
         source: Machine,
         destination: Machine,
@@ -90,6 +96,9 @@ impl Cluster {
             }
             Fault::SetLinkBlocked { source, destination, is_blocked } => {
                 network.set_link_blocked(source, destination, is_blocked, scheduler);
+            }
+            Fault::SetMaxFrameBytes { source, destination, byte_count } => {
+                network.set_max_frame_bytes(source, destination, byte_count);
             }
             Fault::SetAddedLatency { source, destination, latency } => {
                 network.set_added_latency(source, destination, latency);

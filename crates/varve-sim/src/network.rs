@@ -14,6 +14,9 @@ use crate::random::RandomExt;
 use crate::scheduler::{Event, Machine, Scheduler};
 use crate::time::SimulatedTime;
 
+/// As on the real connections between metadata servers.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// One end of a connection. Never reused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct SocketId(usize);
@@ -50,6 +53,7 @@ struct Socket {
 struct Link {
     is_blocked: bool,
     added_latency: Duration,
+    max_frame_bytes: Option<usize>,
 }
 
 pub(crate) struct Network {
@@ -169,6 +173,18 @@ impl Network {
     ) {
         let (socket, now) = (from.get_remote(), scheduler.get_time());
         let machines = [from, socket].map(|end| self.get_machine(end));
+        if let Packet::Frame(frame) = &packet
+            && self
+                .get_inbound_link(socket)
+                .max_frame_bytes
+                .is_some_and(|limit| frame.len() > limit)
+        {
+            // Later packets wait behind the `Close`.
+            for end in [from, socket] {
+                self.enqueue_packet(end, Packet::Close, STALL_TIMEOUT, scheduler);
+            }
+            return;
+        }
         let mut delay = Duration::ZERO;
         if let (Some(capacity), Packet::Frame(frame)) = (&mut self.capacity, &packet) {
             let receiver = &mut self.sockets[socket.0];
@@ -291,6 +307,16 @@ impl Network {
                 }
             }
         }
+    }
+
+    pub(crate) fn set_max_frame_bytes(
+        &mut self,
+        source: Machine,
+        destination: Machine,
+        byte_count: Option<usize>,
+    ) {
+        let link_index = self.get_link_index(source, destination);
+        self.links[link_index].max_frame_bytes = byte_count;
     }
 
     pub(crate) fn set_added_latency(

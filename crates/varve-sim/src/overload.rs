@@ -69,6 +69,7 @@ impl LoadShape {
             &mut admission.queue_bytes,
             &mut admission.iteration_request_count,
             &mut config.host_settings.client_window_packet_count,
+            &mut config.host_settings.path_probe_bytes,
         ] {
             *count = count.div_ceil(self.scale as usize);
         }

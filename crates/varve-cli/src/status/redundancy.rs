@@ -102,6 +102,8 @@ fn list_conditions(status: &ReplicationStatus) -> Vec<(&'static str, String)> {
     } else if status.is_yielding {
         let details = "its shards move away, because it has no link to another running server";
         conditions.push(("cut off", details.into()));
+    } else if status.is_isolated_from_clients {
+        conditions.push(("cut off", "its shards move away, because no client reaches it".into()));
     }
     for replica in status.replicas.iter().filter(|replica| replica.role == ReplicaRole::Damaged) {
         conditions.push(("damaged", format!("its copy of shard {} is unusable", replica.group)));

@@ -5,7 +5,9 @@ use std::task::Waker;
 use std::time::Duration;
 
 use varve_proto::codec::append_encoded;
-use varve_proto::{ChannelHeader, MonotonicTime, Renewal, RenewalRequest, SectionKind, ShardId};
+use varve_proto::{
+    ChannelHeader, MonotonicTime, Renewal, RenewalRequest, SectionKind, ShardId, UnreachableServer,
+};
 
 use super::ConnectionId;
 use super::driver::Driver;
@@ -66,6 +68,8 @@ pub(super) struct Connection {
     renewal_time: MonotonicTime,
     pub(super) latency: Latency,
     pub(super) has_received_frame: bool,
+    /// For the next renewal request.
+    pub(super) unreachable_server: Option<UnreachableServer>,
 }
 
 impl Connection {
@@ -94,6 +98,7 @@ impl Connection {
             renewal_time: now,
             latency: Latency::new(lease_term),
             has_received_frame: false,
+            unreachable_server: None,
         }
     }
 
@@ -139,6 +144,12 @@ impl Connection {
         {
             self.wake_sender(driver);
         }
+    }
+
+    /// Returns whether a handshake is in progress, or a frame has arrived within `max_age`.
+    pub(super) fn has_contact(&self, max_age: Duration, now: MonotonicTime) -> bool {
+        matches!(self.state, State::Handshaking)
+            || self.has_received_frame && now - self.receive_time < max_age
     }
 
     pub(super) fn has_unanswered_probe(&self) -> bool {
@@ -276,7 +287,14 @@ impl Connection {
         }
         self.renewal_time = now + RENEWAL_INTERVAL;
         ChannelHeader::from_kind(SectionKind::Renewal).append_encoded(output);
-        append_encoded(&RenewalRequest { send_nanoseconds: now.0, is_probe }, output);
+        append_encoded(
+            &RenewalRequest {
+                send_nanoseconds: now.0,
+                is_probe,
+                unreachable_server: self.unreachable_server.take(),
+            },
+            output,
+        );
         Some(if is_probe { NextSection::AppendedProbe } else { NextSection::Appended })
     }
 

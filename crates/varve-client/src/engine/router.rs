@@ -11,7 +11,7 @@ use std::time::Duration;
 use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
 use varve_proto::{
     ChannelHeader, ClientId, LeaderEpoch, LeaderHint, MapSummary, MetadataServerId,
-    MetadataServerSet, MonotonicTime, Renewal, SectionKind, ShardId, ShardSet,
+    MetadataServerSet, MonotonicTime, Renewal, SectionKind, ShardId, ShardSet, UnreachableServer,
 };
 
 use super::connection::{Connection, NextSection};
@@ -635,9 +635,20 @@ impl Router {
             )
         });
         if let Some(server) = choice {
+            let unreachable_server = self.find_unreachable_server(now);
             let (connection, driver) = self.get_or_open_connection(server, now);
+            connection.unreachable_server = unreachable_server;
             connection.send_probe(now, driver);
         }
+    }
+
+    fn find_unreachable_server(&self, now: MonotonicTime) -> Option<UnreachableServer> {
+        let mut leaders = self.search.suspect_shards.iter().map(|shard| self.get_leader(shard));
+        let server = leaders.find(|&server| {
+            self.find_connection(server).is_none_or(|it| !it.has_contact(self.lease_term, now))
+        })?;
+        (now - self.search.suspicion_time >= self.lease_term)
+            .then_some(UnreachableServer { server, client: self.client })
     }
 
     /// Ends all connections and the driver. All channels must be closed.

@@ -73,7 +73,10 @@ fn waiting_client_probes_once_in_two_seconds_while_another_server_reports_its_ma
     for _ in 0..50 {
         harness.advance_milliseconds(100);
         let send_nanoseconds = harness.engine.get_time().0;
-        harness.answer_probe(3, RenewalRequest { send_nanoseconds, is_probe: false });
+        harness.answer_probe(
+            3,
+            RenewalRequest { send_nanoseconds, is_probe: false, unreachable_server: None },
+        );
     }
     assert_eq!(harness.client.get_counters().probe_count, 2);
 }

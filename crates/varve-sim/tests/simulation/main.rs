@@ -23,6 +23,7 @@ mod mirrored_io;
 mod mirroring;
 mod open_file_bugs;
 mod overload;
+mod partial_partitions;
 mod progress;
 mod races;
 mod regressions;

@@ -1,0 +1,76 @@
+//! Detects that this server has lost its clients, but not its peers, so that it hands over its shards.
+//!
+//! Clients name an unreachable server in their probes to others, which forward the report to it.
+
+use std::time::Duration;
+
+use varve_proto::{ClientId, MonotonicTime, UnreachableServer};
+
+use crate::HostMessage;
+use crate::backoff::Backoff;
+use crate::context::{Context, Notice};
+
+/// Reports count after this many lease terms without a frame from any client, and for as long.
+const SILENCE_TERM_COUNT: u32 = 2;
+const FORWARDED_REPORTS_PER_TERM: u32 = 20;
+/// A server without shards gets no connections, so only their return shows whether the fault lasts.
+const MIN_ISOLATION_TIME: Duration = Duration::from_secs(30);
+const MAX_ISOLATION_TIME: Duration = Duration::from_secs(600);
+
+pub(crate) struct ClientContact {
+    /// Of the last frame from a client that is no server or administrator, or of the start.
+    receive_time: MonotonicTime,
+    last_report: Option<(ClientId, MonotonicTime)>,
+    is_isolated: bool,
+    backoff: Backoff,
+    next_forward_time: MonotonicTime,
+}
+
+impl ClientContact {
+    pub(crate) fn new(now: MonotonicTime) -> Self {
+        Self {
+            receive_time: now,
+            last_report: None,
+            is_isolated: false,
+            backoff: Backoff::default(),
+            next_forward_time: now,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn record_frame(&mut self, now: MonotonicTime) {
+        (self.receive_time, self.is_isolated) = (now, false);
+    }
+
+    pub(crate) fn is_isolated(&self, now: MonotonicTime) -> bool {
+        self.is_isolated && now < self.backoff.retry_time
+    }
+
+    pub(crate) fn forward_report(&mut self, report: UnreachableServer, context: &mut Context) {
+        let settings = &context.config.settings.replication;
+        if context.now >= self.next_forward_time
+            && context.logs.replicator.get_silence(report.server) < settings.failure_timeout
+        {
+            self.next_forward_time = context.now + settings.lease_term / FORWARDED_REPORTS_PER_TERM;
+            HostMessage::UnreachableFor(report.client).send_to(report.server, &mut context.queues);
+        }
+    }
+
+    /// The reports of one client alone do not count, because the fault may be its own.
+    pub(crate) fn handle_report(&mut self, client: ClientId, context: &mut Context) {
+        let (now, timeout) =
+            (context.now, context.config.settings.replication.lease_term * SILENCE_TERM_COUNT);
+        let previous_report = self.last_report.replace((client, now));
+        if previous_report.is_some_and(|(other, time)| other != client && now - time < timeout)
+            && now - self.receive_time >= timeout
+            && !self.is_isolated(now)
+        {
+            self.is_isolated = true;
+            let duration = self.backoff.record_failure(now, MIN_ISOLATION_TIME, MAX_ISOLATION_TIME);
+            let text = format!(
+                "no client reaches this server: it avoids leading shards for {duration:?}, or until one does"
+            );
+            context.notices.push_back(Notice::Warning(text));
+        }
+    }
+}
