@@ -14,6 +14,9 @@
   group's directory, or waited for an ancestor's server. Now the caller's next request confirms it too, the mount tries the directory's group,
   and it walks a copy of the mount if another mount is in the way.
 - **Cost.** A relative path checks one lease for each ancestor. A blocked move pauses the node's path walks for up to 0.5 s in every 2 s.
-- **Open.** A mount that cannot read kernel stacks does not recognize the request before `..`. A wait in an unrecognized request could
-  hold the lock that the move needs. `parent_is_stale_without_kernel_stacks` in `crates/varve-cli/tests/mount/open_name_bugs.rs` shows it.
-- **Tests.** The `parent_*` tests and `renames_use_the_true_ancestors_of_a_descriptor` in `crates/varve-cli/tests/mount/moved_directories.rs`.
+- **Without kernel stacks**, the mount cannot recognize the request before `..`, so it takes every GETATTR of a directory for one. That caller may hold
+  the lock that the move needs, so its wait ends with `ESTALE`, after which the kernel repeats the call. An ordinary user's mount sent no such request at
+  all, and now has `default_permissions` too. A first version ended the wait only when the move reported a busy lock, and deadlocked in the audit: the move can
+  also sleep on a directory's lock.
+- **Tests.** The `parent_*` tests and `renames_use_the_true_ancestors_of_a_descriptor` in `crates/varve-cli/tests/mount/moved_directories.rs`,
+  and the two for `..` and renames in `unprivileged_mounts.rs`.

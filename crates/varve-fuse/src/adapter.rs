@@ -9,8 +9,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use fuser::{
-    AccessFlags, FileAttr, FileHandle as HandleNumber, FileType, Filesystem, FopenFlags, INodeNo,
-    InitFlags, IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner,
+    FileAttr, FileHandle as HandleNumber, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
+    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner,
     RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
     ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
     SecurityContext, SetAttr, WriteFlags, XattrFlags,
@@ -237,12 +237,6 @@ impl Filesystem for Adapter {
         };
         let operation = self.file_system.truncate_file(caller, (number, handle), size, is_unprivileged);
         self.dispatcher.run_operation(request, DataChange, reply, operation);
-    }
-
-    fn access(&self, request: &Request, number: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        let caller = self.end_lookups(request, number);
-        let operation = self.file_system.namespace.check_access(caller, number, mask.bits() as u16);
-        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {

@@ -1,7 +1,7 @@
 //! Why the kernel sent a request, according to the caller's kernel stack.
 //!
 //! The GETATTR of a permission check and that of a `stat` are identical, but the first needs one
-//! stripe of a directory and the second needs all. The stack is only a hint: `Unknown` selects the
+//! stripe of a directory and the second needs all. The stack is only a hint: `Hidden` selects the
 //! slower answer, which is always right. See journal/mount-permissions.md.
 
 use std::cell::RefCell;
@@ -45,7 +45,10 @@ pub enum KernelCall {
     /// A `stat` of a path, not of a descriptor.
     PathStat,
     Rename,
+    /// None of the above.
     Unknown,
+    /// The stack is unreadable, so the call may be any.
+    Hidden,
 }
 
 impl KernelCall {
@@ -85,11 +88,11 @@ impl dyn CallClassifier {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
         }
-        KernelCall::Unknown
+        KernelCall::Hidden
     }
 }
 
-/// Reads `/proc/TID/stack`. Symbol names are no stable interface, so every call is `Unknown` until
+/// Reads `/proc/TID/stack`. Symbol names are no stable interface, so every call is `Hidden` until
 /// `verify_symbols` has succeeded.
 #[derive(Default)]
 pub(crate) struct StackClassifier {
@@ -103,11 +106,6 @@ struct Probe {
 }
 
 impl StackClassifier {
-    /// Returns whether this process may read kernel stacks, which needs `CAP_SYS_ADMIN`.
-    pub(crate) fn is_available() -> bool {
-        std::fs::read("/proc/thread-self/stack").is_ok()
-    }
-
     /// Makes a permission check and a `stat` of `mount_point`, and enables the hints if their stacks
     /// are classified correctly. Returns whether they are.
     pub(crate) fn verify_symbols(&self, mount_point: &Path) -> bool {
@@ -132,10 +130,12 @@ impl StackClassifier {
     }
 
     /// Returns the lock that `thread_id` holds during its LOOKUP or GETATTR, if its stack shows that.
+    /// Without stacks, a rename counts as holding its lock during its path walks too.
     pub(crate) fn find_kernel_lock(&self, thread_id: u32) -> Option<KernelLock> {
-        let stack =
-            self.is_verified.load(Ordering::Relaxed).then(|| read_stack(thread_id, classify_lock));
-        stack?.ok()?
+        if self.is_verified.load(Ordering::Relaxed) {
+            return read_stack(thread_id, classify_lock).ok()?;
+        }
+        self.find_rename_kind(thread_id).now_or_never()?.map(|_| KernelLock::Rename)
     }
 
     /// Call this for each GETATTR. A lease could answer the probe's without any classification.
@@ -158,13 +158,13 @@ impl CallClassifier for StackClassifier {
         if self.is_verified.load(Ordering::Relaxed) {
             read_call(thread_id)
         } else {
-            Some(KernelCall::Unknown)
+            Some(KernelCall::Hidden)
         }
     }
 }
 
 fn read_call(thread_id: u32) -> Option<KernelCall> {
-    read_stack(thread_id, classify_stack).unwrap_or(Some(KernelCall::Unknown))
+    read_stack(thread_id, classify_stack).unwrap_or(Some(KernelCall::Hidden))
 }
 
 fn read_stack<T>(thread_id: u32, classify: impl FnOnce(&str) -> T) -> std::io::Result<T> {
@@ -230,6 +230,10 @@ pub(crate) struct LookupOrigin {
 }
 
 impl LookupOrigin {
+    pub(crate) fn may_be_revalidation(self) -> bool {
+        self.is_revalidation || self == Self::default()
+    }
+
     /// Classifies the LOOKUP of `thread_id`. Every field is false if the stack is unreadable.
     pub(crate) async fn read_origin(thread_id: u32) -> Self {
         let classify = |stack: &str| {
@@ -254,20 +258,27 @@ impl LookupOrigin {
 }
 
 /// Waits until `thread_id` is in none of the kernel's `functions`, for at most `MAX_READ_COUNT`
-/// polls. That includes a thread that has exited or is hidden, and one that stays on a CPU.
+/// polls. That includes a thread that has exited, one that stays on a CPU, and a hidden one that sleeps.
 pub(crate) async fn wait_for_return(thread_id: u32, functions: &[&str]) {
     let find_function = |stack: &str| {
         classify_stack(stack).map(|_| functions.iter().any(|name| stack.contains(name)))
     };
     let mut was_running = false;
-    for _ in 0..MAX_READ_COUNT {
+    for poll_index in 0..MAX_READ_COUNT {
         match read_stack(thread_id, find_function) {
+            // At the first poll, the reply may not have woken the thread yet.
+            Err(_) if poll_index == 0 || is_runnable(thread_id) => {}
             Ok(Some(true)) => was_running = false,
             Ok(None) if !was_running => was_running = true,
             _ => return,
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }
+}
+
+fn is_runnable(thread_id: u32) -> bool {
+    let status = procfs::process::Process::new(thread_id.cast_signed()).and_then(|it| it.status());
+    status.is_ok_and(|status| status.state.starts_with('R'))
 }
 
 /// The kernel truncates the stack of a thread that runs, which gives `None`.

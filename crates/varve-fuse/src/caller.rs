@@ -1,6 +1,7 @@
 //! The identity of the process behind a kernel request.
 
 use std::io::Read;
+use std::sync::Once;
 
 use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
 use procfs::FromBufRead;
@@ -48,6 +49,16 @@ impl From<&fuser::Request> for Caller {
     }
 }
 
+/// Fails if the thread IDs in requests would name other threads in `/proc`.
+pub(crate) fn verify_procfs() -> anyhow::Result<()> {
+    let status = Process::myself().and_then(|process| process.status());
+    anyhow::ensure!(
+        status.is_ok_and(|status| status.nspid.is_none_or(|process_ids| process_ids.len() == 1)),
+        "/proc must be mounted, and belong to this process's PID namespace"
+    );
+    Ok(())
+}
+
 impl Caller {
     /// Returns a handle of `client` without supplementary groups and with the default capabilities,
     /// for requests that check neither or that the kernel has permitted.
@@ -85,10 +96,8 @@ impl Caller {
 
     /// Like [`Self::read_credentials`], without supplementary groups.
     pub(crate) fn read_primary_credentials(self) -> Result<Credentials, Errno> {
+        self.check_pid_namespace()?;
         let credentials = self.create_credentials(Vec::new());
-        if !self.is_visible() {
-            return Ok(credentials);
-        }
         let capabilities = self.read_capabilities().map_err(|error| self.report_error(error))?;
         // An overlay uses its lower layers as its mounter, on the thread of any user.
         let is_overridden = self.uid == 0
@@ -109,9 +118,6 @@ impl Caller {
     }
 
     fn read_groups(self) -> Result<Vec<u32>, Errno> {
-        if !self.is_visible() {
-            return Ok(Vec::new());
-        }
         let status = self.read_status_text().map_err(|error| self.report_error(error))?;
         // Parsing all fields would take longer than reading them.
         let line = status.lines().find_map(|line| line.strip_prefix("Groups:"));
@@ -146,9 +152,15 @@ impl Caller {
         Ok(text.lines().filter_map(parse_line).collect())
     }
 
-    /// Returns whether the caller is in the mount's PID namespace, or in one below it.
-    pub(crate) fn is_visible(self) -> bool {
-        self.thread_id != 0
+    /// Refuses a caller that is neither in the mount's PID namespace nor in one below it. Its groups
+    /// are unknown, and so is which of its requests belong to one system call.
+    pub(crate) fn check_pid_namespace(self) -> Result<(), Errno> {
+        static WARNING: Once = Once::new();
+        if self.thread_id != 0 {
+            return Ok(());
+        }
+        WARNING.call_once(|| tracing::warn!("refusing callers outside the mount's PID namespace"));
+        Err(Errno::EACCES)
     }
 
     /// `process_id` is 0 for a process that is not visible.

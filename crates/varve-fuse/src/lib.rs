@@ -47,5 +47,5 @@ pub use caller::Caller;
 pub use command::{MountArgs, run_mount};
 pub use fuser::INodeNo;
 pub use inode_table::DentryKey;
-pub use namespace::{Namespace, PermissionMode};
+pub use namespace::Namespace;
 pub use system_call::RenameKind;

@@ -46,6 +46,7 @@ pub(crate) fn convert_lock_type(lock_type: LockType) -> Option<LockMode> {
 }
 
 /// Makes `handle` the owner of `request`, and returns true, if the lock belongs to the open file.
+/// Returns `None` if `/proc` hides that.
 ///
 /// The kernel derives that owner from an address, which the next `open` can reuse before the RELEASE
 /// of this one arrives. Handle numbers are never reused.
@@ -53,13 +54,13 @@ async fn assign_handle_owner(
     request: &mut LockRequest,
     handle: HandleNumber,
     thread_id: u32,
-) -> bool {
+) -> Option<bool> {
     let is_owned_by_handle = request.class == LockClass::Flock
-        || SystemCall::read_call(thread_id).await.is_some_and(|call| call.is_description_lock());
+        || SystemCall::read_call(thread_id).await?.is_description_lock();
     if is_owned_by_handle {
         request.owner = handle.0;
     }
-    is_owned_by_handle
+    Some(is_owned_by_handle)
 }
 
 impl OpenFiles {
@@ -82,16 +83,17 @@ impl OpenFiles {
         interrupt: Option<Interrupt>,
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let is_owned_by_handle = assign_handle_owner(&mut request, handle, thread_id).await;
+        let may_belong_to_handle =
+            assign_handle_owner(&mut request, handle, thread_id).await.unwrap_or(true);
         if request.mode.is_none() {
             // The next holder needs the stores even if this node dies. The unlock syncs them.
             open_file.reference.file.write_back_mappings(WriteBackMode::Sync).await?;
             return open_file.file.set_lock(request).await;
         }
-        open_file.release_delay.has_had_lock.fetch_or(is_owned_by_handle, Relaxed);
+        open_file.release_delay.has_had_lock.fetch_or(may_belong_to_handle, Relaxed);
         match interrupt {
             // Another thread can release the locks of an open file, so its wait proves no deadlock.
-            Some(interrupt) if is_owned_by_handle => {
+            Some(interrupt) if may_belong_to_handle => {
                 let cancel = interrupt.wait_for_signal();
                 open_file.file.wait_for_lock_without_detection(request, cancel).await?
             }

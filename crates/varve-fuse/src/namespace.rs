@@ -14,8 +14,8 @@ use fuser::{FileAttr, INodeNo};
 use parking_lot::Mutex;
 use varve_client::{Client, Error};
 use varve_proto::{
-    ACCESS_EXECUTE, AttributeChanges, Attributes, ContentState, DirectoryHandle, Errno, FileHandle,
-    LayoutRequest, MonotonicTime, NewFile, Node, Permissions,
+    AttributeChanges, Attributes, ContentState, DirectoryHandle, Errno, FileHandle, LayoutRequest,
+    MonotonicTime, NewFile, Node, Permissions,
 };
 
 use crate::attributes::{
@@ -33,23 +33,12 @@ use crate::prefetch::Prefetcher;
 use crate::recent_lookup::{RecentInode, RecentLookups, ThreadRecord};
 use crate::relocation::Relocator;
 
-/// The execute bits of owner, group and others.
-const MODE_EXECUTE_ALL: u16 = 0o111;
-
-/// Who checks permissions.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum PermissionMode {
-    /// `default_permissions`. A GETATTR of the parent precedes each lookup, except those of a
-    /// rename's two operands.
-    KernelAndServers,
-    /// For a mount of one user that cannot classify the kernel's calls.
-    ServersOnly,
-}
-
 /// The entries and inodes that the kernel knows. Each method serves one type of request.
+///
+/// The kernel checks permissions, so a GETATTR of the parent precedes each lookup, except those of a
+/// rename's two operands.
 pub struct Namespace {
     client: Client,
-    permission_mode: PermissionMode,
     classifier: Arc<dyn CallClassifier>,
     inodes: Arc<Mutex<InodeTable>>,
     recent_lookups: Mutex<RecentLookups>,
@@ -60,16 +49,11 @@ pub struct Namespace {
 }
 
 impl Namespace {
-    pub fn new(
-        client: Client,
-        permission_mode: PermissionMode,
-        classifier: Arc<dyn CallClassifier>,
-    ) -> Self {
+    pub fn new(client: Client, classifier: Arc<dyn CallClassifier>) -> Self {
         let inodes = Arc::new(Mutex::new(InodeTable::new(client.get_root())));
         Self {
             prefetcher: Prefetcher::new(client.clone()),
             client,
-            permission_mode,
             classifier,
             inodes,
             recent_lookups: Mutex::default(),
@@ -191,24 +175,21 @@ impl Namespace {
         attributes: Attributes,
         link_time: MonotonicTime,
     ) -> ReplyAttributes {
-        let awaits_creation_check = self.permission_mode == PermissionMode::KernelAndServers;
-        let inode = RecentInode { attributes, link_time, awaits_creation_check };
+        let inode = RecentInode { attributes, link_time, awaits_creation_check: true };
         self.with_record(caller, |record| record.walk.inode = Some(inode));
         self.register_entry(key, attributes.into())
     }
 
-    /// Runs a read that the kernel has permitted in `KernelAndServers` mode. Most such reads succeed
+    /// Runs a read that the kernel has permitted. Most such reads succeed
     /// without the caller's groups and capabilities, which cost a read of `/proc`.
     pub(crate) async fn run_checked_read<T, F: Future<Output = Result<T, Error>>>(
         &self,
         caller: Caller,
         read: impl Fn(Client) -> F,
     ) -> Result<T, Error> {
-        if self.permission_mode == PermissionMode::KernelAndServers {
-            match read(caller.create_primary_client(&self.client)).await {
-                Err(error) if error == Errno::EACCES => {}
-                result => return result,
-            }
+        match read(caller.create_primary_client(&self.client)).await {
+            Err(error) if error == Errno::EACCES => {}
+            result => return result,
         }
         Box::pin(read(caller.create_client(&self.client)?)).await
     }
@@ -260,26 +241,6 @@ impl Namespace {
         };
         self.inodes.lock().update_attributes(number, attributes, Instant::now());
         Ok(attributes)
-    }
-
-    /// Serves `access`, `chdir` and `opendir`, unless the kernel has made the check.
-    pub(crate) async fn check_access(
-        &self,
-        caller: Caller,
-        number: INodeNo,
-        access: u16,
-    ) -> Result<(), Error> {
-        if self.permission_mode == PermissionMode::KernelAndServers {
-            return Ok(());
-        }
-        let client = caller.create_client(&self.client)?;
-        let node = self.get_node(number);
-        let permissions = client.get_permissions_of(node).await.map_err(report_stale_inode)?;
-        let is_executable = node.is_directory() || permissions.mode & MODE_EXECUTE_ALL != 0;
-        if access & ACCESS_EXECUTE != 0 && !is_executable {
-            return Err(Errno::EACCES.into());
-        }
-        Ok(permissions.check_access(&client.get_effective_credentials(), access)?)
     }
 
     pub async fn read_link(&self, caller: Caller, number: INodeNo) -> Result<Bytes, Error> {

@@ -39,6 +39,8 @@ pub(crate) struct RecentInode {
 /// What a thread's requests imply for its later ones, until one that is no LOOKUP or GETATTR.
 #[derive(Default)]
 pub(crate) struct WalkState {
+    /// The thread has sent a GETATTR. Before its first, it holds no lock.
+    pub(crate) has_started: bool,
     pub(crate) inode: Option<RecentInode>,
     /// The thread may repeat its walk after `ESTALE`, and must first wait for this dentry's move.
     pub(crate) awaited_move: Option<INodeNo>,
@@ -112,11 +114,6 @@ impl RecentLookups {
             self.previous = std::mem::take(&mut self.current);
         }
         let take_previous = || self.previous.remove(&thread_id).unwrap_or_default();
-        let record = self.current.entry(thread_id).or_insert_with(take_previous);
-        // All threads outside the mount's PID namespace have the ID 0.
-        if thread_id == 0 {
-            *record = ThreadRecord::default();
-        }
-        record
+        self.current.entry(thread_id).or_insert_with(take_previous)
     }
 }

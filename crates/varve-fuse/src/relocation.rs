@@ -20,6 +20,7 @@ use varve_proto::{Errno, InodeId};
 
 use self::own_walk::OwnWalk;
 pub(crate) use self::position::run_with_access;
+pub(crate) use self::walk_check::{WalkCertainty, WalkStep};
 use crate::call_stack::wait_for_return;
 use crate::inode_table::InodeTable;
 use crate::mount_point::MountPoint;

@@ -14,6 +14,7 @@ use varve_proxy::{ProxyServer, WriteGuard, WriteListener};
 
 use crate::adapter::Adapter;
 use crate::call_stack::StackClassifier;
+use crate::caller::verify_procfs;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
@@ -21,7 +22,7 @@ use crate::exit_watchdog::ExitWatchdog;
 use crate::file::OpenFiles;
 use crate::file_system::FileSystem;
 use crate::mount_point::MountPoint;
-use crate::namespace::{Namespace, PermissionMode};
+use crate::namespace::Namespace;
 use crate::outage::OutageMonitor;
 use crate::reader_pool::{ReaderPool, SESSION_THREAD_COUNT};
 
@@ -50,11 +51,7 @@ impl Session {
         options: SessionOptions,
     ) -> anyhow::Result<Self> {
         let SessionOptions { is_shared, has_explicit_timeout, flags } = options;
-        let permission_mode = if is_shared || StackClassifier::is_available() {
-            PermissionMode::KernelAndServers
-        } else {
-            PermissionMode::ServersOnly
-        };
+        verify_procfs()?;
         let classifier = Arc::new(StackClassifier::default());
         let files = OpenFiles::new(client.clone());
         let page_cache = files.page_cache.clone();
@@ -64,7 +61,7 @@ impl Session {
         });
         let proxy_server = ProxyServer::new(client.clone(), connector, write_listener)
             .context("cannot read the client credentials")?;
-        let namespace = Namespace::new(client.clone(), permission_mode, classifier.clone());
+        let namespace = Namespace::new(client.clone(), classifier.clone());
         // Requests borrow the file system for the life of the process.
         let file_system = &*Box::leak(Box::new(FileSystem {
             namespace,
@@ -78,7 +75,7 @@ impl Session {
         let readers = Arc::new(ReaderPool::default());
         let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);
         let adapter = Adapter { file_system, dispatcher };
-        let mut config = create_config(config_path, is_shared, permission_mode)?;
+        let mut config = create_config(config_path, is_shared)?;
         config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         let mut session = fuser::Session::new(adapter, mount_point, &config)?;
@@ -96,9 +93,7 @@ impl Session {
         file_system.namespace.enable_relocation(mount_point.clone());
         let thread = std::thread::spawn(move || session.run());
         page_cache.context.inode_directory.cache_entry();
-        if permission_mode == PermissionMode::KernelAndServers
-            && !classifier.verify_symbols(&mount_point.path)
-        {
+        if !classifier.verify_symbols(&mount_point.path) {
             tracing::warn!(
                 "cannot recognize permission checks in /proc/TID/stack, which needs CAP_SYS_ADMIN: \
                  path walks will be slow, and need every stripe of each directory"
@@ -114,11 +109,7 @@ impl Session {
     }
 }
 
-fn create_config(
-    config_path: &Path,
-    is_shared: bool,
-    permission_mode: PermissionMode,
-) -> anyhow::Result<fuser::Config> {
+fn create_config(config_path: &Path, is_shared: bool) -> anyhow::Result<fuser::Config> {
     let config_path = config_path.canonicalize()?.into_os_string().into_string();
     let config_path = config_path.map_err(|path| anyhow!("the path {path:?} is not UTF-8"))?;
     let mut config = fuser::Config::default();
@@ -127,10 +118,8 @@ fn create_config(
         MountOption::FSName(config_path),
         MountOption::Subtype("varve".into()),
         MountOption::NoAtime,
+        MountOption::DefaultPermissions,
     ];
-    if permission_mode == PermissionMode::KernelAndServers {
-        config.mount_options.push(MountOption::DefaultPermissions);
-    }
     if is_shared {
         config.acl = SessionACL::All;
     }

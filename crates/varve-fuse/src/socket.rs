@@ -13,7 +13,7 @@ use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::net::UnixStream;
 use varve_client::Error;
 use varve_client::proxy::ConnectionRequest;
-use varve_proto::{Capabilities, DirectoryHandle, Errno};
+use varve_proto::{DirectoryHandle, Errno};
 use varve_proxy::{ConnectionGrant, ProxyServer};
 
 use crate::caller::Caller;
@@ -26,11 +26,7 @@ pub(crate) async fn connect_caller(
     directory: DirectoryHandle,
     is_writable: bool,
 ) -> Result<(), Error> {
-    let mut credentials = caller.read_credentials()?;
-    if !caller.is_visible() {
-        // The kernel does not check the calls on the socket.
-        credentials = credentials.with_capabilities(Capabilities::default());
-    }
+    let credentials = caller.read_credentials()?;
     let stream = connect_socket(caller, &request.get_socket_name())
         .map_err(|error| Errno(error.raw_os_error().unwrap_or(libc::EIO) as u8))?;
     let grant = ConnectionGrant { credentials, directory: directory.inode, is_writable };

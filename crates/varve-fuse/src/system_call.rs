@@ -72,6 +72,16 @@ impl SystemCall {
         Some(if is_exchange { RenameKind::Exchange } else { RenameKind::Move })
     }
 
+    /// Returns whether this call is certainly a `stat` of a path, not of a descriptor.
+    pub(crate) fn is_path_stat(&self) -> bool {
+        let flags = match self.number {
+            libc::SYS_newfstatat => self.arguments[3],
+            libc::SYS_statx => self.arguments[2],
+            _ => return false,
+        };
+        flags as i32 & libc::AT_EMPTY_PATH == 0
+    }
+
     /// Returns whether this call, which must be an `fcntl`, has an open file description command.
     pub(crate) fn is_description_lock(&self) -> bool {
         let commands = [libc::F_OFD_GETLK, libc::F_OFD_SETLK, libc::F_OFD_SETLKW];

@@ -70,7 +70,7 @@ fn sigterm_to_a_detached_mount_keeps_its_successor() {
 #[test]
 fn mount_without_stack_hints_gives_exact_answers() {
     let Some(mounts) = MountedCluster::start() else { return };
-    for (uid, expected_output) in [(0, "1\n1\n2 0\n"), (1002, "0\n0\n2 1002\n")] {
+    for (uid, expected_output) in [(0, "1\n1\n2 0\n"), (1002, "1\n1\n2 1002\n")] {
         let output = mounts.run_script(&format!(
             r#"install -d -o {uid} -g {uid} {uid}; cd "$LOCAL"; mkdir {uid}
             unshare --mount --map-user {uid} --map-group {uid} --keep-caps sh -ec '

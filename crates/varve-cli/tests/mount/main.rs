@@ -31,5 +31,6 @@ mod replaced_names;
 mod request_order;
 mod resized_reads;
 mod socket_calls;
+mod unprivileged_mounts;
 mod waiting;
 mod watches;

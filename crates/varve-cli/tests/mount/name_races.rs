@@ -163,3 +163,16 @@ with repeat_in_background(exchange, exchange, *[lambda: capture_errno(os.lstat, 
 "#,
     );
 }
+
+#[test]
+fn stat_of_a_name_that_is_being_replaced_has_a_link() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_race(
+        r#"
+create_replacer = lambda path: lambda: (create_file(path, b"contents"), os.rename(path, f"{SECOND}/latest"))
+with repeat_in_background(*(create_replacer(f"{SECOND}/{index}") for index in range(4))):
+    print({os.stat("latest").st_nlink for _ in iterate_rounds(3000, seconds=3)})
+"#,
+    );
+    assert_eq!(output, "{1}\n");
+}

@@ -1,31 +1,18 @@
 //! Open bugs of names, attributes and locks. Each script prints a result, which should be the expected one.
 
 use varve_cluster::testing::{expect_failure, expect_intermittent_failure};
+use varve_proto::MetadataServerId;
 
 use crate::fixture::MountedCluster;
+use crate::local_access::start_accessible_mounts;
 use crate::permissions::start_shared_mounts;
+use crate::unprivileged_mounts::run_with_user_mount;
 
 fn check_output(mounts: &MountedCluster, script: &str, expected: &str) -> anyhow::Result<()> {
     let script = format!("VARVE = {:?}\n{script}", env!("CARGO_BIN_EXE_varve"));
     let output = mounts.run_race(&script);
     anyhow::ensure!(output.trim_end() == expected, "expected {expected:?}, got {output:?}");
     Ok(())
-}
-
-#[test]
-fn parent_is_stale_without_kernel_stacks() {
-    let Some(mounts) = start_shared_mounts() else { return };
-    let script = r#"
-import subprocess
-os.makedirs("old/run"), os.makedirs("new/marker")
-script = """exec 3< "$LOCAL/old/run"; mv "$SECOND"/{old,new}/run
-    if test -e /proc/self/fd/3/../marker; then echo new; else echo old; fi
-    exec 3<&-; umount --lazy "$LOCAL" """
-# The root of a user namespace can mount, but cannot read stacks.
-session = f"""{VARVE} mount --config "$CLUSTER/cluster.toml" "$LOCAL"; {script}"""
-subprocess.run(["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", session], check=True, timeout=120)
-"#;
-    expect_intermittent_failure("names-5", || check_output(&mounts, script, "new"));
 }
 
 #[test]
@@ -143,4 +130,23 @@ for _ in range(50):
 print(results)
 "#;
     expect_intermittent_failure("names-12", || check_output(&mounts, script, "{'ok'}"));
+}
+
+#[test]
+fn path_walk_of_a_user_mount_needs_no_dead_stripe() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.cluster.run_successfully(["mkdir", "--servers", "2,3", "varve:/striped"]);
+    mounts.run_script("stat striped");
+    mounts.cluster.kill_server(MetadataServerId(3)).unwrap();
+    let script = r#"
+walk = Call(os.open, f"{MOUNT}/striped/.", os.O_PATH)
+time.sleep(2)
+os.kill(walk.process_id, signal.SIGKILL)
+print(walk.wait_for_result(), end="")
+"#;
+    let output = run_with_user_mount(&mounts, script);
+    expect_failure("names-15", || {
+        anyhow::ensure!(output == "ok", "the path walk ended with {output}");
+        Ok(())
+    });
 }

@@ -7,9 +7,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use varve_client::{Client, Error};
 use varve_cluster::testing::TestCluster;
-use varve_fuse::{
-    CallClassifier, Caller, DentryKey, INodeNo, KernelCall, Namespace, PermissionMode, RenameKind,
-};
+use varve_fuse::{CallClassifier, Caller, DentryKey, INodeNo, KernelCall, Namespace, RenameKind};
 use varve_proto::{Credentials, Errno, LayoutRequest, Name, ShardId, ShardSet};
 
 fn get_caller() -> Caller {
@@ -40,14 +38,14 @@ fn create_key(name: &str) -> DentryKey {
 }
 
 impl Harness {
-    fn start(permission_mode: PermissionMode) -> Self {
+    fn start() -> Self {
         let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 3, 1);
         let create_client = || {
             let client = Client::from_cluster_file(cluster.get_config_path()).unwrap();
             client.with_credentials(Credentials::default())
         };
         let classifier = Arc::new(FixedClassifier(KernelCall::Unknown.into()));
-        let namespace = Namespace::new(create_client(), permission_mode, classifier.clone());
+        let namespace = Namespace::new(create_client(), classifier.clone());
         Self { namespace, classifier, other_client: create_client(), cluster }
     }
 
@@ -75,7 +73,7 @@ impl Harness {
 
 #[tokio::test]
 async fn servers_decide_a_rename_whose_operands_were_one_inode() {
-    let harness = Harness::start(PermissionMode::KernelAndServers);
+    let harness = Harness::start();
     harness.other_client.create("/a", 0o644).await.unwrap();
     harness.other_client.link("/a", "/link").await.unwrap();
     for source_returns in [true, false] {
@@ -100,7 +98,7 @@ async fn servers_decide_a_rename_whose_operands_were_one_inode() {
 
 #[tokio::test]
 async fn type_mismatch_reaches_the_kernel_only_while_the_source_holds() {
-    let harness = Harness::start(PermissionMode::KernelAndServers);
+    let harness = Harness::start();
     harness.other_client.create("/file", 0o644).await.unwrap();
     harness.other_client.mkdir("/directory", 0o755, LayoutRequest::Default).await.unwrap();
     harness.look_up_name("file").await.unwrap();
@@ -112,8 +110,8 @@ async fn type_mismatch_reaches_the_kernel_only_while_the_source_holds() {
 }
 
 #[tokio::test]
-async fn target_is_an_alias_without_kernel_permission_checks() {
-    let harness = Harness::start(PermissionMode::ServersOnly);
+async fn alias_of_a_target_has_the_attributes_of_its_file() {
+    let harness = Harness::start();
     harness.other_client.create("/a", 0o640).await.unwrap();
     let source = harness.look_up_name("a").await.unwrap();
     harness.other_client.rename("/a", "/b").await.unwrap();
@@ -125,7 +123,7 @@ async fn target_is_an_alias_without_kernel_permission_checks() {
 
 #[tokio::test]
 async fn link_that_is_removed_after_its_lookup_can_be_read() {
-    let harness = Harness::start(PermissionMode::KernelAndServers);
+    let harness = Harness::start();
     harness.other_client.symlink("release-1", "/current").await.unwrap();
     let number = harness.look_up_name("current").await.unwrap();
     harness.other_client.unlink("/current").await.unwrap();
@@ -136,7 +134,7 @@ async fn link_that_is_removed_after_its_lookup_can_be_read() {
 
 #[tokio::test]
 async fn only_a_recognized_permission_check_does_without_a_dead_stripe() {
-    let harness = Harness::start(PermissionMode::KernelAndServers);
+    let harness = Harness::start();
     let layout = LayoutRequest::Servers(ShardSet::from_iter([ShardId(1), ShardId(2)]));
     let directory = harness.other_client.mkdir("/striped", 0o750, layout).await.unwrap().handle;
     let number = harness.look_up_name("striped").await.unwrap();

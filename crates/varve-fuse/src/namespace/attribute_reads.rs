@@ -14,6 +14,8 @@ use crate::call_stack::KernelCall;
 use crate::caller::Caller;
 use crate::convert::get_file_type;
 use crate::recent_lookup::{FoundEntry, RecentInode};
+use crate::relocation::{WalkCertainty, WalkStep};
+use crate::system_call::SystemCall;
 
 impl Namespace {
     pub async fn get_attributes(
@@ -49,16 +51,34 @@ impl Namespace {
             }
             (Node::File(_), _) => read_attributes(&client, node).await,
         };
+        let is_removed =
+            result.as_ref().map_or_else(|it| *it == Errno::ENOENT, |it| it.link_count == 0);
+        if is_removed
+            && let Some(entry) = &entry
+            && self.is_path_stat(caller).await
+        {
+            let Ok(attributes) = result else {
+                return Ok(Box::pin(self.stat_replaced_entry(caller, entry)).await?.into());
+            };
+            // The file may be open, so its kernel inode must get its current size and permissions.
+            let Attributes { link_count, change_time, .. } = entry.attributes.unwrap_or(attributes);
+            return Ok(
+                Attributes { link_count: link_count.max(1), change_time, ..attributes }.into()
+            );
+        }
         let attributes = match result {
             Err(error) if error == Errno::ENOENT => {
-                return Box::pin(self.get_removed_attributes(caller, number, recent, entry)).await;
+                return self.get_removed_attributes(number, recent);
             }
             result => result?,
         };
         let is_applied = self.inodes.lock().update_attributes(number, attributes, start_time);
         if !is_applied {
             let call = self.classifier.wait_for_call(caller.thread_id).await;
-            if call.is_permission_check() || (entry.is_some() && call != KernelCall::PathStat) {
+            if call.is_permission_check()
+                || call == KernelCall::Hidden
+                || (entry.is_some() && call != KernelCall::PathStat)
+            {
                 return Err(Errno::ESTALE.into());
             }
         }
@@ -89,27 +109,38 @@ impl Namespace {
         follows_lookup: bool,
     ) -> Result<(), Error> {
         let Some(relocator) = self.relocator.get() else { return Ok(()) };
-        let (awaited_move, has_parent_link) =
-            self.with_record(caller, |it| (it.walk.awaited_move.take(), it.walk.has_parent_link));
+        let (awaited_move, has_parent_link, has_started) = self.with_record(caller, |record| {
+            let walk = &mut record.walk;
+            (
+                walk.awaited_move.take(),
+                walk.has_parent_link,
+                std::mem::replace(&mut walk.has_started, true),
+            )
+        });
         // After a successful move, the next request is on the moved directory.
         let awaited_move = awaited_move.filter(|&moved| moved != number || !follows_lookup);
-        if (awaited_move.is_none() && !relocator.needs_preparation(number, follows_lookup))
-            || !self.is_walk_check(caller).await
-        {
+        if awaited_move.is_none() && !relocator.needs_preparation(number, follows_lookup) {
             return Ok(());
         }
+        let certainty = match self.classifier.wait_for_call(caller.thread_id).await {
+            KernelCall::WalkPermissionCheck => WalkCertainty::Certain,
+            KernelCall::Hidden if has_started => WalkCertainty::Unknown,
+            KernelCall::Hidden => WalkCertainty::Likely,
+            _ => return Ok(()),
+        };
         if let Some(moved) = awaited_move {
             Box::pin(relocator.wait_for_move(moved)).await;
             self.with_record(caller, |record| record.walk.retry_time = Some(Instant::now()));
         }
-        Box::pin(relocator.prepare_walk(
-            client,
-            caller.thread_id,
+        let step = WalkStep {
+            thread_id: caller.thread_id,
             number,
             follows_lookup,
             has_parent_link,
-        ))
-        .await
+            certainty,
+        };
+        let result = Box::pin(relocator.prepare_walk(client, step)).await;
+        result.inspect_err(|_| self.with_record(caller, |record| record.walk.has_started = false))
     }
 
     async fn read_directory_attributes(
@@ -131,32 +162,43 @@ impl Namespace {
         }
     }
 
-    /// Answers for an inode that no longer exists. `entry` is the lookup that directly precedes the
-    /// request. The kernel repeats a path walk only once after `ESTALE`, which a name that is replaced
-    /// continually would outlast.
-    async fn get_removed_attributes(
+    async fn is_path_stat(&self, caller: Caller) -> bool {
+        match self.classifier.wait_for_call(caller.thread_id).await {
+            KernelCall::Hidden => {
+                SystemCall::read_call(caller.thread_id).await.is_some_and(|it| it.is_path_stat())
+            }
+            call => call == KernelCall::PathStat,
+        }
+    }
+
+    /// Serves a `stat` whose lookup found `entry`, and whose inode no longer exists. The kernel
+    /// repeats a path walk only once after `ESTALE`, which a name that is replaced continually would outlast.
+    async fn stat_replaced_entry(
         &self,
         caller: Caller,
+        entry: &FoundEntry,
+    ) -> Result<Attributes, Error> {
+        // The `stat` takes effect at its lookup if that had exact attributes, and otherwise now.
+        if let Some(attributes) = entry
+            .attributes
+            .filter(|it| it.contents != ContentState::Provisional && it.link_count > 0)
+        {
+            return Ok(attributes);
+        }
+        let client = caller.create_client(&self.client)?;
+        let attributes = client.stat_at(entry.parent, entry.key.name.clone()).await?;
+        if get_file_type(&attributes.node) != get_file_type(&entry.node) {
+            return Err(Errno::ESTALE.into());
+        }
+        Ok(attributes)
+    }
+
+    /// Answers for an inode that no longer exists.
+    fn get_removed_attributes(
+        &self,
         number: INodeNo,
         recent: Option<RecentInode>,
-        entry: Option<FoundEntry>,
     ) -> Result<ReplyAttributes, Error> {
-        if let Some(entry) = entry
-            && self.classifier.wait_for_call(caller.thread_id).await == KernelCall::PathStat
-        {
-            // The `stat` takes effect at its lookup if that had exact attributes, and otherwise now.
-            if let Some(attributes) =
-                entry.attributes.filter(|it| it.contents != ContentState::Provisional)
-            {
-                return Ok(attributes.into());
-            }
-            let attributes =
-                caller.create_client(&self.client)?.stat_at(entry.parent, entry.key.name).await?;
-            if get_file_type(&attributes.node) != get_file_type(&entry.node) {
-                return Err(Errno::ESTALE.into());
-            }
-            return Ok(attributes.into());
-        }
         let last_known =
             recent.map(|it| it.attributes).or(self.inodes.lock().find_attributes(number));
         let attributes = last_known.ok_or(Errno::ESTALE)?;

@@ -31,7 +31,7 @@ impl Namespace {
         if operands[0].is_some() {
             return operands;
         }
-        // The caller is outside the mount's PID namespace.
+        // Other threads' records have displaced that of the caller.
         let inodes = self.inodes.lock();
         keys.map(|key| {
             let number = inodes.dentries.find_number(key)?;

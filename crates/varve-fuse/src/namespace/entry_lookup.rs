@@ -7,7 +7,7 @@ use varve_client::engine::Clock;
 use varve_client::{BootClock, Error};
 use varve_proto::{DirectoryHandle, Errno, Node};
 
-use super::{Namespace, PermissionMode};
+use super::Namespace;
 use crate::attributes::{ReplyAttributes, read_directory_permissions};
 use crate::call_stack::LookupOrigin;
 use crate::caller::Caller;
@@ -50,9 +50,7 @@ impl Namespace {
         if origin == Some(LookupOrigin::default()) {
             self.inodes.lock().dentries.remove_former_position(number, &key);
         }
-        if !keeps_dentry
-            && origin.is_none_or(|it| it.is_revalidation || it == LookupOrigin::default())
-        {
+        if !keeps_dentry && origin.is_none_or(LookupOrigin::may_be_revalidation) {
             self.record_detachment(caller, number);
         }
         result
@@ -79,14 +77,15 @@ impl Namespace {
         cached_number: Option<INodeNo>,
     ) -> Error {
         let is_unexpected = match &error {
-            Error::Errno(Errno::EACCES) => self.permission_mode == PermissionMode::KernelAndServers,
-            Error::Errno(errno) => [Errno::EAGAIN, Errno::EIO, Errno::EINVAL].contains(errno),
+            Error::Errno(errno) => {
+                [Errno::EACCES, Errno::EAGAIN, Errno::EIO, Errno::EINVAL].contains(errno)
+            }
             _ => true,
         };
         let protects_dentry = is_unexpected
             && self.drops_dentries()
             && (cached_number.is_some()
-                || LookupOrigin::read_origin(caller.thread_id).await.is_revalidation);
+                || LookupOrigin::read_origin(caller.thread_id).await.may_be_revalidation());
         if protects_dentry { Errno(libc::ENOMEM as u8).into() } else { error }
     }
 
@@ -110,7 +109,7 @@ impl Namespace {
         }
         let result = self.read_entry_as(caller, parent, key, cached_number).await;
         let node = result.as_ref().ok().map(|contents| contents.attributes.node);
-        let earlier_attributes = self.find_changed_operand(caller, key, node).await;
+        let earlier_attributes = self.find_changed_operand(caller, key, node).await?;
         let mut contents = earlier_attributes.map_or(result, |attributes| Ok(attributes.into()))?;
         let node = contents.attributes.node;
         if !node.is_directory() {

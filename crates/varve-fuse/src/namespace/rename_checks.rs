@@ -1,12 +1,12 @@
 //! Keeps the kernel from ending a rename by itself, on operands that were never true together.
 //!
-//! With kernel permission checks, only a rename sends two lookups without a request between them.
+//! Only a rename sends two lookups without a request between them.
 
 use fuser::INodeNo;
 use varve_client::Error;
 use varve_proto::{Attributes, DirectoryHandle, Errno, Node};
 
-use super::{Namespace, PermissionMode};
+use super::Namespace;
 use crate::call_stack::LookupOrigin;
 use crate::caller::Caller;
 use crate::dentry_table::DentryState;
@@ -28,8 +28,6 @@ impl Namespace {
         // calls, so the name must exist.
         if source.as_ref().is_some_and(|source| source.node == node) {
             return Ok(true);
-        } else if self.permission_mode == PermissionMode::ServersOnly {
-            return Ok(false);
         }
         // The kernel would give `EISDIR` or `ENOTDIR`.
         let Some(source) = source else { return Ok(false) };
@@ -59,14 +57,18 @@ impl Namespace {
         caller: Caller,
         key: &DentryKey,
         node: Option<Node>,
-    ) -> Option<Attributes> {
+    ) -> Result<Option<Attributes>, Errno> {
         let attributes = self.with_record(caller, |record| {
             let previous = record.get_adjacent_entries().last().filter(|it| it.key == *key)?;
             previous
                 .attributes
                 .filter(|it| node.is_none_or(|node| node.is_directory() != it.node.is_directory()))
-        })?;
-        LookupOrigin::read_origin(caller.thread_id).await.is_operand.then_some(attributes)
+        });
+        let Some(attributes) = attributes else { return Ok(None) };
+        match LookupOrigin::read_origin(caller.thread_id).await {
+            origin if origin == LookupOrigin::default() => Err(Errno::ESTALE),
+            origin => Ok(origin.is_operand.then_some(attributes)),
+        }
     }
 
     /// The kernel refuses a rename if one operand is an ancestor of the other's parent. Gives `ESTALE`
@@ -78,8 +80,7 @@ impl Namespace {
         target: &DentryKey,
         target_number: Option<INodeNo>,
     ) -> Result<(), Error> {
-        if self.permission_mode == PermissionMode::ServersOnly || source.key.parent == target.parent
-        {
+        if source.key.parent == target.parent {
             return Ok(());
         }
         for (operand, parent) in

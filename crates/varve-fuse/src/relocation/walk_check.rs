@@ -1,4 +1,4 @@
-//! Makes a caller wait before the kernel uses a dentry that may be stale. The caller holds no lock.
+//! Makes a caller wait before the kernel uses a dentry that may be stale.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +14,26 @@ use crate::dentry_table::DentryState;
 use crate::system_call::SystemCall;
 
 const FAILED_MOVE_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Whether a request belongs to a path walk, whose thread holds no lock that a move needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WalkCertainty {
+    Certain,
+    /// It is the first request after the end of a system call.
+    Likely,
+    Unknown,
+}
+
+/// A permission check of the directory `number`, which `..` may follow.
+#[derive(Clone, Copy)]
+pub(crate) struct WalkStep {
+    pub(crate) thread_id: u32,
+    pub(crate) number: INodeNo,
+    pub(crate) follows_lookup: bool,
+    /// The thread may be following a symbolic link that contains `..`.
+    pub(crate) has_parent_link: bool,
+    pub(crate) certainty: WalkCertainty,
+}
 
 impl Relocator {
     /// Returns whether a path walk in `number` must call [`Self::prepare_walk`]. The walk has
@@ -45,17 +65,16 @@ impl Relocator {
         entry.state != DentryState::Moving && self.has_leased_entry(entry)
     }
 
-    /// Precedes the next component of a walk of `thread_id` in `number`, which may be `..`. The
-    /// thread `has_parent_link` if it may be following a symbolic link that contains `..`.
+    /// Precedes the next component of a walk.
     pub(crate) async fn prepare_walk(
         self: &Arc<Self>,
         client: &Client,
-        thread_id: u32,
-        number: INodeNo,
-        follows_lookup: bool,
-        has_parent_link: bool,
+        step: WalkStep,
     ) -> Result<(), Error> {
-        drop(self.walk_gate.read().await);
+        let WalkStep { thread_id, number, follows_lookup, has_parent_link, certainty } = step;
+        if certainty != WalkCertainty::Unknown {
+            drop(self.walk_gate.read().await);
+        }
         self.wait_for_pending_replies(number).await;
         let start_time = Instant::now();
         // The first round may join a task that has read the entry before this call.
@@ -77,7 +96,7 @@ impl Relocator {
         {
             return Ok(());
         }
-        self.wait_for_true_parent(client, number, start_time).await
+        self.wait_for_true_parent(client, step, start_time).await
     }
 
     /// Returns whether a shard that has the entry of `number` is not known to be unreachable.
@@ -92,14 +111,23 @@ impl Relocator {
     async fn wait_for_true_parent(
         self: &Arc<Self>,
         client: &Client,
-        number: INodeNo,
+        WalkStep { number, certainty, .. }: WalkStep,
         start_time: Instant,
     ) -> Result<(), Error> {
+        // After `ESTALE`, the kernel releases its locks and repeats the call.
+        let move_timeout = match certainty {
+            WalkCertainty::Certain => Duration::MAX,
+            WalkCertainty::Likely => MOVE_TIMEOUT,
+            WalkCertainty::Unknown => RELOCATION_TIMEOUT,
+        };
         let timeout = client.get_config().options.unreachable_timeout;
         while !self.is_confirmed_since(number, start_time)
             && !self.has_true_parent(client, number).await?
         {
-            match self.start_update(number).await {
+            let remaining_time =
+                move_timeout.checked_sub(start_time.elapsed()).ok_or(Errno::ESTALE)?;
+            let update = tokio::time::timeout(remaining_time, self.start_update(number));
+            match update.await.map_err(|_| Errno::ESTALE)? {
                 Ok(()) => continue,
                 // The mount is detached, or cannot read the new path.
                 Err(error)

@@ -1,0 +1,90 @@
+//! Mounts that cannot inspect their callers: those of ordinary users, and those in containers.
+
+use crate::fixture::MountedCluster;
+use crate::local_access::start_accessible_mounts;
+
+/// Runs a Python `script` as an ordinary user, who has mounted the cluster on `MOUNT`.
+pub(crate) fn run_with_user_mount(mounts: &MountedCluster, script: &str) -> String {
+    let program = env!("CARGO_BIN_EXE_varve");
+    mounts.run_race(&format!("VARVE = {program:?}\n{}{script}", include_str!("user_mount.py")))
+}
+
+fn run_in_user_mount(mounts: &MountedCluster, script: &str) -> String {
+    mounts.run_script("chmod 777 .");
+    run_with_user_mount(mounts, &format!("os.chdir(MOUNT){script}"))
+}
+
+#[test]
+fn kernel_checks_permissions_on_a_user_mount() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+create_file("file", b"contents"), os.link("file", "link"), os.mkfifo("fifo", 0)
+print(open(f"{SECOND}/link").read(), capture_errno(os.open, "fifo", os.O_RDWR))
+"#;
+    assert_eq!(run_in_user_mount(&mounts, script), "contents EACCES\n");
+}
+
+#[test]
+fn parent_follows_a_move_on_a_user_mount() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+os.mkdir("old"), os.mkdir("new")
+for index, is_traceable in enumerate([True, False] * 5):
+    set_traceable(is_traceable)
+    os.mkdir(f"{MOUNT}/old/{index}"), os.chdir(f"{MOUNT}/old/{index}")
+    os.rename(f"{SECOND}/old/{index}", f"{SECOND}/new/{index}")
+    create_file(f"../result-{index}")
+print(os.listdir(f"{SECOND}/old"))
+"#;
+    assert_eq!(run_in_user_mount(&mounts, script), "[]\n");
+}
+
+#[test]
+fn rename_uses_the_true_ancestors_on_a_user_mount() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+set_traceable(False)
+os.makedirs("x/y/z")
+inner = os.open("x/y/z", os.O_RDONLY)
+os.rename(f"{SECOND}/x/y", f"{SECOND}/y")
+print(capture_errno(os.rename, "x", "x", dst_dir_fd=inner))
+"#;
+    assert_eq!(run_in_user_mount(&mounts, script), "ok\n");
+}
+
+#[test]
+fn open_file_descriptions_of_an_untraceable_caller_get_no_edeadlk() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+set_traceable(False)
+descriptors = [os.open("file", os.O_RDWR | os.O_CREAT) for _ in range(2)]
+def set_lock(index, offset, lock_type=fcntl.F_WRLCK):
+    return capture_errno(fcntl.fcntl, descriptors[index], fcntl.F_OFD_SETLKW, struct.pack("hhqqq", lock_type, 0, offset, 1, 0))
+def release_locks():
+    # This exceeds the delay of the search for a deadlock.
+    time.sleep(4)
+    return set_lock(0, 0, fcntl.F_UNLCK), set_lock(1, 1, fcntl.F_UNLCK)
+set_lock(0, 0), set_lock(1, 1)
+print(*run_concurrently(lambda: set_lock(0, 1), lambda: set_lock(1, 0), release_locks)[:2])
+"#;
+    assert_eq!(run_in_user_mount(&mounts, script), "ok ok\n");
+}
+
+#[test]
+fn caller_outside_the_pid_namespace_is_refused() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+import subprocess
+MOUNT = os.environ["LOCAL"]
+command = ["--pid", "--kill-child", VARVE, "mount", "--foreground", "--config", f"{os.environ['CLUSTER']}/cluster.toml", MOUNT]
+mount = subprocess.Popen(["unshare", "--mount-proc", *command], cwd="/")
+try:
+    wait_until(lambda: MOUNT in open(f"/proc/{mount.pid}/mountinfo").read())
+    print(capture_errno(os.mkdir, f"/proc/{mount.pid}/root{MOUNT}/new"))
+finally:
+    mount.kill()
+print("/proc" in subprocess.run(["unshare", *command], capture_output=True, text=True, timeout=60).stderr)
+"#;
+    let script = format!("VARVE = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
+    assert_eq!(mounts.run_race(&script), "EACCES\nTrue\n");
+}
