@@ -14,10 +14,11 @@ use varve_fsck::{
     Cluster, DataCheckOptions, DataCounts, Finding, FsckReport, Progress, RepairSummary,
     repair_cluster, retire_disk,
 };
-use varve_net::ClusterConfig;
-use varve_proto::{DataServerId, ShardId, ShardSet};
+use varve_net::{AdminConnection, ClusterConfig, TlsCredentials};
+use varve_proto::{DataServerId, MetadataServerId, ShardId, ShardSet};
 
 use crate::client::ClientArgs;
+use crate::replication::{REQUEST_TIMEOUT, is_refusing};
 use crate::text::{escape_bytes, print_diagnostic, write_json, write_stdout};
 
 const SCRUB_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -60,6 +61,9 @@ pub(crate) struct ReplaceDiskArgs {
     /// Other metadata servers whose disks are lost too and not replaced yet
     #[arg(long, value_delimiter = ',', value_name = "INDEX", value_parser = clap::value_parser!(u8).range(..128))]
     also_lost: Vec<u8>,
+    /// Confirm that these metadata servers, which do not respond, are stopped or powered off
+    #[arg(long, value_delimiter = ',', value_name = "INDEX")]
+    confirm_stopped: Vec<u8>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -76,6 +80,7 @@ pub(crate) fn run_replace_disk(args: ReplaceDiskArgs) -> Result<()> {
         "the cluster keeps replicas: run `varve format` and start the server, which then copies its \
          shards from the others"
     );
+    runtime.block_on(check_servers_are_stopped(&config, &credentials, &args))?;
     let retire_old_disk =
         || runtime.block_on(retire_disk(&config, server, also_lost, args.client.timeout));
     varve_mds::format_replacement(
@@ -88,6 +93,28 @@ pub(crate) fn run_replace_disk(args: ReplaceDiskArgs) -> Result<()> {
     print_diagnostic(format_args!(
         "Replaced the disk of metadata server {server}. Start the server, then run `varve fsck --repair`."
     ));
+    Ok(())
+}
+
+/// The survivors cannot tell a stopped server from one that is cut off from them.
+async fn check_servers_are_stopped(
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+    args: &ReplaceDiskArgs,
+) -> Result<()> {
+    let servers = args.also_lost.iter().chain([&args.server]).map(|&index| MetadataServerId(index));
+    for server in servers.filter(|&server| config.get_server(server.into()).is_some()) {
+        let connection = AdminConnection::connect_server(config, credentials, server);
+        anyhow::ensure!(
+            !matches!(tokio::time::timeout(REQUEST_TIMEOUT, connection).await, Ok(Ok(_))),
+            "the leader of shard {server} is running, so its disk is not lost"
+        );
+        anyhow::ensure!(
+            args.confirm_stopped.contains(&server.0) || is_refusing(config, server).await,
+            "nothing shows whether metadata server {server} is running, because it does not respond. \
+             Stop it or power it off, and then add --confirm-stopped {server}"
+        );
+    }
     Ok(())
 }
 

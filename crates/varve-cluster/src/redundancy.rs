@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use varve_net::{ClusterConfig, TlsCredentials, query_server};
 use varve_proto::codec::decode_value;
-use varve_proto::{MetadataServerId, SectionKind};
+use varve_proto::{MetadataServerId, MetadataServerSet, SectionKind};
 use varve_replica::{ClusterMap, GroupId, ReplicaRole, ReplicaStatus, ReplicationStatus};
 
 /// Bound on the wait for one silent server.
@@ -56,16 +56,24 @@ impl Redundancy {
         config: &ClusterConfig,
         credentials: &TlsCredentials,
     ) -> Option<Self> {
-        let servers = (0..=u8::MAX).map(MetadataServerId).zip(&config.metadata_servers);
-        let statuses = join_all(servers.map(async |(server, entry)| {
-            anyhow::ensure!(!entry.is_removed, "it was removed");
-            let status = fetch_replication_status(config, credentials, server).await?;
-            status.ok_or_else(|| anyhow::anyhow!("it has not received the cluster map"))
-        }))
-        .await;
-        let maps = statuses.iter().flatten().map(|status| &status.map);
-        let map = maps.max_by_key(|map| map.sequence)?.clone();
-        Some(Self { map, statuses })
+        let servers = MetadataServerSet::from_count(config.metadata_servers.len());
+        let is_removed = |it: &MetadataServerId| config.metadata_servers[it.to_index()].is_removed;
+        let mut removed_servers = MetadataServerSet::from_iter(servers.iter().filter(is_removed));
+        loop {
+            let statuses = join_all(servers.iter().map(async |server| {
+                anyhow::ensure!(!removed_servers.contains(server), "it was removed");
+                let status = fetch_replication_status(config, credentials, server).await?;
+                status.ok_or_else(|| anyhow::anyhow!("it has not received the cluster map"))
+            }))
+            .await;
+            let maps = statuses.iter().flatten().map(|status| &status.map);
+            let map = maps.max_by_key(|map| map.sequence)?.clone();
+            // `config` may predate the cancellation of a removal.
+            match removed_servers.iter().find(|&server| map.involves_server(server)) {
+                Some(server) => removed_servers.remove(server),
+                None => return Some(Self { map, statuses }),
+            }
+        }
     }
 
     pub fn find_status(&self, server: MetadataServerId) -> Option<&ReplicationStatus> {
@@ -139,6 +147,20 @@ impl Redundancy {
             shards.push(summary);
         }
         shards
+    }
+
+    /// Returns a shard that keeps surplus copies because its members cannot repair each other.
+    pub fn find_damaged_surplus(&self) -> Option<GroupId> {
+        let mut groups = self.map.iterate_groups().filter(|(shard, entry)| {
+            let mut statuses = entry.members.iter().map(|member| self.find_status(member.server));
+            entry.targets.len() > self.map.replica_count
+                && statuses
+                    .clone()
+                    .flatten()
+                    .any(|it| it.storage.irreparable_groups.contains(shard))
+                && statuses.all(|it| it.is_some_and(|it| it.storage.conditions.contains_key(shard)))
+        });
+        groups.next().map(|(shard, _)| shard)
     }
 
     /// Returns whether the map lists all servers, and each shard has a leader that serves.

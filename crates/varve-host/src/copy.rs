@@ -64,6 +64,8 @@ pub enum CopyRequest {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum CopyResponse {
     Opened(LogPoint),
+    /// Bytes that precede the pairs of the next `Keys`. The checkpoint's state may exceed a frame.
+    KeyFragment(Bytes),
     Keys(KeyChunk),
     /// The last chunk has the point of the table's checkpoint.
     TableChunk {

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 use varve_core::{
     Checkpoint, Config, Now, Replay, StartError, StoreReader, StoreRequest, StoreResult,
 };
-use varve_proto::{MetadataServerId, ShardId, StoreGeneration};
+use varve_proto::{LogPosition, MetadataServerId, ShardId, StoreGeneration};
 use varve_replica::LogPoint;
 
 use crate::gaps::{GapSkippingReader, SkippedGaps, is_damage};
 use crate::{
     ChunkLocation, ChunkRead, CopyId, CopyWrites, KeyChunk, Leadership, RejectedCopy, ScrubRead,
-    Shard, TableFileJob,
+    Shard, StoreSummary, TableFileJob,
 };
 
 /// The store of one replica.
@@ -135,6 +135,8 @@ pub enum JobResult {
         store: StoreId,
         result: Result<Option<Bytes>, String>,
     },
+    /// The checkpoint's state is readable after a check or a restoration of the store's tables.
+    SummaryRead(StoreId, StoreSummary),
     TableFilesChecked {
         store: StoreId,
         damaged_file_ids: Vec<Bytes>,
@@ -204,6 +206,8 @@ pub enum WriteFailure {
 /// The log of a shard, from the position of its store's checkpoint.
 pub struct LogReplay {
     pub config: Config,
+    /// The position of the first batch, at which the store's checkpoint must be.
+    pub(crate) start: LogPosition,
     /// Each holds whole records.
     pub batches: Vec<Bytes>,
     /// Unreadable sessions and file locks count as expired. Set only if no copy can read them,
@@ -221,6 +225,11 @@ impl LogReplay {
         let (skipped_gaps, skipped_ranges) = (self.skipped_gaps, Default::default());
         let reader = GapSkippingReader { store, skipped_gaps, skipped_ranges };
         let mut replay = Replay::load_checkpoint(self.config.clone(), &reader)?;
+        if replay.get_position() != self.start {
+            let (position, start) = (replay.get_position().0, self.start.0);
+            let text = format!("its checkpoint is at position {position}, expected {start}");
+            return Err(io::Error::other(text).into());
+        }
         for keys in reader.skipped_ranges.into_inner() {
             replay.discard_keys(keys.start.into()..keys.end.into());
         }

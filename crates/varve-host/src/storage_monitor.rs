@@ -113,6 +113,9 @@ impl StorageMonitor {
             if condition != StoreCondition::Intact {
                 report.conditions.insert(group, condition);
             }
+            if store.health.is_beyond_repair || store.health.has_lost_ranges {
+                report.irreparable_groups.insert(group);
+            }
             if let Some(version) = store.health.verified_version
                 && condition != StoreCondition::Damaged
             {

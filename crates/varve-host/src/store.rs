@@ -25,7 +25,7 @@ use crate::copy::CopyDemands;
 use crate::gaps::SkippedGaps;
 use crate::{
     CheckpointSource, Job, Leadership, LogReplay, ReplicaBase, RetainedTable, StoreId,
-    TransferMessage, WriteFailure,
+    StoreSummary, TransferMessage, WriteFailure,
 };
 
 /// A follower checkpoints by itself once its log holds this many of a leader's largest intervals.
@@ -138,6 +138,14 @@ impl Store {
         self.health.is_unusable &= leadership.is_none();
     }
 
+    /// Adopts the `summary` of a store that has become readable again.
+    pub(crate) fn verify_position(&mut self, summary: StoreSummary) {
+        if self.health.is_position_unverified && summary.position == self.base.point.position {
+            self.health.is_position_unverified = false;
+            self.health.has_lost_ranges = summary.has_lost_ranges;
+        }
+    }
+
     pub(crate) fn finish_start(&mut self) {
         self.activity = None;
     }
@@ -237,7 +245,8 @@ impl Store {
             self.activity = Some(Activity::Starting);
             let replay = self.create_replay(LogPosition(u64::MAX), u64::MAX, context);
             context.jobs.push_back(Job::StartShard { leadership, store: self.get_id(), replay });
-        } else if is_following && !self.health.is_unusable && context.now >= self.retry_time {
+        } else if is_following && self.health.has_known_position() && context.now >= self.retry_time
+        {
             self.start_follower_checkpoint(demands, context);
         }
     }
@@ -312,7 +321,7 @@ impl Store {
             // A follower cannot log what it skips, and the leader's next table would hide the loss.
             _ => SkippedGaps::LostRanges,
         };
-        Box::new(LogReplay { config, batches: batches.collect(), skipped_gaps })
+        Box::new(LogReplay { config, start, batches: batches.collect(), skipped_gaps })
     }
 
     /// Returns whether no other copy can supply the keys that this store cannot read.

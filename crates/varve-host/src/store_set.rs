@@ -49,15 +49,23 @@ impl StoreSet {
         replica: RestoredReplica,
         context: &mut Context,
     ) -> Result<(), RestoreError> {
-        let RestoredReplica { base, has_lost_ranges, batches, error } = replica;
+        let RestoredReplica { base, has_lost_ranges, batches, error, is_log_intact } = replica;
+        let is_repairable = is_log_intact && context.has_other_member(shard);
         self.stores.insert(shard, Store::new(shard, base, has_lost_ranges));
-        if matches!(error, None | Some(RestoreError::LogGap { .. })) {
+        if is_repairable || matches!(error, None | Some(RestoreError::LogGap { .. })) {
             context.logs.restore_log(shard, base.point.position, batches);
         } else {
             context.logs.orphaned.insert(shard, batches);
         }
         match error {
             Some(error) if !context.logs.replicator.is_active() => return Err(error),
+            // Its other tables may have keys that no other copy can read.
+            Some(error) if is_repairable => {
+                let store = self.get_store(shard);
+                store.health.is_position_unverified = true;
+                let id = store.get_id();
+                self.record_damage(id, &error.to_string(), context);
+            }
             Some(error) => self.invalidate_store(shard, &error.to_string(), context),
             None => {}
         }

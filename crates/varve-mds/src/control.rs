@@ -30,8 +30,8 @@ use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use self::peers::PeerLink;
 pub use self::shard::ShardHandle;
-pub(crate) use self::store_probe::PROBE_FILE_NAME;
 use self::store_probe::probe_store_volume;
+pub(crate) use self::store_probe::{PROBE_FILE_NAME, PendingJobs};
 use crate::directory::{ClosureMarker, ServerDirectory, get_server_address};
 use crate::event_loop::TlsSocket;
 use crate::inbox::{Event, Inbox};
@@ -72,6 +72,7 @@ struct Control {
 pub(crate) struct ControlThreads {
     _runtimes: [Runtime; 2],
     control: Arc<Control>,
+    pub(crate) pending_jobs: PendingJobs,
 }
 
 impl ControlThreads {
@@ -117,10 +118,21 @@ impl ControlThreads {
         tokio::spawn(control.servers.clone().announce_server(options.server.into()));
         tokio::spawn(control.clone().accept_connections(listener, Control::dispatch_connection));
         let lease_term = options.settings.lease_term;
-        tokio::spawn(probe_store_volume(volumes.clone(), lease_term, control.inbox.clone()));
+        let (pending_jobs, inbox) = (PendingJobs::default(), control.inbox.clone());
+        let report_state = move |is_hung| {
+            inbox.push_event(Event::CallHost(Box::new(move |host| {
+                host.update_replicator(|replicator| replicator.set_store_hung(is_hung))
+            })));
+        };
+        tokio::spawn(probe_store_volume(
+            volumes.clone(),
+            lease_term,
+            pending_jobs.clone(),
+            report_state,
+        ));
         tokio::spawn(poll_disk_space(volumes, control.inbox.clone()));
         tokio::spawn(control.clone().restore_reserve());
-        Ok(Self { _runtimes: [runtime, handshake_runtime], control })
+        Ok(Self { _runtimes: [runtime, handshake_runtime], control, pending_jobs })
     }
 
     /// Returns a function that lists the peers that have not answered for `timeout`, or ever before.

@@ -184,7 +184,7 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     let log = LogThread::start(log, log_start, inbox.clone(), metrics.clone())?;
     let prepare_shard = create_shard_hook(options, &control, inbox.clone());
     let worker = Worker::new(database, inbox.clone(), metrics.clone(), prepare_shard);
-    let store = StoreWorkers::start(worker, prepare_background_thread)?;
+    let store = StoreWorkers::start(worker, &control.pending_jobs, prepare_background_thread)?;
     let mut event_loop = EventLoop::new(options, host, poll, inbox.clone(), log, store, metrics)?;
 
     // Last, because threads inherit the affinity.

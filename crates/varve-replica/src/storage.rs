@@ -31,6 +31,8 @@ pub struct StorageReport {
     pub is_exhausted: bool,
     /// The stores that are not intact.
     pub conditions: BTreeMap<GroupId, StoreCondition>,
+    /// These stores lack keys that no member could read at the latest attempt.
+    pub irreparable_groups: BTreeSet<GroupId>,
     /// For each store, the latest [`crate::GroupEntry::pending_verification`] that it has passed.
     pub verified_versions: BTreeMap<GroupId, u64>,
     /// These replicas accept no further log until they have written a checkpoint.

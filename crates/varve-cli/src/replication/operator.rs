@@ -15,7 +15,7 @@ use varve_replica::{ClusterMap, ReplicationRequest, ReplicationStatus};
 use crate::text::join_servers;
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Operator {
@@ -104,7 +104,7 @@ impl Operator {
     /// Reports progress until `is_done` holds. The servers continue if the command is interrupted.
     pub(super) async fn wait_until(
         &self,
-        is_done: impl Fn(&Redundancy) -> bool,
+        mut is_done: impl FnMut(&Redundancy) -> bool,
     ) -> anyhow::Result<()> {
         let mut reported_count = 0;
         loop {

@@ -323,7 +323,8 @@ async fn check_members_are_stopped(
     Ok(())
 }
 
-async fn is_refusing(config: &ClusterConfig, server: MetadataServerId) -> bool {
+/// Returns whether the machine of `server` refuses connections to it, which shows that it is stopped.
+pub(crate) async fn is_refusing(config: &ClusterConfig, server: MetadataServerId) -> bool {
     let Some(entry) = config.get_server(server.into()) else { return false };
     let connection = tokio::net::TcpStream::connect(&entry.address);
     let result = tokio::time::timeout(REQUEST_TIMEOUT, connection).await;

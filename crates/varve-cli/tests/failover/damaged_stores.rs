@@ -337,8 +337,8 @@ fn server_with_a_damaged_log_starts_and_loses_nothing() {
     load.verify_jobs(&cluster);
 }
 
-#[test]
-fn copies_of_a_damaged_only_copy_fail_the_same_calls_and_report_no_file_as_absent() {
+/// Returns a cluster with three copies of shard 0 that lack the same keys, and the damaged table.
+fn replicate_damaged_only_copy() -> (TestCluster, PathBuf) {
     let specification =
         ClusterSpecification { metadata_server_count: 4, replica_count: 1, ..Default::default() };
     let cluster = start_specified_cluster(specification);
@@ -349,6 +349,12 @@ fn copies_of_a_damaged_only_copy_fail_the_same_calls_and_report_no_file_as_absen
     flip_bit(&table, |size| size / 4);
     cluster.start_server(server).unwrap();
     cluster.run_successfully(["set-replicas", "3"]);
+    (cluster, table)
+}
+
+#[test]
+fn copies_of_a_damaged_only_copy_fail_the_same_calls_and_report_no_file_as_absent() {
+    let ((cluster, table), server) = (replicate_damaged_only_copy(), MetadataServerId(0));
     let list_errors = || {
         let paths = (0..FILE_COUNT).map(get_file_path);
         cluster.run_command(["stat".into()].into_iter().chain(paths)).stderr
@@ -365,25 +371,47 @@ fn copies_of_a_damaged_only_copy_fail_the_same_calls_and_report_no_file_as_absen
 
 #[test]
 fn copies_without_their_newest_table_repair_a_copy_with_a_bad_block() {
-    varve_cluster::testing::expect_intermittent_failure("shards-9", || {
-        let cluster = start_cluster(4);
-        wait_for_redundancy(&cluster, "all copies exist", is_healthy);
-        let servers @ [leader, followers @ ..] = get_first_targets(&cluster);
-        create_files(&cluster, &servers);
-        cluster.run_successfully(["mkdir", "--servers", "0", "/newest-table"]);
+    let cluster = start_cluster(4);
+    wait_for_redundancy(&cluster, "all copies exist", is_healthy);
+    let servers @ [leader, followers @ ..] = get_first_targets(&cluster);
+    create_files(&cluster, &servers);
+    // The result is the table's path and contents. A checkpoint's table has no second link.
+    let find_newest_table = |server| {
+        let tables = list_files(&cluster.get_server_directory(server).join("store"), ".sst");
+        let tables = tables.into_iter().filter(|it| it.metadata().is_ok_and(|it| it.nlink() == 1));
+        let tables = tables.filter_map(|path| Some((path.clone(), fs::read(path).ok()?)));
+        tables.filter(|(_, contents)| find_text(contents, b"newest-table").is_some()).max()
+    };
+    // After a change of leader, a follower writes one table by itself, which no peer can restore.
+    wait_until("all copies have the same newest table", || {
+        let old_tables = servers.map(find_newest_table);
+        cluster.run_successfully(["touch", "/files/newest-table"]);
+        cluster.run_successfully(["rm", "/files/newest-table"]);
+        cluster.run_successfully(["touch", "/files/newest-table"]);
         send_admin_request(&cluster, leader, AdminRequest::WriteCheckpoint);
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
-        flip_bit(&find_table(&cluster, leader).unwrap(), |size| size / 4);
-        for server in followers {
-            let tables = list_files(&cluster.get_server_directory(server).join("store"), ".sst");
-            let is_newest =
-                |it: &PathBuf| find_text(&fs::read(it).unwrap(), b"newest-table").is_some();
-            tables.into_iter().filter(is_newest).for_each(|path| fs::remove_file(path).unwrap());
-        }
-        cluster.start_all()?;
-        let output = cluster.run_command(["ls", "--timeout=15", "/files"]);
-        anyhow::ensure!(output.exit_code == Some(0), "{}", output.stderr);
-        Ok(())
+        wait_until("all copies have the checkpoint", || {
+            servers.map(find_newest_table).iter().zip(&old_tables).all(|(new, old)| new > old)
+        });
+        let tables = servers.map(|server| find_newest_table(server).map(|(_, contents)| contents));
+        tables.iter().all(|table| table.is_some() && *table == tables[0])
     });
+    cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
+    flip_bit(&find_table(&cluster, leader).unwrap(), |size| size / 4);
+    for (path, _) in followers.into_iter().filter_map(find_newest_table) {
+        fs::remove_file(path).unwrap();
+    }
+    cluster.start_all().unwrap();
+    wait_until("the followers are repaired", || {
+        let redundancy = fetch_redundancy(&cluster);
+        let statuses = followers.map(|server| redundancy.find_status(server));
+        statuses.iter().all(|status| status.is_some_and(|it| it.storage.conditions.is_empty()))
+    });
+    assert_eq!(cluster.run_successfully(["ls", "/files"]).lines().count(), FILE_COUNT + 1);
+}
+
+#[test]
+fn lower_replica_count_fails_while_no_copy_can_be_repaired() {
+    let (cluster, _) = replicate_damaged_only_copy();
+    cluster.run_command(["set-replicas", "2"]).expect_failure(1, &["shard 0 has no intact copy"]);
+    assert_eq!(fetch_redundancy(&cluster).map.groups[0].targets.len(), 3);
 }

@@ -84,6 +84,19 @@ fn added_server_takes_its_share_and_allows_a_removal() {
 }
 
 #[test]
+fn command_whose_cluster_file_predates_the_return_of_a_removed_server_sees_its_copies() {
+    let cluster = start_cluster(5);
+    let mut config = cluster.load_config().unwrap();
+    let mut save_config = |is_removed| {
+        config.metadata_servers[4].is_removed = is_removed;
+        config.save_file(&cluster.get_config_path()).unwrap();
+    };
+    save_config(true);
+    wait_for_redundancy(&cluster, "all copies are reported", varve_cluster::Redundancy::is_settled);
+    save_config(false);
+}
+
+#[test]
 fn replica_count_of_a_running_cluster_changes() {
     let cluster = TestCluster::start(PROGRAM, 4, 0);
     let load = Load::start_jobs(&cluster);

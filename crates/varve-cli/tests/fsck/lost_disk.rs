@@ -227,3 +227,24 @@ async fn replaced_root_server_finds_every_root_entry_before_the_repair() {
         assert!(nodes.eq(created.iter().map(|created| Node::Directory(created.handle))));
     }
 }
+
+#[test]
+fn disk_of_a_server_that_is_cut_off_from_its_peers_is_not_replaced() {
+    let specification =
+        varve_cluster::ClusterSpecification { metadata_server_count: 3, ..Default::default() };
+    let mut cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
+    cluster.metadata_server_arguments.push("--enable-fault-injection".into());
+    cluster.start_all().unwrap();
+    let (server, directory) = (MetadataServerId(2), cluster.get_scratch_path("new"));
+    let disconnected_peers = cluster.list_metadata_servers().unwrap();
+    cluster.set_faults(server, Faults { disconnected_peers, ..Faults::default() }).unwrap();
+    let replace_disk = |options: &[&str]| {
+        let arguments = ["replace-disk", "--server", "2", "--dir", directory.to_str().unwrap()];
+        cluster.run_command(arguments.iter().chain(options))
+    };
+    let confirmation = ["--confirm-stopped", "2"];
+    replace_disk(&[]).expect_failure(1, &["is running"]);
+    cluster.signal_server(server, varve_cluster::Signal::STOP).unwrap();
+    replace_disk(&[]).expect_failure(1, &[&confirmation.join(" ")]);
+    wait_until("the disk is replaced", || replace_disk(&confirmation).exit_code == Some(0));
+}

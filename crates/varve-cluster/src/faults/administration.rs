@@ -64,10 +64,9 @@ pub(super) fn run_line(cluster: &LocalCluster, arguments: &str) -> anyhow::Resul
 }
 
 /// Kills all servers, and restarts them with only one member of some shard. That member was in sync,
-/// so `varve recover` must lose nothing, or refuse if it `may_have_damage`. Then the others return.
+/// so `varve recover` must lose nothing, or refuse if a table is damaged. Then the others return.
 pub(super) fn recover_after_power_loss(
     cluster: &LocalCluster,
-    may_have_damage: bool,
     random: &mut fastrand::Rng,
 ) -> anyhow::Result<()> {
     let servers = cluster.list_metadata_servers()?;
@@ -83,9 +82,10 @@ pub(super) fn recover_after_power_loss(
     let started_servers =
         random.choice(candidates).context("the voters tolerate too few failures")?;
     cluster.kill_running_servers(servers)?;
+    let has_damage = started_servers.iter().any(|server| cluster.has_damaged_table(server));
     cluster.start_metadata_servers(started_servers)?;
     match run_line(cluster, "recover --accept-data-loss") {
-        Err(error) if may_have_damage && format!("{error:#}").contains("--accept-damage") => {
+        Err(error) if has_damage && format!("{error:#}").contains("--accept-damage") => {
             cluster.start_metadata_servers(servers)?;
             wait_for_intact_stores(cluster)
         }

@@ -57,6 +57,21 @@ impl LocalCluster {
         self.format_server(server)
     }
 
+    /// Holds a copy of each table that [`Self::damage_tables`] has changed.
+    fn get_damaged_tables_path(&self, server: MetadataServerId) -> PathBuf {
+        self.get_server_directory(server).with_extension("damaged")
+    }
+
+    /// Returns whether the stopped `server` still has a table that [`Self::damage_tables`] has changed.
+    pub(super) fn has_damaged_table(&self, server: MetadataServerId) -> bool {
+        let store_directory = self.get_server_directory(server).join("store");
+        let entries = self.get_damaged_tables_path(server).read_dir().into_iter().flatten();
+        entries.flatten().any(|entry| {
+            let table = fs::read(store_directory.join(entry.file_name()).with_extension("sst"));
+            table.is_ok() && table.ok() == fs::read(entry.path()).ok()
+        })
+    }
+
     /// Inverts one bit in each of some tables, which may belong to any of the server's shards.
     pub(super) fn damage_tables(&self, server: MetadataServerId, seed: u64) -> anyhow::Result<()> {
         self.kill_server(server)?;
@@ -66,11 +81,15 @@ impl LocalCluster {
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "sst"));
         let mut random = fastrand::Rng::with_seed(seed);
         for path in random.choose_multiple(paths, MAX_DAMAGED_TABLE_COUNT) {
-            let table = File::options().read(true).write(true).open(path)?;
+            let table = File::options().read(true).write(true).open(&path)?;
             if let size @ 1.. = table.metadata()?.len() {
                 let (offset, mut byte) = (random.u64(..size), [0]);
                 table.read_exact_at(&mut byte, offset)?;
                 table.write_all_at(&[byte[0] ^ 1 << random.u8(..8)], offset)?;
+                let directory = self.get_damaged_tables_path(server);
+                let name = path.file_name().expect("it is a directory entry");
+                fs::create_dir_all(&directory)?;
+                fs::copy(&path, directory.join(name).with_extension(seed.to_string()))?;
             }
         }
         Ok(())

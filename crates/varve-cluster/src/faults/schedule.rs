@@ -188,12 +188,7 @@ impl<'a> FaultSchedule<'a> {
             }
             FaultKind::Recover => {
                 self.record_fault(kind, ())?;
-                let may_have_damage = self.fault_counts.contains_key(&FaultKind::BadBlocks);
-                administration::recover_after_power_loss(
-                    cluster,
-                    may_have_damage,
-                    &mut self.random,
-                )?;
+                administration::recover_after_power_loss(cluster, &mut self.random)?;
                 self.run_usual_faults()
             }
             FaultKind::CommandPair => self.run_command_pair(),

@@ -41,6 +41,8 @@ struct Stream {
     source: MetadataServerId,
     /// See `CopyRequest::ReadKeys`.
     lost_end: Option<Bytes>,
+    /// The concatenated `CopyResponse::KeyFragment`s of the next chunk.
+    fragments: Vec<u8>,
     /// Chunks are acknowledged only while the write buffer has room.
     unacknowledged_count: usize,
     activity_time: MonotonicTime,
@@ -136,8 +138,17 @@ impl IncomingCopy {
                 self.point = point;
                 self.sources.handle_opened(source, point, context);
             }
+            (CopyResponse::KeyFragment(bytes), Some(stream), CopyState::ReadingKeys) => {
+                stream.fragments.extend_from_slice(&bytes);
+                stream.activity_time = context.now;
+            }
             (CopyResponse::Keys(chunk), Some(stream), CopyState::ReadingKeys) => {
-                let KeyChunk { pairs, continuation } = chunk;
+                let KeyChunk { mut pairs, continuation } = chunk;
+                if !stream.fragments.is_empty() {
+                    record_mark("copy_chunk_fragmented");
+                    stream.fragments.extend_from_slice(&pairs);
+                    pairs = std::mem::take(&mut stream.fragments).into();
+                }
                 self.writes.push_pairs(pairs);
                 match (continuation, stream.lost_end.clone()) {
                     (Continuation::NextKey(key), _) => {
@@ -279,7 +290,13 @@ impl IncomingCopy {
             _ => None,
         };
         let activity_time = context.now;
-        self.stream = Some(Stream { source, lost_end, unacknowledged_count: 0, activity_time });
+        self.stream = Some(Stream {
+            source,
+            lost_end,
+            fragments: Vec::new(),
+            unacknowledged_count: 0,
+            activity_time,
+        });
         self.sources.send_request(source, request, context);
     }
 }

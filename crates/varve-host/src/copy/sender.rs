@@ -129,13 +129,18 @@ impl CopySender {
         }
     }
 
-    pub(crate) fn handle_chunk(&mut self, id: CopyId, chunk: KeyChunk, context: &mut Context) {
+    pub(crate) fn handle_chunk(&mut self, id: CopyId, mut chunk: KeyChunk, context: &mut Context) {
         let Some(copy) = self.copies.get_mut(&id) else { return };
         match (&mut copy.stream, &chunk.continuation) {
             (Stream::Keys { next_key, .. }, Continuation::NextKey(key)) => {
                 *next_key = Some(key.clone());
             }
             (stream, _) => *stream = Stream::Idle,
+        }
+        let chunk_bytes = context.config.settings.chunk_bytes;
+        while chunk.pairs.len() > 2 * chunk_bytes {
+            let fragment = chunk.pairs.split_to(chunk_bytes);
+            send_response(id, CopyResponse::KeyFragment(fragment), context);
         }
         send_response(id, CopyResponse::Keys(chunk), context);
     }
@@ -188,7 +193,7 @@ impl CopySender {
         self.pending_opens.retain(|&id, open| {
             let PendingOpen { point: requested_point, min_position, request_time } = *open;
             let store = stores.get(&id.target.shard).filter(|store| {
-                !store.health.is_unusable
+                store.health.has_known_position()
                     && requested_point.is_none_or(|it| it.position >= store.get_point().position)
                     && context.now - request_time < RECEIVER_TIMEOUT
             });

@@ -218,6 +218,9 @@ impl Host {
                     }
                 }
             }
+            JobResult::SummaryRead(store, summary) => {
+                stores.find_store(store).into_iter().for_each(|it| it.verify_position(summary));
+            }
             JobResult::TableFilesChecked { store: id, damaged_file_ids } => {
                 if let Some(store) = stores.find_store(id) {
                     store.table_repair.finish_check(id, &damaged_file_ids, context);

@@ -40,17 +40,20 @@ pub(crate) struct RestoredReplica {
     /// Its position is that of the store's checkpoint.
     pub(crate) base: ReplicaBase,
     pub(crate) has_lost_ranges: bool,
-    /// They continue `base`, unless there is an `error` other than `LogGap`.
+    /// They continue `base`, unless there is an `error` other than `LogGap` and the log is not intact.
     pub(crate) batches: Vec<Batch>,
     /// Why the replica may lack durable records.
     pub(crate) error: Option<RestoreError>,
+    /// The `error` is only a failed read of the store. `base` is then that of the log, and the store
+    /// may be ahead of it.
+    pub(crate) is_log_intact: bool,
 }
 
 /// What a start needs to know of a store.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct StoreSummary {
-    position: LogPosition,
-    has_lost_ranges: bool,
+    pub(crate) position: LogPosition,
+    pub(crate) has_lost_ranges: bool,
 }
 
 impl StoreSummary {
@@ -198,6 +201,17 @@ impl LogRestorer {
             let gap = self.gap.as_ref().filter(|gap| {
                 unlisted_shards.contains(&shard) || !gap.is_log_intact(shard, base.point.position)
             });
+            let is_log_intact =
+                matches!(result, Err(RestoreError::Checkpoint { cause: StartError::Store(_), .. }))
+                    && gap.is_none()
+                    && !unlisted_shards.contains(&shard)
+                    && skip_prefix(
+                        store,
+                        &mut base.point,
+                        &mut batches,
+                        logged_base.point.position,
+                    )
+                    .is_ok();
             let error = result
                 .err()
                 .or(gap.map(|gap| RestoreError::LogGap { store, position: gap.position }));
@@ -206,7 +220,10 @@ impl LogRestorer {
             if error.is_none() && base != logged_base {
                 self.log.append_entry(LogEntry::Base { shard, base: Some(base) });
             }
-            replicas.insert(shard, RestoredReplica { base, has_lost_ranges, batches, error });
+            replicas.insert(
+                shard,
+                RestoredReplica { base, has_lost_ranges, batches, error, is_log_intact },
+            );
         }
         let (partial_copies, obsolete_stores) = summaries
             .keys()

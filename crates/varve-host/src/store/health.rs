@@ -15,6 +15,9 @@ pub(crate) struct StoreHealth {
     pub(crate) verified_request: Option<u64>,
     /// The latest repair found keys that no member can read.
     pub(crate) is_beyond_repair: bool,
+    /// The checkpoint's state was unreadable at the start. Until its table is restored, the store gets
+    /// no further checkpoint, and is no source of a copy.
+    pub(crate) is_position_unverified: bool,
     /// The replica counts as empty until a copy replaces it. The store gets no further checkpoint.
     pub(crate) is_unusable: bool,
 }
@@ -22,6 +25,11 @@ pub(crate) struct StoreHealth {
 impl StoreHealth {
     pub(crate) fn lacks_keys(&self) -> bool {
         self.damage_time.is_some() || self.has_lost_ranges
+    }
+
+    /// Returns whether the store is known to hold the checkpoint at its replica's base.
+    pub(crate) fn has_known_position(&self) -> bool {
+        !self.is_unusable && !self.is_position_unverified
     }
 
     pub(crate) fn get_condition(&self) -> StoreCondition {

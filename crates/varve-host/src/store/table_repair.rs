@@ -32,7 +32,7 @@ pub enum TableFileJob {
     Check,
     /// Report `JobResult::TableFileRead`.
     Read { peer: MetadataServerId, location: ChunkLocation, max_bytes: usize },
-    /// Overwrite the file that has the ID of these contents, if they are intact. It has no result.
+    /// Overwrite the file that has the ID of these contents, if they are intact.
     Restore(Bytes),
 }
 

@@ -7,7 +7,8 @@ use anyhow::Result;
 use varve_core::{KeyRead, PageRead};
 use varve_host::{
     CheckpointSource, ChunkRead, CopyId, CopyWrites, JobResult, Leadership, LogReplay,
-    RejectedCopy, RetainedTable, ScrubRead, Shard, StoreId, TableFileJob, WriteFailure,
+    RejectedCopy, RetainedTable, ScrubRead, Shard, StoreId, StoreSummary, TableFileJob,
+    WriteFailure,
 };
 
 use super::writer::StoreWriter;
@@ -189,6 +190,7 @@ impl Worker {
                     store: store.id,
                     damaged_file_ids,
                 });
+                self.report_summary(store);
             }
             TableFileJob::Read { peer, location, max_bytes } => {
                 let chunk = store.read_table_chunk(&location.file_id, location.offset, max_bytes);
@@ -196,10 +198,19 @@ impl Worker {
                 self.report_result(JobResult::TableFileRead { peer, shard, location, chunk });
             }
             TableFileJob::Restore(contents) => match store.restore_table(&contents) {
-                Ok(Some(path)) => tracing::info!("restored {path:?} from another replica"),
+                Ok(Some(path)) => {
+                    tracing::info!("restored {path:?} from another replica");
+                    self.report_summary(store);
+                }
                 Ok(None) => {}
                 Err(error) => tracing::warn!(%error, "cannot restore a table of {}", store.id),
             },
+        }
+    }
+
+    fn report_summary(&self, store: &Store) {
+        if let Ok(summary) = StoreSummary::read_from_store(store) {
+            self.report_result(JobResult::SummaryRead(store.id, summary));
         }
     }
 

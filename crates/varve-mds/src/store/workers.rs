@@ -9,6 +9,7 @@ use varve_core::{KeyRead, SnapshotId, StoreRequest, StoreResult};
 use varve_host::{CheckpointSource, CopyId, Job, Leadership, StoreId};
 
 use super::{Snapshot, Store, Worker};
+use crate::control::PendingJobs;
 use crate::system::{ThreadGroup, request_short_time_slice};
 
 /// Enough to keep a flash disk's queue filled when reads miss the page cache.
@@ -29,12 +30,14 @@ type Task = Box<dyn FnOnce(&Worker) + Send>;
 /// Dropping it completes the submitted tasks and ends the threads.
 struct ThreadPool {
     tasks: Sender<Task>,
+    pending_jobs: PendingJobs,
     _threads: ThreadGroup,
 }
 
 impl ThreadPool {
     fn start(
         worker: &Arc<Worker>,
+        pending_jobs: &PendingJobs,
         name: &str,
         thread_count: usize,
         prepare_thread: fn(),
@@ -43,16 +46,20 @@ impl ThreadPool {
         let (tasks, receiver) = unbounded::<Task>();
         for _ in 0..thread_count {
             let worker = worker.clone();
-            let receiver = receiver.clone();
+            let (receiver, pending_jobs) = (receiver.clone(), pending_jobs.clone());
             threads.spawn_thread(name, move || {
                 prepare_thread();
-                receiver.into_iter().for_each(|task| task(&worker));
+                for task in receiver {
+                    task(&worker);
+                    pending_jobs.finish_job();
+                }
             })?;
         }
-        Ok(Self { tasks, _threads: threads })
+        Ok(Self { tasks, pending_jobs: pending_jobs.clone(), _threads: threads })
     }
 
     fn submit_task(&self, task: impl FnOnce(&Worker) + Send + 'static) {
+        self.pending_jobs.start_job();
         self.tasks.send(Box::new(task)).expect("the threads outlive the sender");
     }
 }
@@ -83,19 +90,26 @@ pub(crate) struct StoreWorkers {
 }
 
 impl StoreWorkers {
-    pub(crate) fn start(worker: Worker, prepare_background_thread: fn()) -> io::Result<Self> {
+    pub(crate) fn start(
+        worker: Worker,
+        pending_jobs: &PendingJobs,
+        prepare_background_thread: fn(),
+    ) -> io::Result<Self> {
         let worker = Arc::new(worker);
+        let start_pool = |name, thread_count, prepare_thread| {
+            ThreadPool::start(&worker, pending_jobs, name, thread_count, prepare_thread)
+        };
         let start_background_pool =
-            |name, count| ThreadPool::start(&worker, name, count, prepare_background_thread);
+            |name, count| start_pool(name, count, prepare_background_thread);
         Ok(Self {
             stores: FxHashMap::default(),
             snapshots: FxHashMap::default(),
             copy_snapshots: FxHashMap::default(),
             obsolete_stores: Vec::new(),
             pending_reads: None,
-            reads: ThreadPool::start(&worker, "read", READ_THREAD_COUNT, request_short_time_slice)?,
-            pages: ThreadPool::start(&worker, "page", PAGE_THREAD_COUNT, || ())?,
-            starts: ThreadPool::start(&worker, "start", START_THREAD_COUNT, || ())?,
+            reads: start_pool("read", READ_THREAD_COUNT, request_short_time_slice)?,
+            pages: start_pool("page", PAGE_THREAD_COUNT, || ())?,
+            starts: start_pool("start", START_THREAD_COUNT, || ())?,
             checkpoints: start_background_pool("checkpoint", CHECKPOINT_THREAD_COUNT)?,
             follower_checkpoints: start_background_pool("follow", CHECKPOINT_THREAD_COUNT)?,
             copy_reads: start_background_pool("copy-read", COPY_THREAD_COUNT)?,

@@ -14,6 +14,7 @@ fn storage_seeds_pass_and_reach_every_kind_of_repair() {
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
     assert_eq!(report.passed_count, SEED_COUNT);
     for name in [
+        "copy_chunk_fragmented",
         "copy_merged_sources",
         "copy_outlasted_log",
         "hot_bad_blocks",
