@@ -19,6 +19,10 @@ answer. Such calls fail with `EIO`, and the outdated store stays on its disk.
 `bad_block_below_the_page_cache_is_found_before_the_other_copies_are_deleted` (`failover`). Expected to fail:
 `key_that_only_an_outdated_replica_can_read_is_repaired` (`varve-sim`).
 
-**Also open,** found by a second tester, a model: a store without its newest table starts as unusable, fetches no table, and is replaced by a copy
-that lacks keys, although its older tables are intact. Delaying that copy by 10 s did not help, and was undone. Expected to fail at times:
-`copies_without_their_newest_table_repair_a_copy_with_a_bad_block` (`failover`).
+**A second case,** found by a second tester, a model: a store without its newest table started as unusable, fetched no table, and was replaced by a copy
+that lacked keys, although its older tables were intact. Delaying that copy by 10 s did not help, and was undone: an unusable replica gets no log, so it never
+reaches the copy's checkpoint. Its log is intact, so it now stays a member with a damaged store. The store may be ahead of the log's `Base` entry, so it is
+used only once the restored table shows the expected position. Test: `copies_without_their_newest_table_repair_a_copy_with_a_bad_block` (`failover`).
+
+**By reading:** a copy sent the checkpoint's state in one frame, which cannot exceed 16 MiB. Large chunks are now split. The storage seeds reach that code with
+chunks of 200 bytes; no test has a state of 16 MiB.
