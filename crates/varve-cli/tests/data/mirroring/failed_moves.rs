@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use varve_client::{Client, ClientOptions, Connector};
+use varve_client::{Client, ClientOptions, Connector, OpenOptions};
 
 use super::redundancy::{create_two_racks, read_data_state, spans_both_racks, wait_for_servers};
 use super::*;
@@ -114,4 +114,31 @@ async fn copies_count_as_degraded_beside_a_full_domain_and_move_once_it_has_spac
     disks.iter().for_each(|(_, filler_path)| fs::remove_file(filler_path).unwrap());
     wait_for_servers(&client, "/file", spans_both_racks).await;
     wait_for_repair(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_return_to_a_domain_that_their_appender_could_not_reach() {
+    let cluster = create_two_racks();
+    cluster.start_all().unwrap();
+    cluster.run_successfully(["layout", "varve:/", "--set-data-stripe-count", "1"]);
+    let client = connect_client(&cluster).await;
+    let paths = Vec::from_iter((0..24).map(|index| format!("/file-{index}")));
+    for path in &paths {
+        write_file(&client, path, b"first").await.unwrap();
+    }
+    wait_for_repair(&cluster).await;
+    let writer = create_partitioned_client(&cluster, &[2, 3]);
+    let append_records = async |path| {
+        for _ in 0..100 {
+            let file = writer.open(path, OpenOptions::WRITE).await.unwrap();
+            file.append(b"record").await.unwrap();
+            file.close().await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    futures::future::join_all(paths.iter().map(append_records)).await;
+    writer.close().await;
+    for path in &paths {
+        wait_for_servers(&client, path, spans_both_racks).await;
+    }
 }

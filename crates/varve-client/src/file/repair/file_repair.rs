@@ -1,17 +1,19 @@
 //! The steps that give one file its required copies.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use varve_proto::{
     CopyChange, CopyId, CopyVersions, DataChange, DataError, DataServerStatus, DataState, Errno,
-    InodeId, RemovedCopy, Sharing,
+    InodeId, QueueReason, RemovedCopy, Sharing,
 };
 
 use super::Worker;
 use super::compare::synchronize_stripe;
 use super::plan::{Findings, Planner};
+use super::scan::is_misplaced;
 use super::servers::ServerView;
 use super::verify::verify_copy;
 use crate::data_engine::{CopyError, CopyFailure};
@@ -85,9 +87,25 @@ impl<'a> FileRepair<'a> {
             if data.is_some() {
                 worker.verified_units.remove_file(inode);
             }
+            if self.may_be_misplaced(data.clone()).await {
+                worker.has_failed_move.store(true, Relaxed);
+            }
         }
         worker.service.engine.sleep(FILE_PAUSE).await;
         data
+    }
+
+    /// Even a repair that has failed, and so has no `result`, may have ended the file's queue entry.
+    async fn may_be_misplaced(&self, result: Option<DataState>) -> bool {
+        let data = match result {
+            Some(data) => Ok(Some(data)),
+            None => self.home.get_state().await.map(|state| state.data),
+        };
+        let needs_scan = |data: DataState| {
+            data.get_queue_reason() != Some(QueueReason::MissingCopy)
+                && is_misplaced(&data, &self.worker.get_servers())
+        };
+        data.map_or(true, |data| data.is_some_and(needs_scan))
     }
 
     async fn repeat_steps(&mut self) -> Option<DataState> {
@@ -238,7 +256,10 @@ impl<'a> FileRepair<'a> {
             data.sharing != Sharing::None && servers.get_status(*server).is_some_and(is_recent)
         };
         let removed_servers = data.removed_copies.iter().map(|copy| copy.id.server);
-        findings.excluded_servers.extend(removed_servers.filter(is_delayed));
+        // The inode forgets a removed copy once its object is deleted.
+        let unused_servers = (servers.list_statuses().map(|(server, _)| server))
+            .filter(|server| data.layout.list_copies().all(|(_, copy)| copy.server != *server));
+        findings.excluded_servers.extend(removed_servers.chain(unused_servers).filter(is_delayed));
         for ((_, copy), reply) in copies.into_iter().zip(replies) {
             match reply? {
                 Ok(()) => findings.confirmed_copies.push(copy.get_id()),

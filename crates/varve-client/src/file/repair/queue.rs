@@ -3,14 +3,12 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use varve_proto::{InodeId, QueueReason};
 
 use super::file_repair::{FileRepair, Scope};
-use super::scan::is_misplaced;
 use super::{ShardAccess, Worker};
 
 const PAGE_ENTRY_COUNT: usize = 4096;
@@ -137,12 +135,7 @@ async fn run_pass(worker: &Worker<'_>, shard: &impl ShardAccess) -> io::Result<(
         futures::stream::iter(entries.into_iter().filter(is_due)).map(Ok)
     };
     let repair_file = async |(inode, _)| {
-        let data = FileRepair::new(worker, inode, Scope::Synchronize).run_steps().await;
-        let has_failed_move = data.is_some_and(|data| {
-            data.get_queue_reason() != Some(QueueReason::MissingCopy)
-                && is_misplaced(&data, &worker.get_servers())
-        });
-        worker.has_failed_move.fetch_or(has_failed_move, Relaxed);
+        FileRepair::new(worker, inode, Scope::Synchronize).run_steps().await;
         Ok(())
     };
     let pages = read_queue(worker, shard, shard.list_queue_changes().await?);
