@@ -15,6 +15,9 @@ applied.
 removal's transaction, under locks that removals share and lookups ignore. A waiting rename keeps new removals out, as it does for a
 busy stripe. Leases on the ancestors were rejected, because a removal that a slow participant delays outlives any lease.
 
+`cp -a` had the same mistake: it replaced files in a directory that had left its target. `Change::ReplaceWithLink` now carries the path too.
+The test is `import_replaces_no_file_in_a_directory_that_has_left_its_target`.
+
 **Cost.** Most removals are now transactions of several shards, and the shard of the operand's entry takes part in all of them.
 A path's size would make a deep tree quadratic, so `rm -r` moves each 256th level to the top with `Change::RenameEntry`, under the
 same condition. `find --delete` must not move anything, and refuses below depth 2,048.

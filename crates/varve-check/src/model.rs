@@ -155,8 +155,8 @@ impl Model {
                 let (source, target) = ((source_parent, source_name), (target_parent, target_name));
                 self.plan_directory_replacement(caller, source, target, *expected_target)
             }
-            Change::ReplaceWithLink { parent, name, link } => {
-                self.plan_replacing_link(caller, (parent, name), link, new_inode)
+            Change::ReplaceWithLink { parent, name, link, expected_path } => {
+                self.plan_replacing_link(caller, (parent, name), link, expected_path, new_inode)
             }
             // It is outside the model, so no result matches.
             Change::Data { .. } => Err(ErrnoSet::default()),

@@ -61,7 +61,8 @@ impl<'a> Planner<'a> {
                     None,
                 )
             }
-            Change::ReplaceWithLink { parent, name, link } => {
+            Change::ReplaceWithLink { parent, name, link, expected_path } => {
+                self.require_entry(expected_path, parent, name, None)?;
                 self.plan_replacing_link(parent, name, link)
             }
             Change::Rename {

@@ -174,6 +174,8 @@ pub enum Change {
         parent: DirectoryHandle,
         name: Name,
         link: NewLink,
+        /// The entries that must lead to `parent`. Otherwise the result is `ENOENT`.
+        expected_path: Vec<PathEntry>,
     },
     /// A `Rename` that gives `ESTALE` unless it would remove the directory `expected_target`.
     ReplaceDirectory {
@@ -217,7 +219,8 @@ impl Change {
     /// Returns the path that the change requires, which is empty for most.
     pub fn get_expected_path(&self) -> &[PathEntry] {
         match self {
-            Self::RemoveEntry { expected_path, .. } => expected_path,
+            Self::RemoveEntry { expected_path, .. }
+            | Self::ReplaceWithLink { expected_path, .. } => expected_path,
             Self::RenameEntry { conditions, .. } => &conditions.expected_path,
             _ => &[],
         }

@@ -34,10 +34,10 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                 | Change::Mkdir { parent, name, .. }
                 | Change::Unlink { parent, name }
                 | Change::RemoveEntry { parent, name, .. }
-                | Change::ReplaceWithLink { parent, name, link: NewLink::Symbolic(_) }
+                | Change::ReplaceWithLink { parent, name, link: NewLink::Symbolic(_), .. }
                 | Change::Rmdir { parent, name } => objects.push(get_entry_object(parent, name)),
                 Change::Link { file, parent, name }
-                | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file) } => {
+                | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file), .. } => {
                     objects.push(get_entry_object(parent, name));
                     inodes.push(file.inode);
                 }

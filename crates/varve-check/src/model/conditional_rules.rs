@@ -71,18 +71,20 @@ impl Model {
         caller: &Credentials,
         location: Location<'_>,
         link: &NewLink,
+        expected_path: &[PathEntry],
         new_inode: InodeId,
     ) -> Plan {
-        match link {
-            NewLink::Hard(file) if self.has_child(location, file.inode) => {
-                self.look_up_child(caller, location.0, location.1)?;
-                Ok(Vec::new())
-            }
+        let plan = match link {
+            NewLink::Hard(file) if self.has_child(location, file.inode) => self
+                .look_up_child(caller, location.0, location.1)
+                .map(|_| Vec::new())
+                .map_err(Into::into),
             NewLink::Hard(file) => self.plan_link(caller, file, location, true),
             NewLink::Symbolic(target) => {
                 let file = NewFile::Symlink { target: target.clone() };
                 self.plan_create(caller, location, &file, 0o777, new_inode, true)
             }
-        }
+        };
+        add_condition(plan, self.has_path(expected_path, location.0.inode), Errno::ENOENT)
     }
 }

@@ -71,12 +71,12 @@ impl Model {
         match change {
             Change::Create { parent, name, .. }
             | Change::Mkdir { parent, name, .. }
-            | Change::ReplaceWithLink { parent, name, link: NewLink::Symbolic(_) } => {
+            | Change::ReplaceWithLink { parent, name, link: NewLink::Symbolic(_), .. } => {
                 footprint.add_entry(self, parent, name, access);
                 footprint.add_inode(new_inode, access);
             }
             Change::Link { file, parent, name }
-            | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file) } => {
+            | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file), .. } => {
                 footprint.add_entry(self, parent, name, access);
                 footprint.add_inode(self.get_key(file.inode), access);
             }

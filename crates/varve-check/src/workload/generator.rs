@@ -364,7 +364,7 @@ impl Generator {
             ) => self.set_entry(parent, name, Some(*node)),
             (
                 Change::Link { file, parent, name }
-                | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file) },
+                | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file), .. },
                 Ok(_),
             ) => {
                 self.set_entry(parent, name, Some(Node::File(*file)));

@@ -233,7 +233,7 @@ async fn plan_link(
             || args.symbolic && is_last_name(client, &target, &path).await?;
         ensure!(!is_same, "they are the same file");
     }
-    Ok(Some(Change::ReplaceWithLink { parent, name, link }))
+    Ok(Some(Change::ReplaceWithLink { parent, name, link, expected_path: Vec::new() }))
 }
 
 /// Returns whether `entry_path` is the only name of the file that `path` leads to.

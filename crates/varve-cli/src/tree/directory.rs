@@ -115,7 +115,7 @@ impl Directory {
     }
 
     /// Returns the entries by which the walk reached this directory, from the operand's own.
-    pub(super) fn list_path_entries(&self) -> Vec<PathEntry> {
+    pub(crate) fn list_path_entries(&self) -> Vec<PathEntry> {
         let entries = self.iterate_ancestors().filter_map(Self::get_entry);
         let mut path: Vec<_> = entries.map(|(parent, name)| (parent, name.clone())).collect();
         path.reverse();

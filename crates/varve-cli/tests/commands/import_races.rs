@@ -78,6 +78,21 @@ fn import_stays_in_its_source_when_a_directory_is_replaced() {
 }
 
 #[test]
+fn import_replaces_no_file_in_a_directory_that_has_left_its_target() {
+    let script = "mkdir -p tree/run/output mount/copy/run/output
+        printf %99999s > tree/run/output/result; ln -s archived mount/copy/run/output/result";
+    let Some(setup) = Setup::create_trees(script) else { return };
+    let output = setup.run_during_command(
+        "cp -aT tree varve:/copy",
+        "/copy",
+        "mv mount/copy/run mount/archive",
+    );
+    output.expect_failure(1, &["has been moved"]);
+    assert_eq!(setup.list_names("/archive/output"), "result ");
+    assert_eq!(run_script(&setup.directory, "readlink mount/archive/output/result"), "archived\n");
+}
+
+#[test]
 fn import_does_not_link_a_name_to_the_copy_of_other_contents() {
     let script =
         "mkdir early middle late; touch early/a; ln early/a late/b; printf %99999s > middle/c";

@@ -52,7 +52,10 @@ fn shard_serves_while_links_of_its_leader_lose_large_packets() {
                 cluster.run_for(SECOND);
                 let start_time = cluster.get_time();
                 assert!(create_links(&mut cluster, parent, &[0]));
+                let name = format!("{start_time:?}");
+                cluster.run_change(build_mkdir(parent, &name, &[0, 1, 2, 3, 4, 5])).unwrap();
                 assert!(cluster.get_time() - start_time < SECOND, "{links:?}");
+                assert!(get_entry(&cluster).members.len() >= 2, "{links:?}");
             }
         }
         cluster.wait_until_replicated();

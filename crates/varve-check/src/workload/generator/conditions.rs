@@ -30,10 +30,17 @@ impl Generator {
                 Change::RemoveEntry { parent, name, expected_node, expected_path }
             }
             Change::Link { file, parent, name } => {
-                Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file) }
+                let expected_path = self.choose_expected_path(parent);
+                Change::ReplaceWithLink { parent, name, expected_path, link: NewLink::Hard(file) }
             }
             Change::Create { parent, name, file: NewFile::Symlink { target }, .. } => {
-                Change::ReplaceWithLink { parent, name, link: NewLink::Symbolic(target) }
+                let expected_path = self.choose_expected_path(parent);
+                Change::ReplaceWithLink {
+                    parent,
+                    name,
+                    expected_path,
+                    link: NewLink::Symbolic(target),
+                }
             }
             Change::Rename { source_parent, source_name, target_parent, target_name, .. } => {
                 let source = self.entries.get(&(source_parent, source_name.clone())).copied();

@@ -15,9 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinSet;
 use varve_client::{Client, Error};
-use varve_proto::{
-    Attributes, Change, DirectoryHandle, Errno, FileHandle, InodeId, NewFile, NewLink, Node,
-};
+use varve_proto::{Attributes, Change, DirectoryHandle, Errno, FileHandle, InodeId, NewFile, Node};
 
 use super::ImportOptions;
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
@@ -152,9 +150,9 @@ impl Importer {
             self.copy_attributes(client, source, Node::File(file), old_attributes).await?;
             check_unchanged(source).await?;
         } else if target.old_node != Some(Node::File(file)) {
-            let (parent, name) = (target.parent.handle, target.name);
+            let (parent, name) = (target.parent.handle, target.name.clone());
             let change = match target.old_node {
-                Some(_) => Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file) },
+                Some(_) => target.create_replacement(file),
                 None => Change::Link { file, parent, name },
             };
             client.change(change).await?;

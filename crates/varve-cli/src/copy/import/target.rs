@@ -70,8 +70,21 @@ impl Target {
     /// Leaves the name alone if it has been given to another inode.
     pub(super) async fn remove_old_node(&self, client: &Client) -> Result<(), Error> {
         match self.old_node {
-            Some(node) => self.remove_name(client, &self.name, Some(node)).await,
+            Some(node) => {
+                apply_removal(client, self.parent.create_removal(self.name.clone(), Some(node)))
+                    .await
+            }
             None => Ok(()),
+        }
+    }
+
+    /// Returns a change that gives `ENOENT` once the parent has left the target tree.
+    pub(super) fn create_replacement(&self, file: FileHandle) -> Change {
+        Change::ReplaceWithLink {
+            parent: self.parent.handle,
+            name: self.name.clone(),
+            link: NewLink::Hard(file),
+            expected_path: self.parent.list_path_entries(),
         }
     }
 
@@ -122,17 +135,14 @@ impl Target {
         let (parent, mut name) = (self.parent.handle, self.name.clone());
         if self.old_node.is_some() {
             name = create_temporary_name(parent, &name)?;
-            self.remove_name(client, &name, None).await?;
+            self.remove_own_name(client, &name, None).await?;
         }
         let create_and_link = async {
             let file = create_file(name.clone()).await?;
             if self.old_node.is_some() {
                 // By handle, because another run may have put its own file under the temporary name.
-                let link = NewLink::Hard(file);
-                client
-                    .change(Change::ReplaceWithLink { parent, name: self.name.clone(), link })
-                    .await?;
-                self.remove_name(client, &name, Some(Node::File(file))).await?;
+                client.change(self.create_replacement(file)).await?;
+                self.remove_own_name(client, &name, Some(Node::File(file))).await?;
             }
             anyhow::Ok(file)
         };
@@ -140,21 +150,29 @@ impl Target {
         if let (Err(error), Some(&file)) = (&result, created_file.get())
             && !find_client_error(error).is_some_and(Error::is_retryable)
         {
-            let removal = self.remove_name(client, &name, Some(Node::File(file)));
+            let removal = self.remove_own_name(client, &name, Some(Node::File(file)));
             removal.await.context("cannot remove a partial copy")?;
         }
         result
     }
 
-    async fn remove_name(
+    /// Removes a temporary name or a partial copy, even if the parent has left the target tree.
+    async fn remove_own_name(
         &self,
         client: &Client,
         name: &Name,
         expected_node: Option<Node>,
     ) -> Result<(), Error> {
-        match client.change(self.parent.create_removal(name.clone(), expected_node)).await {
-            Err(Error::Errno(Errno::ENOENT)) => Ok(()),
-            result => result.map(drop),
-        }
+        let (parent, name) = (self.parent.handle, name.clone());
+        let removal =
+            Change::RemoveEntry { parent, name, expected_node, expected_path: Vec::new() };
+        apply_removal(client, removal).await
+    }
+}
+
+async fn apply_removal(client: &Client, removal: Change) -> Result<(), Error> {
+    match client.change(removal).await {
+        Err(Error::Errno(Errno::ENOENT)) => Ok(()),
+        result => result.map(drop),
     }
 }
