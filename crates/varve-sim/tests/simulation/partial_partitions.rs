@@ -47,14 +47,14 @@ fn shard_serves_while_links_of_its_leader_lose_large_packets() {
                 let [source, destination] = [source, destination].map(get_machine);
                 cluster.apply_fault(Fault::SetMaxFrameBytes { source, destination, byte_count });
             }
-            assert!(create_links(&mut cluster, parent, &[0]), "{links:?}");
-            for _ in 0..20 {
+            // Only the first round waits for the timeout of a stalled connection.
+            for timeout in [SECOND * 7].into_iter().chain([SECOND; 20]) {
                 cluster.run_for(SECOND);
                 let start_time = cluster.get_time();
                 assert!(create_links(&mut cluster, parent, &[0]));
                 let name = format!("{start_time:?}");
                 cluster.run_change(build_mkdir(parent, &name, &[0, 1, 2, 3, 4, 5])).unwrap();
-                assert!(cluster.get_time() - start_time < SECOND, "{links:?}");
+                assert!(cluster.get_time() - start_time < timeout, "{links:?}");
                 assert!(get_entry(&cluster).members.len() >= 2, "{links:?}");
             }
         }
