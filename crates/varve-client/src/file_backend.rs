@@ -200,8 +200,8 @@ impl File {
     }
 
     /// Takes the exclusive lease, also from clients that are using the file, and keeps it for pages
-    /// that a kernel may change. The file must be open for writing. A client has one [`PageLease`]
-    /// per file, so this waits until an earlier one is dropped.
+    /// that a kernel may change. The file must be open for writing. This waits until the file's
+    /// invalid [`PageLease`]s are dropped.
     pub async fn acquire_page_lease(&self) -> Result<PageLease, Error> {
         self.0.acquire_page_lease().await
     }

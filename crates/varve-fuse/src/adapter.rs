@@ -209,7 +209,7 @@ impl Filesystem for Adapter {
         let thread_id = request.pid();
         // The kernel names a handle before a seek.
         if let Some(handle) = handle {
-            return self.dispatcher.run_operation(request, DataRead, reply, files.prepare_seek(handle));
+            return self.dispatcher.run_operation(request, DataRead, reply, files.prepare_seek(number, handle));
         } else if number == InodeDirectory::NUMBER {
             return reply.send_value(InodeDirectory::get_attributes());
         } else if is_own_thread(thread_id) && files.page_cache.find_open_file(number).is_some() {

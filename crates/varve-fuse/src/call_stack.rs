@@ -247,14 +247,24 @@ impl LookupOrigin {
                     && has_any(&["renameat2", "rmdir", "unlinkat", "filename_create"]),
             })
         };
-        for _ in 0..MAX_SLEEP_POLL_COUNT {
-            match read_stack(thread_id, classify) {
-                Ok(None) => tokio::time::sleep(RETRY_DELAY).await,
-                result => return result.ok().flatten().unwrap_or_default(),
-            }
-        }
-        Self::default()
+        wait_for_stack(thread_id, classify).await.unwrap_or_default()
     }
+}
+
+/// Reads the stack of `thread_id` until `classify` accepts it. Returns `None` if it is unreadable.
+async fn wait_for_stack<T>(thread_id: u32, classify: impl Fn(&str) -> Option<T>) -> Option<T> {
+    for _ in 0..MAX_SLEEP_POLL_COUNT {
+        if let Some(output) = read_stack(thread_id, &classify).ok()? {
+            return Some(output);
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    None
+}
+
+/// Returns whether `thread_id` has sent its request from the kernel's `function`, if its stack shows that.
+pub(crate) async fn is_in_function(thread_id: u32, function: &str) -> Option<bool> {
+    wait_for_stack(thread_id, |stack| classify_stack(stack).map(|_| stack.contains(function))).await
 }
 
 /// Waits until `thread_id` is in none of the kernel's `functions`, for at most `MAX_READ_COUNT`

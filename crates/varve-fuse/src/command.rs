@@ -15,7 +15,7 @@ use varve_proto::Node;
 
 use crate::session::{Session, SessionOptions};
 
-/// Bound on the wait for the cluster at the start, and for unsynced data at the end.
+/// Bound on the wait for the cluster at the start.
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Threads for the requests that wait, and for the connections to metadata servers.
@@ -137,10 +137,9 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
 
     let file_system = session.file_system;
     let session_result = session.wait_for_end();
-    let release = tokio::time::timeout(TRANSITION_TIMEOUT, file_system.files.release_all_files());
-    let release_result = runtime.block_on(release);
+    // Writes that have returned are kept for as long as their servers are unreachable.
+    runtime.block_on(file_system.files.release_all_files());
     runtime.block_on(file_system.client.close());
-    release_result.context("closed files were not synced")?;
     session_result
 }
 

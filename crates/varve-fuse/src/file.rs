@@ -1,9 +1,12 @@
 //! Open files and their data.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{FileAttr, FileHandle as HandleNumber, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
+use fuser::{
+    FileAttr, FileHandle as HandleNumber, FopenFlags, INodeNo, OpenAccMode, OpenFlags, WriteFlags,
+};
 use varve_client::{Client, Error, File, OpenOptions};
 use varve_proto::{
     Attributes, CapabilitySet, Credentials, DirectoryHandle, Errno, FileHandle, FileKind,
@@ -18,9 +21,11 @@ use crate::handle_table::HandleTable;
 use crate::lock::ReleaseDelay;
 use crate::page_cache::{FileReference, OWN_HANDLE, PageCache};
 use crate::reply::Opened;
+use crate::system_call::{MAX_REQUEST_PAGE_COUNT, SystemCall};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
 const OPEN_FOR_EXECUTION: i32 = 0x20;
+const FINAL_SYNC_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) struct OpenFile {
     pub(crate) file: Arc<File>,
@@ -217,7 +222,15 @@ impl OpenFiles {
     }
 
     /// Serves the GETATTR that precedes a seek.
-    pub(crate) async fn prepare_seek(&self, handle: HandleNumber) -> Result<FileAttr, Error> {
+    pub(crate) async fn prepare_seek(
+        &self,
+        number: INodeNo,
+        handle: HandleNumber,
+    ) -> Result<FileAttr, Error> {
+        if handle == OWN_HANDLE {
+            self.page_cache.find_open_file(number).inspect(|file| file.release_append_lease());
+            return Err(Errno::EBADF.into());
+        }
         self.handles.get_handle(handle)?.reference.file.prepare_seek().await
     }
 
@@ -269,7 +282,12 @@ impl OpenFiles {
                 let _read = open_file.release_delay.begin_page_read();
                 reference.file.read_pages(file, offset, length, thread_id).await
             }
-            false => file.read_at(offset, length).await,
+            false => {
+                let data = file.read_at(offset, length).await?;
+                let number = convert_inode(file.get_handle().inode);
+                self.page_cache.fill_mapped_buffer(thread_id, number, offset, &data).await?;
+                Ok(data)
+            }
         }
     }
 
@@ -282,7 +300,12 @@ impl OpenFiles {
         mode: WriteMode,
     ) -> Result<bool, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        if mode.is_writeback {
+        // At a settled size, an append and a write at the kernel's offset have the same effect.
+        let is_unambiguous = |size| {
+            !mode.is_append || (offset == size && (data.len() as u64) < MAX_REQUEST_PAGE_COUNT)
+        };
+        let settled_size = open_file.reference.file.find_settled_size(&open_file.file);
+        if mode.is_writeback || !settled_size.is_some_and(is_unambiguous) {
             return Ok(false);
         }
         let write = || open_file.try_buffer_write(offset, data, mode);
@@ -297,7 +320,7 @@ impl OpenFiles {
         handle: HandleNumber,
         offset: u64,
         data: Bytes,
-        mode: WriteMode,
+        mut mode: WriteMode,
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
         let (file, cached_file) = (&open_file.file, &open_file.reference.file);
@@ -306,6 +329,11 @@ impl OpenFiles {
         }
         let range = offset..offset + data.len() as u64;
         let _change = cached_file.begin_change();
+        let call = SystemCall::read_call(mode.thread_id).await;
+        mode.is_append =
+            call.as_ref().and_then(SystemCall::find_append_flag).unwrap_or(mode.is_append);
+        let is_last_request = (data.len() as u64) < MAX_REQUEST_PAGE_COUNT
+            || call.is_some_and(|call| call.is_last_write(data.len() as u64));
         let write = async {
             open_file.record_unprivileged_write(mode.unprivileged_writer);
             match mode.is_append {
@@ -316,8 +344,19 @@ impl OpenFiles {
             if mode.is_synchronous { file.sync().await } else { Ok(()) }
         };
         let try_buffer = || open_file.try_buffer_write(offset, &data, mode);
-        let write =
-            cached_file.run_write((range, mode.is_append), mode.thread_id, try_buffer, write);
+        let write = async {
+            if mode.is_append && !is_last_request {
+                Box::pin(cached_file.acquire_append_lease(file)).await?;
+            }
+            cached_file
+                .run_write((range, mode.is_append), mode.thread_id, try_buffer, write)
+                .await?;
+            cached_file.record_written_contents(file);
+            if is_last_request {
+                cached_file.release_append_lease();
+            }
+            Ok(())
+        };
         cached_file.guard_against_rollback(mode.thread_id, write).await
     }
 
@@ -359,10 +398,15 @@ impl OpenFiles {
         }
     }
 
-    /// Ends the handles whose release the unmount discarded, and waits for all releases.
+    /// Ends the handles whose release the unmount discarded, and waits for all releases. It then
+    /// waits without a timeout until the buffered writes are durable, or lost with their lease.
     pub(crate) async fn release_all_files(&self) {
         let handles = self.handles.list_numbers().into_iter();
         futures::future::join_all(handles.map(|handle| self.release_file(handle))).await;
         drop(self.running_releases.write().await);
+        while let Err(error) = self.client.sync_all_files().await {
+            tracing::warn!(%error, "the unmounted file system still has unsynced writes");
+            tokio::time::sleep(FINAL_SYNC_RETRY_DELAY).await;
+        }
     }
 }

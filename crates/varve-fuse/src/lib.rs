@@ -11,6 +11,7 @@ mod adapter;
 mod attributes;
 mod call_stack;
 mod caller;
+mod caller_memory;
 mod command;
 mod convert;
 mod dentry_table;

@@ -85,9 +85,12 @@ impl OpenFiles {
         let open_file = self.handles.get_handle(handle)?;
         let may_belong_to_handle =
             assign_handle_owner(&mut request, handle, thread_id).await.unwrap_or(true);
-        if request.mode.is_none() {
-            // The next holder needs the stores even if this node dies. The unlock syncs them.
+        if request.mode != Some(LockMode::Exclusive) {
+            // After an unlock or a downgrade, the next holder needs the stores even if this node
+            // dies. The change of the lock syncs them.
             open_file.reference.file.write_back_mappings(WriteBackMode::Sync).await?;
+        }
+        if request.mode.is_none() {
             return open_file.file.set_lock(request).await;
         }
         open_file.release_delay.has_had_lock.fetch_or(may_belong_to_handle, Relaxed);

@@ -11,11 +11,13 @@
 //! attributes of a GETATTR or LOOKUP reply if a write, another reply or a notification has concerned
 //! the inode since the request, so only a `statx` by the mount can tell which size it has.
 
+mod append_lease;
 mod cached_file;
 mod failed_write;
 mod inode_directory;
 mod kernel_size;
 mod leased_pages;
+mod mapped_buffer;
 mod notifier;
 mod page_table;
 mod permission_refresh;
@@ -62,6 +64,14 @@ pub(crate) struct MountContext {
     client: Client,
     pub(crate) notifier: KernelNotifier,
     pub(crate) inode_directory: InodeDirectory,
+    /// Each file whose pages may become dirty has a clone.
+    mapping_token: Arc<()>,
+}
+
+impl MountContext {
+    fn has_mapped_file(&self) -> bool {
+        Arc::strong_count(&self.mapping_token) > 1
+    }
 }
 
 pub(crate) struct PageCache {
@@ -101,7 +111,12 @@ impl PageCache {
     pub(crate) fn new(client: Client) -> Self {
         let (notifier, inode_directory) = (KernelNotifier::default(), InodeDirectory::new());
         Self {
-            context: Arc::new(MountContext { client, notifier, inode_directory }),
+            context: Arc::new(MountContext {
+                client,
+                notifier,
+                inode_directory,
+                mapping_token: Arc::default(),
+            }),
             table: Mutex::default(),
             open_signal: Notify::new(),
             allows_shared_mappings: AtomicBool::new(false),
@@ -169,9 +184,11 @@ impl PageCache {
         number: INodeNo,
     ) -> Result<impl Send, Error> {
         let reference = self.add_reference(number, PageAccess::None, 0);
+        let append_order = reference.file.append_order.clone().lock_owned().await;
         let barrier = reference.file.raise_barrier().await;
+        reference.file.state.lock().sized_contents = None;
         barrier.drop_all_pages().await?;
-        Ok((barrier, reference))
+        Ok((barrier, append_order, reference))
     }
 
     /// Precedes an open for writing. `copy_file_range` limits a copy to the kernel's size of its

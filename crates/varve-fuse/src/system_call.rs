@@ -1,9 +1,12 @@
 //! The system call behind a request, for the arguments that FUSE omits.
 
+mod transfer;
+
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+pub(crate) use self::transfer::{MAX_REQUEST_PAGE_COUNT, ReadCall};
 use crate::own_thread::run_on_own_thread;
 
 /// `/proc/TID/syscall` is readable once the thread sleeps, normally microseconds after its request.
@@ -52,7 +55,7 @@ impl SystemCall {
         None
     }
 
-    /// `text` has the decimal number, and then the hexadecimal arguments.
+    /// `text` has the decimal number, and then the hexadecimal arguments and stack pointer.
     fn parse_call(thread_id: u32, text: &str) -> Option<Self> {
         let mut fields = text.split_whitespace();
         let number = fields.next()?.parse().ok()?;
@@ -60,7 +63,8 @@ impl SystemCall {
         for argument in &mut arguments {
             *argument = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()?;
         }
-        Some(Self { thread_id, number, arguments })
+        // A worker of `io_uring` has no stack, and shows the registers of the thread that created it.
+        (fields.next()? != "0x0").then_some(Self { thread_id, number, arguments })
     }
 
     /// Returns `None` for a call that is no known rename, such as one of `io_uring`.

@@ -145,3 +145,35 @@ for _ in iterate_for(2):
 "#,
     );
 }
+
+#[test]
+fn asynchronous_write_from_a_bad_address_keeps_another_mounts_bytes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+local = os.open("file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+write_durably(f"{SECOND}/file", b"remote", 0)
+assert submit_io(True, local, PAGE_BYTES, PAGE_BYTES, PAGE_BYTES) == -errno.EFAULT
+print(read_file(f"{SECOND}/file"))
+"#,
+    );
+    assert_eq!(output, "b'remote'\n");
+}
+
+#[test]
+fn asynchronous_writes_from_a_bad_address_keep_concurrent_appends() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+local = os.open("file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+remote = os.open(f"{SECOND}/file", os.O_WRONLY | os.O_APPEND)
+def fail_writes():
+    for submit in (submit_io, submit_ring_io):
+        assert submit(True, local, PAGE_BYTES, PAGE_BYTES, 1 << 30) == -errno.EFAULT
+with repeat_calls(fail_writes):
+    for index in iterate_for(3):
+        os.write(remote, b"x")
+assert read_file("file") == b"x" * (index + 1)
+"#,
+    );
+}

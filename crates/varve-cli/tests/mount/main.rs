@@ -1,5 +1,6 @@
 //! Tests through real mounts. Each one prints its reason and passes where it cannot run.
 
+mod appends;
 mod bench;
 mod byte_model;
 mod coherence;
@@ -17,6 +18,7 @@ mod leased_pages;
 mod listings;
 mod local_access;
 mod locks;
+mod mapped_buffers;
 mod mappings;
 mod moved_directories;
 mod name_races;

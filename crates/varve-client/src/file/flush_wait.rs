@@ -111,7 +111,7 @@ impl OpenFile {
         .await
     }
 
-    /// Waits until a lease or mapping claim that is ending has ended.
+    /// Waits until a lease that is ending has ended.
     pub(super) async fn wait_for_release(self: &Arc<Self>, client: &Client) -> Result<(), Error> {
         let is_released = |state: &mut State| {
             if state.is_lease_ending() {

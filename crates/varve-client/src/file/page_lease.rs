@@ -20,7 +20,12 @@ pub struct PageLease(Arc<OpenFile>);
 impl Drop for PageLease {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
-        if state.page_hold.take().is_some_and(|hold| hold.is_recalled) {
+        state.page_hold.iter_mut().for_each(|hold| hold.lease_count -= 1);
+        if state
+            .page_hold
+            .take_if(|hold| hold.lease_count == 0)
+            .is_some_and(|hold| hold.is_recalled)
+        {
             state.release_lease();
             self.0.request_flush(&mut state);
         }
@@ -35,12 +40,17 @@ impl PageLease {
         self.0.state.lock().is_page_hold_valid()
     }
 
+    /// Returns whether another client needs the file.
+    pub fn is_recalled(&self) -> bool {
+        self.0.state.lock().page_hold.is_some_and(|hold| hold.is_recalled)
+    }
+
     /// Returns the file's size, which only this client changes.
     pub fn get_size(&self) -> u64 {
         self.0.state.lock().get_size()
     }
 
-    /// Completes when another client needs the file, or `self` has been dropped.
+    /// Completes when another client needs the file, or all its `PageLease`s have been dropped.
     pub fn wait_for_recall(&self) -> impl Future<Output = ()> + use<> {
         let file = self.0.clone();
         async move {

@@ -44,11 +44,12 @@ pub(super) enum AccessMode {
     SilentHolder,
 }
 
-/// The state of a [`super::PageLease`].
+/// The state that a file's [`super::PageLease`]s share.
 #[derive(Clone, Copy)]
 pub(super) struct PageHold {
     /// That of the exclusive lease.
     pub(super) generation: FileGeneration,
+    pub(super) lease_count: usize,
     pub(super) is_recalled: bool,
     /// A truncation is replacing the exclusive lease with that of the next generation.
     pub(super) is_truncating: bool,
@@ -137,13 +138,18 @@ impl State {
         self.open_lease.is_valid(now, self.get_data().eviction_count)
     }
 
-    /// Holds the exclusive lease for pages. Returns false if it is held already.
+    /// Holds the exclusive lease for pages. Returns false while an earlier lease is held.
     pub(super) fn try_hold_pages(&mut self) -> bool {
+        if self.is_page_hold_valid() {
+            self.page_hold.iter_mut().for_each(|hold| hold.lease_count += 1);
+            return true;
+        }
         let Some(lease) = self.lease.as_ref().filter(|_| self.page_hold.is_none()) else {
             return false;
         };
         let generation = lease.get_generation();
-        self.page_hold = Some(PageHold { generation, is_recalled: false, is_truncating: false });
+        self.page_hold =
+            Some(PageHold { generation, lease_count: 1, is_recalled: false, is_truncating: false });
         true
     }
 

@@ -11,9 +11,10 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use varve_client::{Error, File};
-use varve_proto::{Errno, Permissions};
+use varve_proto::{ContentState, Errno, Permissions};
 
 use super::MountContext;
+use super::append_lease::AppendState;
 use super::failed_write::FailedWrite;
 use super::kernel_size::KernelSize;
 use super::leased_pages::LeaseState;
@@ -59,12 +60,15 @@ pub(super) struct FileState {
     /// The latest that the kernel is known to have had.
     pub(super) applied_permissions: Option<Permissions>,
     pub(super) has_had_write: bool,
+    pub(super) append: AppendState,
+    /// Those after the latest write, if the kernel then had the file's size.
+    pub(super) sized_contents: Option<ContentState>,
 }
 
 impl FileState {
     /// Returns whether the file is used through pages that may become dirty.
     pub(super) fn is_mapped(&self) -> bool {
-        self.lease_state.as_ref().is_some_and(|state| state.has_had_read)
+        self.lease_state.as_ref().is_some_and(|state| state.mapping_token.is_some())
     }
 
     /// Admits the waiting READs if it can. At a write-back, the kernel zeroes the end of the page
@@ -89,6 +93,8 @@ pub(crate) struct CachedFile {
     pub(super) is_refreshing: AtomicBool,
     /// Held exclusively to delay new writes, whose replies make the kernel discard other attributes.
     pub(super) write_gate: RwLock<()>,
+    /// Held by an append of several requests, and by a write that does not pass through the kernel.
+    pub(super) append_order: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Calls its function when it is dropped.
@@ -162,6 +168,8 @@ impl CachedFile {
             is_truncating: false,
             applied_permissions: None,
             has_had_write: false,
+            append: AppendState::default(),
+            sized_contents: None,
         };
         Self {
             number,
@@ -171,6 +179,7 @@ impl CachedFile {
             lease_acquisition: Default::default(),
             is_refreshing: AtomicBool::new(false),
             write_gate: RwLock::default(),
+            append_order: Arc::default(),
         }
     }
 
@@ -248,7 +257,9 @@ impl CachedFile {
         let (id, mut admission) = {
             let mut state = self.state.lock();
             state.record_request(thread_id);
-            state.lease_state.iter_mut().for_each(|state| state.has_had_read = true);
+            if let Some(state) = &mut state.lease_state {
+                state.mapping_token = Some(self.context.mapping_token.clone());
+            }
             let read = state.pages.queue_read(offset..offset + length as u64);
             state.try_admit_reads();
             read
@@ -271,6 +282,21 @@ impl CachedFile {
             }
         }
         Ok(data)
+    }
+
+    /// Follows a write to `file` that did not use [`Self::try_write`].
+    pub(crate) fn record_written_contents(&self, file: &File) {
+        let (contents, size) = (file.get_content_state(), file.get_size());
+        let mut state = self.state.lock();
+        let has_size = state.size.get_expected() == Some(size) && !state.has_barrier;
+        state.sized_contents = (has_size && contents != ContentState::Volatile).then_some(contents);
+    }
+
+    /// Returns the size of `file`, if the kernel has had it ever since the previous write.
+    pub(crate) fn find_settled_size(&self, file: &File) -> Option<u64> {
+        let (contents, size) = (file.get_content_state(), file.get_size());
+        let state = self.state.lock();
+        state.size.get_expected().filter(|it| *it == size && state.sized_contents == Some(contents))
     }
 
     /// Calls `write` unless it would have to wait for pages. The kernel's range ends at `end`.

@@ -1,7 +1,8 @@
 //! The truncation with which the kernel undoes a failed asynchronous write.
 //!
 //! It truncates the file to its cached size, which would undo other nodes' changes. The request is
-//! that of an `ftruncate` by the same thread, and the kernel ignores its result.
+//! that of an `ftruncate` by the same thread, and the kernel ignores its result. The caller's system
+//! call or kernel stack tells them apart. If `/proc` hides both, only a preceding failed WRITE does.
 
 use std::sync::Arc;
 
@@ -9,6 +10,8 @@ use varve_client::Error;
 use varve_proto::Errno;
 
 use super::cached_file::{CachedFile, FileState};
+use crate::call_stack::is_in_function;
+use crate::system_call::SystemCall;
 
 /// A failed write. The kernel keeps the file's lock until it has sent its truncation, so any other
 /// write, and any other request of that thread, shows that it sends none.
@@ -64,7 +67,14 @@ impl CachedFile {
                 })
             })
         };
-        if !may_be_rollback {
+        let is_rollback = match SystemCall::read_call(thread_id)
+            .await
+            .and_then(|it| it.is_rollback())
+        {
+            Some(is_rollback) => is_rollback,
+            None => is_in_function(thread_id, "fuse_direct_IO").await.unwrap_or(may_be_rollback),
+        };
+        if !is_rollback {
             return Ok(false);
         }
         if self.read_attributes().await?.size == size { Ok(true) } else { Err(Errno::EIO.into()) }

@@ -81,7 +81,7 @@ impl InodeDirectory {
         mount.map(|mount| tokio::task::spawn_blocking(|| drop(mount)));
     }
 
-    fn get_mount_point(&self) -> &MountPoint {
+    pub(super) fn get_mount_point(&self) -> &MountPoint {
         self.mount_point.get().expect("`attach_mount` precedes the first request")
     }
 

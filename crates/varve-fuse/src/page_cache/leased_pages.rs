@@ -26,11 +26,18 @@ const SIZE_REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DISCARDED_REPLY_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// How long this node and then others may use a contended file. Most turns are short, and every
+/// 2^n-th is 2^n times as long, so that slow calls finish too.
+pub(super) fn get_turn_duration(turn_count: u32) -> Duration {
+    MIN_TURN_DURATION * (1 << turn_count.trailing_zeros().min(MAX_TURN_DOUBLING_COUNT))
+}
+
 #[derive(Default)]
 pub(super) struct LeaseState {
     /// Each running write-back has a clone.
     lease: Option<Arc<PageLease>>,
-    pub(super) has_had_read: bool,
+    /// `MountContext::mapping_token`, from the first READ on.
+    pub(super) mapping_token: Option<Arc<()>>,
     /// Pages were read while the kernel had another size, so they must be dropped before it changes.
     has_unsized_pages: bool,
     lease_count: u32,
@@ -49,17 +56,11 @@ impl LeaseState {
         self.lease.is_some() && self.get_leased_size().is_none()
     }
 
-    /// How long this node and then others may use a contended file. Most turns are short, and every
-    /// 2^n-th is 2^n times as long, so that slow calls finish too.
-    fn get_turn_duration(&self) -> Duration {
-        MIN_TURN_DURATION * (1 << self.lease_count.trailing_zeros().min(MAX_TURN_DOUBLING_COUNT))
-    }
-
     /// The kernel must have no pages.
     pub(super) fn release_lease(&mut self) {
         self.has_unsized_pages = false;
         if self.lease.take().is_some() {
-            self.turn_end = Some(Instant::now() + self.get_turn_duration());
+            self.turn_end = Some(Instant::now() + get_turn_duration(self.lease_count));
         }
     }
 }
@@ -98,7 +99,7 @@ impl CachedFile {
         let Some(lease_state) = &mut state.lease_state else { return Ok(None) };
         lease_state.lease = Some(lease.clone());
         lease_state.lease_count = lease_state.lease_count.wrapping_add(1);
-        let turn_end = Instant::now() + lease_state.get_turn_duration();
+        let turn_end = Instant::now() + get_turn_duration(lease_state.lease_count);
         let (file, recall, weak_lease) =
             (self.clone(), lease.wait_for_recall(), Arc::downgrade(&lease));
         tokio::spawn(async move {

@@ -1,0 +1,60 @@
+//! Reads whose buffer is a shared mapping of a file on the same mount.
+
+use crate::fixture::MountedCluster;
+
+#[test]
+fn read_into_a_mapping_survives_another_mapping_of_that_file() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+from concurrent.futures import ThreadPoolExecutor
+write_file(f"{SECOND}/input", b"i" * (1 << 20))
+source, target = os.open("input", os.O_RDONLY), os.open("output", os.O_RDWR | os.O_CREAT)
+os.ftruncate(target, PAGE_BYTES)
+mapping = mmap.mmap(target, 0)
+mapping[0] = 0
+with pause_servers("data-0", "data-1"):
+    read = ThreadPoolExecutor().submit(os.preadv, source, [mapping], 0)
+    time.sleep(0.3)
+    second_mapping = Call(mmap.mmap, target, 0)
+    time.sleep(0.3)
+assert read.result() == PAGE_BYTES and second_mapping.wait_for_result() == "ok"
+print(set(mapping[:]) == set(b"i"))
+"#,
+    );
+    assert_eq!(output, "True\n");
+}
+
+#[test]
+fn reads_into_a_mapping_survive_truncations_and_another_mounts_reads() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+BYTE_COUNT = (1 << 20) + 5000
+data = os.urandom(BYTE_COUNT + 256)
+write_file("input", data)
+source, target = os.open("input", os.O_RDONLY), os.open("output", os.O_RDWR | os.O_CREAT)
+os.ftruncate(target, BYTE_COUNT + 200)
+mapping = mmap.mmap(target, 0)
+buffer, address = memoryview(mapping)[100:-100], get_address(mapping) + 100
+reads = [
+    lambda offset: os.preadv(source, [buffer[:5000], buffer[5000:]], offset),
+    lambda offset: os.readv(source, [buffer[:1], buffer[1:]]),
+    lambda offset: LIBC.read(source, ctypes.c_void_p(address), BYTE_COUNT),
+    lambda offset: LIBC.pread(source, ctypes.c_void_p(address), BYTE_COUNT, offset),
+    lambda offset: submit_io(False, source, address, BYTE_COUNT, offset),
+]
+def drop_pages():
+    os.ftruncate(target, BYTE_COUNT + 200 + time.monotonic_ns() % 99)
+    mmap.mmap(target, PAGE_BYTES).close()
+    with open(f"{SECOND}/output", "rb", buffering=0) as file:
+        file.read(1)
+    time.sleep(0.02)
+with repeat_calls(drop_pages):
+    for offset, read in enumerate(reads * 3):
+        os.lseek(source, offset, os.SEEK_SET)
+        assert read(offset) == BYTE_COUNT
+        assert mapping[:] == bytes(100) + data[offset:][:BYTE_COUNT] + bytes(100), offset
+"#,
+    );
+}

@@ -1,0 +1,87 @@
+//! The memory of a thread that waits for a reply. A page fault in it can send a request to this mount,
+//! so these calls belong on a thread of `run_on_own_thread`.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use libc::{c_ulong, iovec, pid_t};
+
+/// The bits of an entry of `/proc/TID/pagemap`.
+const PAGE_PRESENT: u64 = 1 << 63;
+const PAGE_OF_FILE: u64 = 1 << 61;
+
+type CopyFunction =
+    unsafe extern "C" fn(pid_t, *const iovec, c_ulong, *const iovec, c_ulong, c_ulong) -> isize;
+
+#[derive(Clone, Copy)]
+pub(crate) struct CallerMemory {
+    pub(crate) thread_id: u32,
+}
+
+impl CallerMemory {
+    pub(crate) fn read_bytes(self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
+        // SAFETY: `buffer` is writable.
+        unsafe {
+            self.copy_bytes(libc::process_vm_readv, address, buffer.as_mut_ptr(), buffer.len())
+        }
+    }
+
+    /// Fails unless the thread itself may write to `address`.
+    pub(crate) fn write_bytes(self, address: u64, data: &[u8]) -> io::Result<()> {
+        // SAFETY: the call only reads `data`.
+        unsafe {
+            self.copy_bytes(libc::process_vm_writev, address, data.as_ptr().cast_mut(), data.len())
+        }
+    }
+
+    /// # Safety
+    /// `copy` must be permitted to access `length` bytes at `buffer`.
+    unsafe fn copy_bytes(
+        self,
+        copy: CopyFunction,
+        address: u64,
+        buffer: *mut u8,
+        length: usize,
+    ) -> io::Result<()> {
+        let local = iovec { iov_base: buffer.cast(), iov_len: length };
+        let remote = iovec { iov_base: address as *mut _, iov_len: length };
+        // SAFETY: the caller guarantees `local`, and `remote` is in another process.
+        match unsafe { copy(self.thread_id.cast_signed(), &local, 1, &remote, 1, 0) } {
+            -1 => Err(io::Error::last_os_error()),
+            count if count.cast_unsigned() < length => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether all pages of `addresses` are present and private. It is faster than
+    /// [`Self::list_shared_mappings`].
+    pub(crate) fn is_anonymous(self, addresses: Range<u64>) -> bool {
+        let page_bytes = rustix::param::page_size() as u64;
+        let pages = addresses.start / page_bytes..addresses.end.div_ceil(page_bytes);
+        let mut entries = vec![[0; 8]; (pages.end - pages.start) as usize];
+        let result = File::open(format!("/proc/{}/pagemap", self.thread_id))
+            .and_then(|file| file.read_exact_at(entries.as_flattened_mut(), pages.start * 8));
+        let is_anonymous =
+            |entry| u64::from_ne_bytes(entry) & (PAGE_PRESENT | PAGE_OF_FILE) == PAGE_PRESENT;
+        result.is_ok() && entries.into_iter().all(is_anonymous)
+    }
+
+    /// Returns the addresses of the shared mappings of files on the device `major:minor`.
+    pub(crate) fn list_shared_mappings(
+        self,
+        (major, minor): (u32, u32),
+    ) -> io::Result<Vec<Range<u64>>> {
+        let device = format!("{major:02x}:{minor:02x}");
+        let parse_line = |line: &str| {
+            let mut fields = line.split(' ');
+            let (start, end) = fields.next()?.split_once('-')?;
+            let addresses =
+                u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?;
+            (fields.next()?.ends_with('s') && fields.nth(1)? == device).then_some(addresses)
+        };
+        let text = std::fs::read(format!("/proc/{}/maps", self.thread_id))?;
+        Ok(String::from_utf8_lossy(&text).lines().filter_map(parse_line).collect())
+    }
+}

@@ -1,0 +1,79 @@
+//! Keeps other nodes from writing between the requests of one append.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use rustix::fs::{OFlags, SeekFrom};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, sleep, sleep_until};
+use varve_client::{Error, File, PageLease};
+
+use super::cached_file::CachedFile;
+use super::leased_pages::get_turn_duration;
+
+/// How long a lease is kept by a mount that cannot reach itself, and so cannot see the call's end.
+const DETACHED_LEASE_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct AppendState {
+    /// With `CachedFile::append_order`.
+    lease: Option<(Arc<PageLease>, OwnedMutexGuard<()>)>,
+    recall_count: u32,
+    /// Until then, the client that has recalled the previous lease may take the file.
+    turn_end: Option<Instant>,
+}
+
+impl AppendState {
+    pub(super) fn get_lease(&self) -> Option<&Arc<PageLease>> {
+        self.lease.as_ref().map(|(lease, _)| lease)
+    }
+
+    fn release_lease(&mut self) {
+        if self.lease.take().is_some_and(|(lease, _)| lease.is_recalled()) {
+            self.recall_count = self.recall_count.wrapping_add(1);
+            self.turn_end = Some(Instant::now() + get_turn_duration(self.recall_count));
+        }
+    }
+}
+
+impl CachedFile {
+    /// Keeps the exclusive lease of `file` until the running system call has released the file's lock.
+    pub(crate) async fn acquire_append_lease(self: &Arc<Self>, file: &File) -> Result<(), Error> {
+        let turn_end = {
+            let append = &mut self.state.lock().append;
+            if append.get_lease().is_some_and(|lease| lease.is_valid()) {
+                return Ok(());
+            }
+            append.release_lease();
+            append.turn_end.take()
+        };
+        if let Some(turn_end) = turn_end {
+            sleep_until(turn_end).await;
+        }
+        let order = self.append_order.clone().lock_owned().await;
+        let lease = Arc::new(file.acquire_page_lease().await?);
+        let weak_lease = Arc::downgrade(&lease);
+        self.state.lock().append.lease = Some((lease, order));
+        tokio::spawn(self.clone().release_after_call(weak_lease));
+        Ok(())
+    }
+
+    /// An `lseek` from the end sends its GETATTR under the file's lock, and so between two writes.
+    /// That request calls [`Self::release_append_lease`].
+    async fn release_after_call(self: Arc<Self>, lease: Weak<PageLease>) {
+        let seek = |file: &_| rustix::fs::seek(file, SeekFrom::End(0));
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK;
+        _ = self.context.inode_directory.use_file(self.number, "", flags, seek).await;
+        if lease.strong_count() > 0 {
+            sleep(DETACHED_LEASE_DURATION).await;
+        }
+        let append = &mut self.state.lock().append;
+        if lease.strong_count() > 0 {
+            append.release_lease();
+        }
+    }
+
+    pub(crate) fn release_append_lease(&self) {
+        self.state.lock().append.release_lease();
+    }
+}

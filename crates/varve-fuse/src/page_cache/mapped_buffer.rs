@@ -1,0 +1,128 @@
+//! A `read` whose buffer is in a shared mapping of a file on this mount.
+//!
+//! The kernel pins the buffer's pages before the request, and copies the reply into them even if it
+//! has dropped them from their file since: at an `mmap`, a truncation, a write or a recall. So the
+//! mount first stores the same bytes through the caller's mapping, as a buffered read would.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+use varve_proto::Errno;
+
+use super::PageCache;
+use crate::caller_memory::CallerMemory;
+use crate::own_thread::run_on_own_thread;
+use crate::system_call::{ReadCall, SystemCall};
+
+/// A store pins its page too, so it is repeated until a load sees it.
+const MAX_STORE_ATTEMPT_COUNT: usize = 100;
+
+/// The result of one direct READ.
+struct ReadReply {
+    memory: CallerMemory,
+    device: (u32, u32),
+    number: INodeNo,
+    offset: u64,
+    data: Bytes,
+}
+
+/// The bytes that belong at an address.
+type BufferPart = (u64, Bytes);
+
+fn get_addresses((address, data): &BufferPart) -> Range<u64> {
+    *address..address + data.len() as u64
+}
+
+impl ReadReply {
+    /// Returns `None` if the READ is no part of `call`.
+    fn find_destination(&self, call: ReadCall) -> Option<Vec<BufferPart>> {
+        let get_path = |name| format!("/proc/{}/{name}/{}", self.memory.thread_id, call.descriptor);
+        let flags = AtFlags::STATX_DONT_SYNC;
+        let status = rustix::fs::statx(CWD, get_path("fd"), flags, StatxFlags::INO).ok()?;
+        if ((status.stx_dev_major, status.stx_dev_minor), status.stx_ino)
+            != (self.device, self.number.0)
+        {
+            return None;
+        }
+        // The kernel moves the position at the end of the call.
+        let read_position = || {
+            let text = std::fs::read_to_string(get_path("fdinfo")).ok()?;
+            text.lines().next()?.strip_prefix("pos:")?.trim().parse().ok()
+        };
+        let mut skipped_count = self.offset.checked_sub(call.offset.or_else(read_position)?)?;
+        let (mut data, mut parts) = (self.data.clone(), Vec::new());
+        for buffer in call.buffers {
+            let start = buffer.end.min(buffer.start.saturating_add(skipped_count));
+            skipped_count -= start - buffer.start;
+            let length = data.len().min((buffer.end - start) as usize);
+            parts.extend((length > 0).then(|| (start, data.split_to(length))));
+        }
+        data.is_empty().then_some(parts)
+    }
+
+    fn store_in_mappings(&self, call: &SystemCall) -> Result<(), Errno> {
+        let reads = call.list_reads().into_iter().flatten();
+        let mut destinations = reads.filter_map(|read| self.find_destination(read));
+        let (Some(mut parts), None) = (destinations.next(), destinations.next()) else {
+            return Ok(());
+        };
+        parts.retain(|part| !self.memory.is_anonymous(get_addresses(part)));
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let mappings = self.memory.list_shared_mappings(self.device).map_err(|_| Errno::EIO)?;
+        let page_bytes = rustix::param::page_size();
+        for (mut address, mut data) in parts {
+            while !data.is_empty() {
+                let page =
+                    data.split_to(data.len().min(page_bytes - address as usize % page_bytes));
+                if mappings.iter().any(|mapping| mapping.contains(&address)) {
+                    self.store_page(address, &page)?;
+                }
+                address += page.len() as u64;
+            }
+        }
+        Ok(())
+    }
+
+    fn store_page(&self, address: u64, data: &[u8]) -> Result<(), Errno> {
+        let mut loaded_data = vec![0; data.len()];
+        for _ in 0..MAX_STORE_ATTEMPT_COUNT {
+            self.memory.write_bytes(address, data).map_err(|_| Errno::EIO)?;
+            self.memory.read_bytes(address, &mut loaded_data).map_err(|_| Errno::EIO)?;
+            if loaded_data == data {
+                return Ok(());
+            }
+        }
+        Err(Errno::EIO)
+    }
+}
+
+impl PageCache {
+    /// Precedes the reply with `data` to a direct READ by `thread_id` of the file `number` at `offset`.
+    pub(crate) async fn fill_mapped_buffer(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+        offset: u64,
+        data: &Bytes,
+    ) -> Result<(), Errno> {
+        if data.is_empty() || !self.context.has_mapped_file() {
+            return Ok(());
+        }
+        let Some(call) = SystemCall::read_call(thread_id).await else { return Ok(()) };
+        let device = self.context.inode_directory.get_mount_point().device;
+        let reply = ReadReply {
+            memory: CallerMemory { thread_id },
+            device,
+            number,
+            offset,
+            data: data.clone(),
+        };
+        let store = move || run_on_own_thread(|_| reply.store_in_mappings(&call));
+        let result = tokio::task::spawn_blocking(store).await;
+        result.ok().and_then(Result::ok).unwrap_or(Err(Errno::EIO))
+    }
+}

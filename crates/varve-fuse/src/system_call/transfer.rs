@@ -1,0 +1,118 @@
+//! The arguments of a read or write that its requests omit: its buffers, length and flags.
+
+use std::ops::Range;
+
+use super::SystemCall;
+use crate::caller_memory::CallerMemory;
+
+/// The kernel splits a write after this many whole or partial pages.
+pub(crate) const MAX_REQUEST_PAGE_COUNT: u64 = 256;
+const RWF_NOAPPEND: u64 = 0x20;
+const IOCB_CMD_PREAD: u16 = 0;
+const IOCB_CMD_PREADV: u16 = 7;
+/// Bound on the buffers of a call, and on the control blocks of an `io_submit` that are searched.
+const MAX_ARRAY_LENGTH: u64 = libc::UIO_MAXIOV as u64;
+
+/// One read into the caller's memory.
+pub(crate) struct ReadCall {
+    pub(crate) descriptor: i32,
+    /// `None` for the descriptor's position.
+    pub(crate) offset: Option<u64>,
+    pub(crate) buffers: Vec<Range<u64>>,
+}
+
+fn read_words(memory: CallerMemory, address: u64, word_count: u64) -> Option<Vec<u64>> {
+    let mut words = vec![[0; 8]; word_count as usize];
+    memory.read_bytes(address, words.as_flattened_mut()).ok()?;
+    Some(words.into_iter().map(u64::from_ne_bytes).collect())
+}
+
+/// Returns the buffer of `count` bytes at `address`, or with `is_vector` those of `count` `iovec`s.
+fn list_buffers(
+    memory: CallerMemory,
+    address: u64,
+    count: u64,
+    is_vector: bool,
+) -> Option<Vec<Range<u64>>> {
+    let words = match is_vector {
+        true => read_words(memory, address, 2 * count.min(MAX_ARRAY_LENGTH))?,
+        false => vec![address, count],
+    };
+    Some(words.chunks(2).map(|pair| pair[0]..pair[0].saturating_add(pair[1])).collect())
+}
+
+/// Returns `None` unless the `iocb` at `address` is a read.
+fn read_control_block(memory: CallerMemory, address: u64) -> Option<ReadCall> {
+    let mut bytes = [0; size_of::<libc::iocb>()];
+    memory.read_bytes(address, &mut bytes).ok()?;
+    // SAFETY: all fields are integers.
+    let block: libc::iocb = unsafe { std::mem::transmute(bytes) };
+    let is_vector = match block.aio_lio_opcode {
+        IOCB_CMD_PREAD => false,
+        IOCB_CMD_PREADV => true,
+        _ => return None,
+    };
+    Some(ReadCall {
+        descriptor: block.aio_fildes.cast_signed(),
+        offset: Some(block.aio_offset.cast_unsigned()),
+        buffers: list_buffers(memory, block.aio_buf, block.aio_nbytes, is_vector)?,
+    })
+}
+
+impl SystemCall {
+    /// Returns the reads that this call makes, except those of `io_uring`. It reads the caller's memory.
+    pub(crate) fn list_reads(&self) -> Option<Vec<ReadCall>> {
+        let memory = CallerMemory { thread_id: self.thread_id };
+        if self.number == libc::SYS_io_submit {
+            let [_, count, address, ..] = self.arguments;
+            let addresses =
+                read_words(memory, address, (count <= MAX_ARRAY_LENGTH).then_some(count)?)?;
+            return Some(
+                addresses.into_iter().filter_map(|it| read_control_block(memory, it)).collect(),
+            );
+        }
+        let (is_vector, has_offset) = match self.number {
+            libc::SYS_read => (false, false),
+            libc::SYS_pread64 => (false, true),
+            libc::SYS_readv => (true, false),
+            libc::SYS_preadv | libc::SYS_preadv2 => (true, true),
+            _ => return None,
+        };
+        let [descriptor, address, count, offset, ..] = self.arguments;
+        Some(vec![ReadCall {
+            descriptor: descriptor as i32,
+            offset: (has_offset && offset != u64::MAX).then_some(offset),
+            buffers: list_buffers(memory, address, count, is_vector)?,
+        }])
+    }
+
+    /// Returns whether this write appends, if its own flags decide that.
+    pub(crate) fn find_append_flag(&self) -> Option<bool> {
+        let (flags, append_flag) = (self.arguments[5], libc::RWF_APPEND as u64);
+        let has_flag =
+            self.number == libc::SYS_pwritev2 && flags & (append_flag | RWF_NOAPPEND) != 0;
+        has_flag.then_some(flags & append_flag != 0)
+    }
+
+    /// Returns whether this call makes no WRITE after one of `byte_count` bytes. False if unknown.
+    pub(crate) fn is_last_write(&self, byte_count: u64) -> bool {
+        let buffer_count = match self.number {
+            libc::SYS_write | libc::SYS_pwrite64 if self.arguments[2] == byte_count => return true,
+            libc::SYS_write | libc::SYS_pwrite64 => 1,
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => self.arguments[2],
+            _ => return false,
+        };
+        // Each buffer has up to two partial pages.
+        byte_count / rustix::param::page_size() as u64 + 2 * buffer_count.min(MAX_ARRAY_LENGTH)
+            < MAX_REQUEST_PAGE_COUNT
+    }
+
+    /// Returns whether a truncation in this call is the kernel's rollback of a failed write.
+    pub(crate) fn is_rollback(&self) -> Option<bool> {
+        match self.number {
+            libc::SYS_io_submit => Some(true),
+            libc::SYS_ftruncate | libc::SYS_openat => Some(false),
+            _ => None,
+        }
+    }
+}
