@@ -42,6 +42,10 @@ pub(crate) trait FileBackend: Send + Sync {
         ContentState::Volatile
     }
 
+    fn needs_publication(&self) -> bool {
+        false
+    }
+
     fn has_writer(&self) -> bool {
         true
     }
@@ -120,6 +124,12 @@ impl File {
     /// open here. Writes that precede this client's latest truncation may be missed.
     pub fn has_seen_other_writer(&self) -> bool {
         self.0.has_seen_other_writer()
+    }
+
+    /// Returns whether [`crate::Client::publish_change`] has to follow a write that has just returned
+    /// from [`Self::try_write_at`] or [`Self::try_append`].
+    pub fn needs_publication(&self) -> bool {
+        self.0.needs_publication()
     }
 
     /// Reads `length` bytes, or fewer at the end of the file.

@@ -10,7 +10,7 @@ use varve_proto::{
 use crate::data_engine::DataEngine;
 use crate::file::{self, DataService};
 use crate::path_change::Resolver;
-use crate::{Client, Error, File, OpenOptions, Symlinks};
+use crate::{ChangeListener, Client, Error, File, FileSubscription, OpenOptions, Symlinks};
 
 /// Sums over the data servers that are connected.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -76,6 +76,24 @@ impl Client {
     /// Sets the size of a regular file, which requires write permission.
     pub async fn truncate_file(&self, file: FileHandle, size: u64) -> Result<(), Error> {
         self.shared.backend.truncate_file(self, file, size).await
+    }
+
+    /// Makes this client a subscriber, as a mount is. From now on, each of its writes and truncations
+    /// must be followed by [`Self::publish_change`]. Gives `EEXIST` if it has a listener.
+    pub fn set_change_listener(&self, listener: ChangeListener) -> Result<(), Error> {
+        let result = self.get_data_service()?.subscriptions.listener.set(listener);
+        result.map_err(|_| varve_proto::Errno::EEXIST.into())
+    }
+
+    /// Makes other clients' writes and truncations of `inode` wait for the change listener, unless this
+    /// client is silent. That holds once the caller has read the file's attributes after this call.
+    pub async fn subscribe_to_file(&self, inode: InodeId) -> Result<FileSubscription, Error> {
+        self.get_data_service()?.subscribe_to_file(self, inode).await
+    }
+
+    /// Waits until the other subscribers of `inode` have handled this client's earlier writes.
+    pub async fn publish_change(&self, inode: InodeId) -> Result<(), Error> {
+        self.get_data_service()?.publish_change(self, inode).await
     }
 
     /// Commits this client's buffered writes to `inode`, if there are any.

@@ -49,8 +49,8 @@ pub use cache::{EntryRevocationListener, InodeLease};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
 pub use file::{
-    CopyChecker, CopyReport, ObjectClient, OpenOptions, PageLease, ShardAccess, run_reclaim_worker,
-    run_repair_worker,
+    ChangeListener, CopyChecker, CopyReport, FileSubscription, ObjectClient, OpenOptions,
+    PageLease, ShardAccess, run_reclaim_worker, run_repair_worker,
 };
 pub use file_backend::File;
 pub use file_calls::DataSpace;

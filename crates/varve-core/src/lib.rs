@@ -43,6 +43,7 @@ mod settings;
 mod shard;
 mod store;
 mod stripe_read;
+mod subscription;
 mod task;
 mod watch;
 

@@ -17,6 +17,7 @@ use crate::message::ReadFailure;
 use crate::permission_fetch::PermissionFetch;
 use crate::recall::Recalls;
 use crate::stripe_read::StripeReads;
+use crate::subscription::Subscriptions;
 use crate::task::Task;
 use crate::watch::Watch;
 use crate::{ConnectionId, PeerMessage};
@@ -158,7 +159,7 @@ enum QueryStep {
     FetchAttributes(Node),
     /// The stripes must be read at one instant.
     ReadDirectory(DirectoryHandle),
-    /// A store thread sends the answer.
+    /// A store thread or a waiting task sends the answer.
     Delegated,
 }
 
@@ -183,6 +184,7 @@ pub(crate) struct Reads {
     pub(crate) stripes: StripeReads,
     pub(crate) listings: Listings,
     pub(crate) recalls: Recalls,
+    pub(crate) subscriptions: Subscriptions,
 }
 
 impl Reads {
@@ -347,6 +349,22 @@ impl Reads {
             }
             Query::HoldFile { inode, holder, hold } => {
                 context.database.namespace.hold_file(*inode, *holder, *hold)?;
+                QueryOutput::Done
+            }
+            Query::SetSubscriptions { holder, sequence, inodes, is_subscribed: true, .. } => {
+                self.subscriptions.add_subscriptions(context, *holder, *sequence, inodes);
+                QueryOutput::Done
+            }
+            Query::SetSubscriptions { holder, sequence, inodes, .. } => {
+                self.subscriptions.remove_subscriptions(context, *holder, *sequence, inodes);
+                QueryOutput::Done
+            }
+            Query::PublishChange { inode, holder } => {
+                self.subscriptions.publish_change(context, task.origin, *inode, *holder);
+                return Ok(QueryStep::Delegated);
+            }
+            Query::ConfirmChange { inode, holder, tag } => {
+                self.subscriptions.confirm_change(context, (*inode, *holder), *tag);
                 QueryOutput::Done
             }
             Query::UseFile { inode, holder, intent } => {

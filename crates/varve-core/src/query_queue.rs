@@ -47,11 +47,8 @@ impl QueryQueue {
         let Origin::Client { connection, tag, .. } = query.origin else {
             unreachable!("a peer's query is never queued");
         };
-        // A timer on this shard waits for these.
-        let is_urgent =
-            matches!(query.query, Query::ReportWrites { .. } | Query::RenewOpenLeases { .. });
         // The query of a client that does not read its replies is refused as soon as it starts.
-        if is_urgent
+        if query.query.is_urgent()
             || context.outbox.is_client_backlogged(connection)
             || !is_paused && self.queue.is_empty() && self.try_start(context)
         {

@@ -26,7 +26,7 @@ use crate::task::Task;
 /// still be looking for this shard.
 const RECONNECTION_TIME: Duration = Duration::from_secs(5);
 /// Bounds the rate at which a timer is set again while the serving time stands still.
-const MIN_TIMER_DELAY: Duration = Duration::from_millis(10);
+pub(crate) const MIN_TIMER_DELAY: Duration = Duration::from_millis(10);
 /// Distinguishes the tag of a query's `RecallLease` from that of its `RequestReport`.
 const RECALL_TAG_BIT: u64 = 1;
 
@@ -67,11 +67,11 @@ pub(crate) struct Recalls {
     silences: BTreeMap<ClientId, Silence>,
 }
 
-fn get_serving_time(context: &Context) -> Duration {
+pub(crate) fn get_serving_time(context: &Context) -> Duration {
     context.database.namespace.holds.get_serving_time()
 }
 
-fn compute_report_deadline(context: &Context) -> Duration {
+pub(crate) fn compute_report_deadline(context: &Context) -> Duration {
     get_serving_time(context) + add_drift_margin(context.settings.lease_term)
 }
 

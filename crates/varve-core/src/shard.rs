@@ -178,6 +178,7 @@ impl ShardStateMachine {
             self.executor.coordinator.sessions.expire_sessions(&mut self.context, self.start_time);
             self.context.leases.remove_expired(now, &mut self.context.outbox);
             self.executor.reads.recalls.remove_expired(now);
+            self.executor.reads.subscriptions.remove_expired(&self.context);
             self.executor.reads.listings.expire_listings(&mut self.context);
         }
         self.advance_checkpoint();

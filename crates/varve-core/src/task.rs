@@ -36,6 +36,8 @@ pub(crate) enum Task {
     Thaw(InodeId),
     /// The timeout of a notice to this holder of an exclusive lease.
     Recall(ClientId),
+    /// The timer of the `Query::PublishChange` of this file with this tag.
+    Publication(InodeId, u64),
 }
 
 #[derive(Default)]
@@ -115,14 +117,18 @@ impl Tasks {
         self.insert_task(task, deadline, Some(key))
     }
 
+    pub(crate) fn allocate_id(&mut self) -> WaiterId {
+        self.last_id += 1;
+        WaiterId(self.last_id)
+    }
+
     fn insert_task(
         &mut self,
         task: Task,
         deadline: MonotonicTime,
         lock: Option<LockKey>,
     ) -> WaiterId {
-        self.last_id += 1;
-        let waiter = WaiterId(self.last_id);
+        let waiter = self.allocate_id();
         self.waiting.insert(waiter, (task, lock));
         if deadline != MonotonicTime::NEVER {
             self.timers.push(Reverse((deadline, waiter)));

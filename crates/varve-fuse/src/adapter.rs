@@ -491,9 +491,17 @@ impl Filesystem for Adapter {
         // `data` is borrowed, and is copied only for a write that has to wait.
         let byte_count = data.len() as u32;
         self.dispatcher.record_transfer(byte_count);
-        let try_write = || Ok(files.try_write_file(handle, offset, data, mode)?.then_some(byte_count));
+        let mut unpublished_file = None;
+        let try_write = || {
+            let is_written = files.try_write_file(handle, offset, data, mode)?;
+            unpublished_file = files.find_unpublished_file(handle).filter(|_| is_written);
+            Ok((is_written && unpublished_file.is_none()).then_some(byte_count))
+        };
         let Err(reply) = self.dispatcher.try_reply(request, DataChange, reply, try_write) else { return };
-        let write = files.write_file(handle, offset, data.to_vec().into(), mode);
+        let write = match unpublished_file {
+            Some(file) => async move { file.publish_change().await }.left_future(),
+            None => files.write_file(handle, offset, data.to_vec().into(), mode).right_future(),
+        };
         let operation = write.map_ok(move |()| byte_count);
         self.dispatcher.run_operation(request, DataChange, reply, operation);
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fuser::{
     FileAttr, FileHandle as HandleNumber, FopenFlags, INodeNo, OpenAccMode, OpenFlags, WriteFlags,
 };
-use varve_client::{Client, Error, File, OpenOptions};
+use varve_client::{Client, Error, File, FileSubscription, OpenOptions};
 use varve_proto::{
     Attributes, CapabilitySet, Credentials, DirectoryHandle, Errno, FileHandle, FileKind,
     MonotonicTime, Name, Node,
@@ -19,7 +19,7 @@ use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
 use crate::lock::ReleaseDelay;
-use crate::page_cache::{FileReference, OWN_HANDLE, PageCache};
+use crate::page_cache::{CachedFile, FileReference, OWN_HANDLE, PageCache};
 use crate::reply::Opened;
 use crate::system_call::{MAX_REQUEST_PAGE_COUNT, SystemCall};
 
@@ -31,6 +31,7 @@ pub(crate) struct OpenFile {
     pub(crate) file: Arc<File>,
     pub(crate) is_read_only: bool,
     pub(crate) reference: FileReference,
+    _subscription: FileSubscription,
     /// The opener's writes leave the setuid and setgid bits in place.
     keeps_privilege_bits: bool,
     pub(crate) release_delay: ReleaseDelay,
@@ -127,15 +128,16 @@ impl OpenFiles {
     async fn register_file(
         &self,
         client: &Client,
-        file: File,
+        file: Arc<File>,
         request: OpenRequest,
         is_create: bool,
     ) -> Result<Opened, Error> {
         let OpenRequest { flags, thread_id } = request;
-        let (file, options) = (Arc::new(file), convert_open_flags(flags));
+        let options = convert_open_flags(flags);
         let number = convert_inode(file.get_handle().inode);
         let access = self.page_cache.get_access(&file, options.read, options.write);
         let reference = self.page_cache.add_reference(number, access, thread_id);
+        let subscription = client.subscribe_to_file(file.get_handle().inode).await?;
         let mut open_flags = FopenFlags::FOPEN_DIRECT_IO;
         let keeps_pages = reference.file.prepare_open(&file, is_create).await?;
         open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
@@ -143,6 +145,7 @@ impl OpenFiles {
             file,
             is_read_only: flags.acc_mode() == OpenAccMode::O_RDONLY,
             reference,
+            _subscription: subscription,
             keeps_privilege_bits: client.get_effective_credentials().keeps_privilege_bits(),
             release_delay: ReleaseDelay::default(),
         });
@@ -166,7 +169,8 @@ impl OpenFiles {
         self.refresh_copy_source(request).await;
         let result =
             client.open_linked_file(file, convert_open_flags(request.flags), link_time).await;
-        self.register_file(&client, result.map_err(report_stale_inode)?, request, false).await
+        self.register_file(&client, result.map_err(report_stale_inode)?.into(), request, false)
+            .await
     }
 
     /// Creates and opens a file that the kernel has just found absent.
@@ -214,10 +218,15 @@ impl OpenFiles {
             }
         };
         // The file exists by now, so an error must not be `EAGAIN`.
-        let opened = self
-            .register_file(&client, file, request, true)
-            .await
-            .map_err(|error| error.to_data_errno())?;
+        let file = Arc::new(file);
+        let result = self.register_file(&client, file.clone(), request, true).await;
+        let opened = result.map_err(|error| error.to_data_errno())?;
+        // Without the lease of the create, another node may have written before the subscription.
+        if file.needs_publication()
+            && let Ok(attributes) = read_attributes(&client, attributes.node).await
+        {
+            return Ok((attributes, opened));
+        }
         Ok((attributes, opened))
     }
 
@@ -315,6 +324,12 @@ impl OpenFiles {
         Ok(result.unwrap_or(false))
     }
 
+    /// Follows [`Self::try_write_file`]. Returns the file, if its change has to be published.
+    pub(crate) fn find_unpublished_file(&self, handle: HandleNumber) -> Option<Arc<CachedFile>> {
+        let open_file = self.handles.get_handle(handle).ok()?;
+        open_file.file.needs_publication().then(|| open_file.reference.file.clone())
+    }
+
     pub(crate) async fn write_file(
         &self,
         handle: HandleNumber,
@@ -355,7 +370,7 @@ impl OpenFiles {
             if is_last_request {
                 cached_file.release_append_lease();
             }
-            Ok(())
+            cached_file.publish_change().await
         };
         cached_file.guard_against_rollback(mode.thread_id, write).await
     }
@@ -366,7 +381,8 @@ impl OpenFiles {
         }
         let open_file = self.handles.get_handle(handle)?;
         let _change = open_file.reference.file.begin_change();
-        open_file.file.sync().await
+        open_file.file.sync().await?;
+        open_file.reference.file.publish_write_backs().await
     }
 
     /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.
@@ -379,7 +395,11 @@ impl OpenFiles {
             true => Ok(()),
             false => open_file.reference.file.check_write_back(),
         };
-        sync_result.and(unlock.await).and(write_back_result.map_err(Into::into))
+        sync_result.and(unlock.await).and(write_back_result.map_err(Into::into))?;
+        match open_file.is_read_only {
+            true => Ok(()),
+            false => open_file.reference.file.publish_write_backs().await,
+        }
     }
 
     /// Ends a handle after its last `close` and `munmap`: syncs the pages that were written since,

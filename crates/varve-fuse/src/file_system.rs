@@ -127,6 +127,7 @@ impl FileSystem {
             let result = caller.create_client(client)?.truncate_file(file, size).await;
             result.map_err(report_stale_inode)?;
         }
+        reference.file.publish_truncation().await?;
         let attributes =
             ReplyAttributes::from(namespace.read_changed_attributes(caller, number).await?);
         reference.file.record_new_size(attributes.size, caller.thread_id);

@@ -5,7 +5,8 @@
 //!
 //! - While a file has an `O_RDWR` handle, its pages may become dirty. They are read only under the
 //!   exclusive lease, and are written back and dropped before that is returned.
-//! - Other files' pages are dropped after another node's write: periodically, and at an open or lock.
+//! - Other files' pages are dropped before another node's write returns. In case this node was
+//!   silent then, they are also checked periodically, and at an open or lock.
 //!
 //! Page faults, `lseek`, appends and asynchronous I/O use the kernel's size. The kernel discards the
 //! attributes of a GETATTR or LOOKUP reply if a write, another reply or a notification has concerned
@@ -21,6 +22,7 @@ mod mapped_buffer;
 mod notifier;
 mod page_table;
 mod permission_refresh;
+mod publication;
 mod range_set;
 mod recent_sizes;
 mod size_refresh;
@@ -31,11 +33,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use fuser::{FileAttr, FileType, INodeNo};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use varve_client::{Client, Error, File};
 use varve_proto::Errno;
+use varve_proxy::WriteGuard;
 
 pub(crate) use self::cached_file::{CachedFile, PageAccess};
 pub(crate) use self::inode_directory::{InodeDirectory, OwnEntry};
@@ -178,17 +182,29 @@ impl PageCache {
     }
 
     /// Precedes a change of the contents that does not pass through the kernel. The file has no
-    /// pages until the result is dropped.
+    /// pages until the result is dropped, or is awaited to give all kernels the change.
     pub(crate) async fn begin_socket_write(
         self: Arc<Self>,
         number: INodeNo,
-    ) -> Result<impl Send, Error> {
+    ) -> Result<WriteGuard, Error> {
         let reference = self.add_reference(number, PageAccess::None, 0);
         let append_order = reference.file.append_order.clone().lock_owned().await;
         let barrier = reference.file.raise_barrier().await;
         reference.file.state.lock().sized_contents = None;
         barrier.drop_all_pages().await?;
-        Ok((barrier, append_order, reference))
+        Ok(Box::pin(async move {
+            drop((barrier, append_order));
+            let file = &reference.file;
+            if file.state.lock().has_had_open {
+                file.clone().apply_foreign_change().await;
+            }
+            file.publish_change().await
+        }))
+    }
+
+    /// Gives the kernel another node's change of the file `number`, if that is open.
+    pub(crate) async fn apply_foreign_change(self: Arc<Self>, number: INodeNo) {
+        OptionFuture::from(self.find_open_file(number).map(CachedFile::apply_foreign_change)).await;
     }
 
     /// Precedes an open for writing. `copy_file_range` limits a copy to the kernel's size of its

@@ -10,7 +10,7 @@ use fuser::{MountOption, SessionACL, SessionUnmounter};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use varve_client::{Client, Connector};
-use varve_proxy::{ProxyServer, WriteGuard, WriteListener};
+use varve_proxy::{ProxyServer, WriteListener};
 
 use crate::adapter::Adapter;
 use crate::call_stack::StackClassifier;
@@ -56,9 +56,12 @@ impl Session {
         let files = OpenFiles::new(client.clone());
         let page_cache = files.page_cache.clone();
         let write_listener: WriteListener = Box::new(move |inode| {
-            let write = page_cache.clone().begin_socket_write(convert_inode(inode));
-            Box::pin(async { Ok(Box::new(write.await?) as WriteGuard) })
+            Box::pin(page_cache.clone().begin_socket_write(convert_inode(inode)))
         });
+        let page_cache = files.page_cache.clone();
+        client.set_change_listener(Box::new(move |inode| {
+            Box::pin(page_cache.clone().apply_foreign_change(convert_inode(inode)))
+        }))?;
         let proxy_server = ProxyServer::new(client.clone(), connector, write_listener)
             .context("cannot read the client credentials")?;
         let namespace = Namespace::new(client.clone(), classifier.clone());

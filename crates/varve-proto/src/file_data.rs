@@ -14,7 +14,9 @@ use crate::{
 
 /// Truncations that an inode keeps.
 pub const MAX_TRUNCATION_COUNT: usize = 16;
-/// Inodes in one `RenewOpenLeases`.
+/// How long a `Query::SetSubscriptions` lasts, in its shard's serving time.
+pub const SUBSCRIPTION_TERM: Duration = Duration::from_secs(60);
+/// Inodes in one `RenewOpenLeases` or `SetSubscriptions`.
 pub const MAX_RENEWAL_INODE_COUNT: usize = 4096;
 
 /// Which clients may write a file.
@@ -560,6 +562,8 @@ pub enum Notice {
     RecallLease { inode: InodeId, generation: FileGeneration, tag: u64 },
     /// The client sends `Query::ReportWrites` with `tag` at once.
     RequestReport { inode: InodeId, tag: u64 },
+    /// The subscriber refreshes its kernel's size and pages, and sends `Query::ConfirmChange`.
+    FileChanged { inode: InodeId, tag: u64 },
 }
 
 /// What a shard's worker does to a file that has had no link for one hold term.

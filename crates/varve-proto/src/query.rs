@@ -138,9 +138,41 @@ pub enum Query {
         holder: ClientId,
         hold: FileHold,
     },
+    /// Subscribes `holder` to the changes of `inodes` for `SUBSCRIPTION_TERM`, or ends those of its
+    /// subscriptions that have a lower `sequence`. The shard does not store them durably. Returns `Done`.
+    SetSubscriptions {
+        shard: ShardId,
+        holder: ClientId,
+        sequence: u64,
+        inodes: Vec<InodeId>,
+        is_subscribed: bool,
+    },
+    /// Sends `Notice::FileChanged` to the file's subscribers other than `holder`. Returns `Published`
+    /// once each has confirmed it or is silent.
+    PublishChange {
+        inode: InodeId,
+        holder: ClientId,
+    },
+    /// Answers the `Notice::FileChanged` with `tag`, or with `None` asks for more time. Returns `Done`.
+    ConfirmChange {
+        inode: InodeId,
+        holder: ClientId,
+        tag: Option<u64>,
+    },
 }
 
 impl Query {
+    /// Returns whether a timer on the shard waits for this query.
+    pub fn is_urgent(&self) -> bool {
+        matches!(
+            self,
+            Self::ReportWrites { .. }
+                | Self::RenewOpenLeases { .. }
+                | Self::SetSubscriptions { .. }
+                | Self::ConfirmChange { .. }
+        )
+    }
+
     /// Returns the shards that can answer. Any one of them is sufficient.
     pub fn get_shards(&self) -> ShardSet {
         match self {
@@ -159,12 +191,15 @@ impl Query {
             | Self::UseFile { inode, .. }
             | Self::FileLocks { inode, .. }
             | Self::HoldFile { inode, .. }
+            | Self::PublishChange { inode, .. }
+            | Self::ConfirmChange { inode, .. }
             | Self::LocateDirectory { inode } => inode.get_home().into(),
             Self::GetPreferredLeaders { shards } => *shards,
             Self::GetStatus { shard }
             | Self::GetActivity { shard }
             | Self::ProbeHolder { shard, .. }
             | Self::ReportWrites { shard, .. }
+            | Self::SetSubscriptions { shard, .. }
             | Self::RenewOpenLeases { shard, .. } => (*shard).into(),
         }
     }
@@ -207,4 +242,7 @@ pub enum QueryOutput {
     FileUse(Box<FileUse>),
     Lock(Option<FileLock>),
     LockWaits(Vec<LockWait>),
+    Published {
+        has_subscribers: bool,
+    },
 }

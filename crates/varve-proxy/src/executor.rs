@@ -135,8 +135,11 @@ impl<'a> Executor<'a> {
                     client.get_file_state(file.inode, ACCESS_EXECUTE).await?;
                     options = OpenOptions { read: true, execute: false, ..options };
                 }
-                let _write_guard = self.files.begin_write(file.inode, options.truncate).await?;
-                let open = async { Ok((client.open_file(file, options).await?, None)) };
+                let write_guard = self.files.begin_write(file.inode, options.truncate).await?;
+                let open = async {
+                    let file = client.open_file(file, options).await?;
+                    write_guard.await.map(|()| (file, None))
+                };
                 Box::pin(self.files.insert_file(number, open)).await?
             }
             ProxyCall::Create { number, parent, name, mode, options } => {

@@ -47,16 +47,16 @@ impl<'a> FileTable<'a> {
         &self,
         inode: InodeId,
         is_write: bool,
-    ) -> Result<Option<WriteGuard>, Error> {
+    ) -> Result<WriteGuard, Error> {
         if !is_write {
-            return Ok(None);
+            return Ok(Box::pin(std::future::ready(Ok(()))));
         }
         let guard = (self.write_listener)(inode).await?;
         let mut written_inodes = self.written_inodes.lock();
         if written_inodes.len() < MAX_WRITTEN_INODE_COUNT {
             written_inodes.insert(inode);
         }
-        Ok(Some(guard))
+        Ok(guard)
     }
 
     /// Runs `open` if the user may have another file, and stores its result as `number`.
@@ -81,7 +81,7 @@ impl<'a> FileTable<'a> {
         let file = self.files.lock().get(&number).ok_or(Errno::EBADF)?.0.clone();
         let is_write =
             matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_));
-        let _write_guard = self.begin_write(file.get_handle().inode, is_write).await?;
+        let write_guard = self.begin_write(file.get_handle().inode, is_write).await?;
         let mut append_offset = 0;
         let mut read_data = Bytes::new();
         match call {
@@ -101,6 +101,7 @@ impl<'a> FileTable<'a> {
                 return Ok(ProxyOutput::File { size: 0, offset: 0, data: read_data });
             }
         }
+        write_guard.await?;
         Ok(ProxyOutput::File { size: file.get_size(), offset: append_offset, data: read_data })
     }
 }

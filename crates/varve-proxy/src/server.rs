@@ -35,8 +35,8 @@ pub type WriteListener = Box<
         + Send
         + Sync,
 >;
-/// Is dropped when that call ends.
-pub type WriteGuard = Box<dyn Send>;
+/// Is awaited after that call has succeeded, and dropped otherwise.
+pub type WriteGuard = futures::future::BoxFuture<'static, Result<(), varve_client::Error>>;
 
 /// What a connection may do.
 pub struct ConnectionGrant {

@@ -109,3 +109,78 @@ with repeat_calls(*[lambda: os.write(appender, b"x")] * 2):
 "#,
     );
 }
+
+#[test]
+fn asynchronous_read_follows_another_mounts_write_at_once() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file("file", b"")
+reader, buffer = os.open("file", os.O_RDONLY), mmap.mmap(-1, PAGE_BYTES)
+write_durably(f"{SECOND}/file", b"remote", 0)
+print(submit_io(False, reader, get_address(buffer), PAGE_BYTES, 0))
+"#,
+    );
+    assert_eq!(output, "6\n");
+}
+
+#[test]
+fn append_offset_and_lock_range_follow_another_mounts_write_at_once() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+local, remote = (os.open(f"{root}/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT) for root in (FIRST, SECOND))
+os.write(remote, b"remote")
+os.write(local, b"local")
+print(os.lseek(local, 0, os.SEEK_CUR), end=" ")
+os.write(remote, b"remote")
+fcntl.lockf(local, fcntl.LOCK_EX, 1, 0, os.SEEK_END)
+print(get_errno_name(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 17))
+"#,
+    );
+    assert_eq!(output, "11 EAGAIN\n");
+}
+
+#[test]
+fn kernel_pages_and_size_follow_each_unsynced_change_of_another_mount() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+remote = os.open(f"{SECOND}/file", os.O_WRONLY | os.O_CREAT)
+os.write(remote, b"0")
+reader, buffer = os.open("file", os.O_RDONLY), mmap.mmap(-1, PAGE_BYTES)
+copy = os.open("copy", os.O_WRONLY | os.O_CREAT)
+mapping = mmap.mmap(reader, 1, flags=mmap.MAP_PRIVATE, prot=mmap.PROT_READ)
+reads = [
+    lambda: submit_io(False, reader, get_address(buffer), PAGE_BYTES, size - 1),
+    lambda: submit_ring_io(False, reader, get_address(buffer), PAGE_BYTES, size - 1),
+    lambda: os.sendfile(copy, reader, size - 1, PAGE_BYTES),
+    lambda: os.copy_file_range(reader, copy, PAGE_BYTES, size - 1),
+]
+for size, read in enumerate(reads * 10, 2):
+    if size % 3:
+        os.pwrite(remote, b"x", size - 1)
+    else:
+        os.ftruncate(remote, size)
+    assert read() == 1, size
+    assert mapping[0] != size
+    os.pwrite(remote, bytes([size]), 0)
+    assert mapping[0] == size
+"#,
+    );
+}
+
+#[test]
+fn asynchronous_read_follows_another_mounts_write_beside_chmod_and_stat() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+remote = os.open(f"{SECOND}/file", os.O_WRONLY | os.O_CREAT)
+reader, buffer = os.open("file", os.O_RDONLY), mmap.mmap(-1, PAGE_BYTES)
+with repeat_calls(lambda: os.fchmod(reader, 0o644), lambda: os.stat("file")):
+    for offset in iterate_for(4):
+        os.write(remote, b"x")
+        assert submit_ring_io(False, reader, get_address(buffer), PAGE_BYTES, offset) == 1, offset
+"#,
+    );
+}

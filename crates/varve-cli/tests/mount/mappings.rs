@@ -201,3 +201,20 @@ fn size_during_a_local_extension_includes_earlier_writes() {
         });
     }
 }
+
+#[test]
+fn read_only_mapping_follows_another_mounts_msync() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+write_file("file", b"0")
+reader = mmap.mmap(os.open("file", os.O_RDONLY), 1, prot=mmap.PROT_READ)
+writer = mmap.mmap(os.open(f"{SECOND}/file", os.O_RDWR), 1)
+for value in range(20):
+    writer[0] = value
+    assert reader[0] in (value - 1, value, ord("0"))
+    writer.flush()
+    assert reader[0] == value
+"#,
+    );
+}

@@ -147,11 +147,7 @@ impl Dispatcher {
         }
         // Without these, the shard counts the client as silent, or ends its holds.
         let is_urgent = matches!(
-            self.calls[index].request,
-            CallRequest::Query(
-                varve_proto::Query::ReportWrites { .. }
-                    | varve_proto::Query::RenewOpenLeases { .. }
-            )
+            &self.calls[index].request, CallRequest::Query(query) if query.is_urgent()
         );
         if is_urgent {
             self.router.end_pause(shard);

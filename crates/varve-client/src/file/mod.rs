@@ -20,6 +20,7 @@ mod open_file;
 mod page_lease;
 pub(crate) mod pause;
 mod placement;
+mod publication;
 mod read;
 mod read_ahead;
 mod recall;
@@ -33,6 +34,7 @@ mod sharing;
 mod starvation;
 mod state;
 mod stripe;
+mod subscription;
 mod truncate;
 mod write;
 
@@ -64,6 +66,7 @@ use self::read_ahead::ReadPattern;
 pub use self::reclaim::run_reclaim_worker;
 pub use self::repair::{ShardAccess, run_repair_worker};
 pub(crate) use self::service::DataService;
+pub use self::subscription::{ChangeListener, FileSubscription};
 use crate::file_backend::{FileBackend, convert_short_write};
 use crate::{Client, Error};
 
@@ -154,6 +157,10 @@ impl FileBackend for InProcessFile {
         attributes::get_content_state(&self.shared.get_data(), self.shared.get_home(&self.client))
     }
 
+    fn needs_publication(&self) -> bool {
+        self.shared.state.lock().needs_publication()
+    }
+
     fn has_writer(&self) -> bool {
         self.shared.get_data().sharing != Sharing::None
     }
@@ -189,7 +196,7 @@ impl FileBackend for InProcessFile {
                     )?;
             }
         }
-        Ok(())
+        self.shared.finish_change(&self.client).await
     }
 
     fn try_write_at(&self, offset: u64, data: &[u8]) -> Result<bool, Error> {
@@ -199,21 +206,24 @@ impl FileBackend for InProcessFile {
     }
 
     async fn append(&self, data: &[u8]) -> Result<u64, Error> {
-        match self.try_append(data)? {
-            Some(offset) => Ok(offset),
-            None => Box::pin(self.shared.write_data(&self.client, None, data, &mut 0)).await,
-        }
+        let offset = match self.try_append(data)? {
+            Some(offset) => offset,
+            None => Box::pin(self.shared.write_data(&self.client, None, data, &mut 0)).await?,
+        };
+        self.shared.finish_change(&self.client).await.map(|()| offset)
     }
 
     async fn append_prefix(&self, data: &[u8]) -> Result<usize, Error> {
         let mut prefix_bytes = 0;
-        if self.try_append(data)?.is_none()
+        let byte_count = if self.try_append(data)?.is_none()
             && let Err(error) =
                 Box::pin(self.shared.write_data(&self.client, None, data, &mut prefix_bytes)).await
         {
-            return convert_short_write(prefix_bytes, error);
-        }
-        Ok(data.len())
+            convert_short_write(prefix_bytes, error)?
+        } else {
+            data.len()
+        };
+        self.shared.finish_change(&self.client).await.map(|()| byte_count)
     }
 
     fn try_append(&self, data: &[u8]) -> Result<Option<u64>, Error> {
@@ -229,7 +239,8 @@ impl FileBackend for InProcessFile {
         if !self.options.write {
             return Err(Errno::EINVAL.into());
         }
-        Box::pin(self.shared.truncate_file(&self.client, size)).await
+        Box::pin(self.shared.truncate_file(&self.client, size)).await?;
+        self.shared.finish_change(&self.client).await
     }
 
     async fn sync(&self) -> Result<(), Error> {

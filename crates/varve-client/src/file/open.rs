@@ -1,6 +1,7 @@
 //! Opens and creates files.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, ContentState,
@@ -12,6 +13,7 @@ use super::InProcessFile;
 use super::home::FileHome;
 use super::open_file::OpenFile;
 use super::placement::choose_layout;
+use super::publication::LeasePeriod;
 use crate::{Client, Error};
 
 /// How a file is opened.
@@ -57,6 +59,7 @@ pub(crate) async fn open_file(
     let file = InProcessFile::new(client.clone(), shared, options);
     if options.truncate {
         Box::pin(file.shared.truncate_file(client, 0)).await?;
+        file.shared.finish_change(client).await?;
     }
     Ok(file)
 }
@@ -67,7 +70,9 @@ pub(crate) async fn truncate_file(
     file: FileHandle,
     size: u64,
 ) -> Result<(), Error> {
-    open_inode(client, file, ACCESS_WRITE, None).await?.truncate_file(client, size).await
+    let file = open_inode(client, file, ACCESS_WRITE, None).await?;
+    file.truncate_file(client, size).await?;
+    file.finish_change(client).await
 }
 
 async fn open_inode(
@@ -139,6 +144,7 @@ pub(crate) async fn create_file(
     let send_time = client.get_engine().get_time();
     let home = parent.get_entry_shard(&name);
     let _pending = service.pending_creates.start_create(home, service.allocate_sequence());
+    let notice_count = service.unmatched_notice_count.load(SeqCst);
     let create_with_layout = |layout: LayoutProposal| {
         let new_file = match options.write {
             true => {
@@ -171,6 +177,9 @@ pub(crate) async fn create_file(
         let mut state = file.shared.state.lock();
         if state.get_lease().is_none() && !state.cache.has_ever_expired() {
             state.accept_lease(FileGeneration(0));
+            if notice_count == service.unmatched_notice_count.load(SeqCst) {
+                state.publication.exempt_period = Some(LeasePeriod::default());
+            }
             if super::set_id_bits::has_set_id_bit(created.permissions.mode) {
                 state.record_set_id_bits();
             }

@@ -65,8 +65,15 @@ impl DataService {
         notice: Option<Notice>,
     ) {
         match notice {
-            None => self.restore_connection(client, shard).await,
+            None => {
+                self.subscriptions.record_disconnection(shard);
+                self.restore_connection(client, shard).await
+            }
+            Some(Notice::FileChanged { inode, tag }) => {
+                self.handle_file_change(client, inode, tag).await
+            }
             Some(Notice::RequestReport { inode, tag }) => {
+                self.end_exemption(inode);
                 let report =
                     self.find_file(inode).and_then(|it| it.state.lock().get_write_report());
                 self.send_report(client, shard, tag, report).await;
@@ -149,6 +156,9 @@ impl DataService {
             {
                 self.engine.sleep(RETRY_DELAY).await;
             }
+            // The previous connection may have lost a notice.
+            let inodes = self.list_files().into_iter().map(|file| file.inode);
+            inodes.filter(|inode| inode.get_home() == shard).for_each(|it| self.end_exemption(it));
         }
     }
 

@@ -19,6 +19,7 @@ use super::open_file::OpenFile;
 use super::pause::{PauseDetector, report_pause};
 use super::recall::PendingCreates;
 use super::state::{QueryStart, State};
+use super::subscription::Subscriptions;
 use crate::data_engine::DataEngine;
 use crate::{Client, Error};
 
@@ -34,6 +35,9 @@ pub(crate) struct DataService {
     pub(super) buffer_usage: Arc<BufferUsage>,
     pub(super) read_ahead_units: Arc<Semaphore>,
     pub(super) pending_creates: PendingCreates,
+    /// The calls of `end_exemption` for files that were not open, which a running create may return.
+    pub(super) unmatched_notice_count: AtomicU64,
+    pub(crate) subscriptions: Subscriptions,
     pub(crate) pause_detector: PauseDetector,
     /// The shards that a task reconnects to, and whether it has to start another attempt.
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
@@ -53,6 +57,8 @@ impl DataService {
             buffer_usage: Arc::default(),
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
             pending_creates: PendingCreates::default(),
+            unmatched_notice_count: AtomicU64::new(0),
+            subscriptions: Subscriptions::default(),
             pause_detector: PauseDetector::new(client.get_config().lease_term),
             reconnections: Mutex::default(),
             last_sequence: AtomicU64::new(0),
@@ -194,6 +200,7 @@ impl DataService {
             }
         };
         join_all(self.list_files().into_iter().map(flush_file)).await;
+        self.remove_all_subscriptions(client).await;
     }
 
     /// Flushes old writes and evicts idle read-ahead. Returns the files whose renewal is due.

@@ -26,6 +26,7 @@ pub(super) use self::inode_cache::QueryStart;
 pub(super) use self::lease::{ExclusiveLease, LeaseEnd};
 use self::open_lease::OpenLease;
 use super::buffer::{BufferUsage, WriteBuffer};
+use super::publication::PublicationState;
 use super::read_ahead::ReadAheadUnits;
 use crate::Error;
 use crate::data_engine::DataEngine;
@@ -59,6 +60,7 @@ pub(super) struct State {
     pub(super) cache: InodeCache,
     pub(super) open_lease: OpenLease,
     pub(super) page_hold: Option<PageHold>,
+    pub(super) publication: PublicationState,
     pub(super) flush_queue: FlushQueue,
     pub(super) losses: LossLog,
     pub(super) read_ahead: ReadAheadUnits,
@@ -89,6 +91,7 @@ impl State {
             open_lease: OpenLease::new(open_lease_expiry, cache.get_data().eviction_count),
             cache,
             page_hold: None,
+            publication: PublicationState::default(),
             flush_queue: FlushQueue::default(),
             losses: LossLog::default(),
             read_ahead: ReadAheadUnits::default(),

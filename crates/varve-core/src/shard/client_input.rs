@@ -182,7 +182,8 @@ impl ClientInput {
         if !query.get_shards().contains(context.id) {
             return Err(ProtocolError::WrongShard(context.id));
         }
-        if let Query::RenewOpenLeases { inodes, .. } = &query
+        if let Query::RenewOpenLeases { inodes, .. } | Query::SetSubscriptions { inodes, .. } =
+            &query
             && inodes.len() > MAX_RENEWAL_INODE_COUNT
         {
             return Err(ProtocolError::LimitExceeded {

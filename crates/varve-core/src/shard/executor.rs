@@ -58,6 +58,9 @@ impl Executor {
             }
             Task::DirectoryRead(directory) => reads.directories.end_round(context, directory),
             Task::Recall(holder) => reads.recalls.handle_timeout(context, holder, waiter),
+            Task::Publication(inode, tag) => {
+                reads.subscriptions.resume_publication(context, (inode, tag))
+            }
             Task::Thaw(directory) => reads.stripes.thaw_stripe(context, directory),
         }
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
 use varve_client::{Error, File};
 use varve_proto::{ContentState, Errno, Permissions};
 
@@ -60,6 +60,12 @@ pub(super) struct FileState {
     /// The latest that the kernel is known to have had.
     pub(super) applied_permissions: Option<Permissions>,
     pub(super) has_had_write: bool,
+    pub(super) has_had_open: bool,
+    /// By their numbers.
+    pub(super) unpublished_write_backs: Range<u64>,
+    /// The caller of the latest change of attributes or create, which may not have applied its reply.
+    pub(super) change_thread_id: Option<u32>,
+    pub(super) change_reply_count: u64,
     pub(super) append: AppendState,
     /// Those after the latest write, if the kernel then had the file's size.
     pub(super) sized_contents: Option<ContentState>,
@@ -69,6 +75,11 @@ impl FileState {
     /// Returns whether the file is used through pages that may become dirty.
     pub(super) fn is_mapped(&self) -> bool {
         self.lease_state.as_ref().is_some_and(|state| state.mapping_token.is_some())
+    }
+
+    pub(super) fn record_change_reply(&mut self, thread_id: u32) {
+        self.change_thread_id = Some(thread_id);
+        self.change_reply_count += 1;
     }
 
     /// Admits the waiting READs if it can. At a write-back, the kernel zeroes the end of the page
@@ -91,6 +102,7 @@ pub(crate) struct CachedFile {
     pub(super) change_order: Arc<RwLock<()>>,
     pub(super) lease_acquisition: tokio::sync::Mutex<()>,
     pub(super) is_refreshing: AtomicBool,
+    pub(super) is_publishing_truncation: watch::Sender<bool>,
     /// Held exclusively to delay new writes, whose replies make the kernel discard other attributes.
     pub(super) write_gate: RwLock<()>,
     /// Held by an append of several requests, and by a write that does not pass through the kernel.
@@ -98,7 +110,7 @@ pub(crate) struct CachedFile {
 }
 
 /// Calls its function when it is dropped.
-struct DropGuard<F: FnMut()>(F);
+pub(super) struct DropGuard<F: FnMut()>(pub(super) F);
 
 impl<F: FnMut()> Drop for DropGuard<F> {
     fn drop(&mut self) {
@@ -168,6 +180,10 @@ impl CachedFile {
             is_truncating: false,
             applied_permissions: None,
             has_had_write: false,
+            has_had_open: false,
+            unpublished_write_backs: 0..0,
+            change_thread_id: None,
+            change_reply_count: 0,
             append: AppendState::default(),
             sized_contents: None,
         };
@@ -178,6 +194,7 @@ impl CachedFile {
             change_order: Arc::default(),
             lease_acquisition: Default::default(),
             is_refreshing: AtomicBool::new(false),
+            is_publishing_truncation: watch::Sender::new(false),
             write_gate: RwLock::default(),
             append_order: Arc::default(),
         }
@@ -210,8 +227,9 @@ impl CachedFile {
         is_create: bool,
     ) -> Result<bool, Error> {
         self.context.inode_directory.hold_mount().await;
-        let (has_stale_pages, is_first_writable, has_size) = {
+        let (has_stale_pages, is_first_writable) = {
             let mut state = self.state.lock();
+            state.has_had_open = true;
             let is_writable = !state.writable_files.is_empty();
             if is_writable && state.pages.is_empty() && !state.has_barrier {
                 state.lease_state.get_or_insert_default();
@@ -220,7 +238,6 @@ impl CachedFile {
             (
                 is_unleased && state.pages.is_stale(file.get_content_state()),
                 is_unleased && is_writable,
-                state.size.get_expected().is_some_and(|size| size >= file.get_size()),
             )
         };
         if has_stale_pages || is_first_writable {
@@ -233,8 +250,8 @@ impl CachedFile {
                 state.lease_state.get_or_insert_default();
             }
         }
-        // The reply to a create has the size.
-        if !has_size && !is_create {
+        // This completes the subscription. The reply to a create has the size.
+        if !is_create {
             Box::pin(self.try_refresh_pages()).await;
         }
         Ok(self.state.lock().pages.has_had_read())
@@ -372,6 +389,8 @@ impl CachedFile {
 
     /// Notes the `size` in the reply to a truncation or create by `thread_id`.
     pub(crate) fn record_new_size(&self, size: u64, thread_id: u32) {
-        self.state.lock().size.record_change(Some(size), thread_id);
+        let mut state = self.state.lock();
+        state.size.record_change(Some(size), thread_id);
+        state.record_change_reply(thread_id);
     }
 }

@@ -32,6 +32,7 @@ impl FileState {
     /// Notes a request of `thread_id` that is no write or truncation.
     pub(super) fn record_request(&mut self, thread_id: u32) {
         self.size.record_request(thread_id);
+        self.change_thread_id.take_if(|it| *it == thread_id);
         self.failed_write.take_if(|write| write.thread_id == thread_id && thread_id != 0);
     }
 }

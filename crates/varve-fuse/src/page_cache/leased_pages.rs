@@ -72,7 +72,7 @@ struct SizeGuard {
 }
 
 impl CachedFile {
-    fn find_lease(&self) -> Option<Arc<PageLease>> {
+    pub(super) fn find_lease(&self) -> Option<Arc<PageLease>> {
         self.state.lock().lease_state.as_ref()?.lease.clone()
     }
 
@@ -114,7 +114,10 @@ impl CachedFile {
     }
 
     /// Drops the pages and releases `lease`, unless that has been done.
-    async fn release_lease(self: &Arc<Self>, lease: &Weak<PageLease>) -> Result<(), Errno> {
+    pub(super) async fn release_lease(
+        self: &Arc<Self>,
+        lease: &Weak<PageLease>,
+    ) -> Result<(), Errno> {
         let is_current = || self.find_lease().is_some_and(|it| Arc::as_ptr(&it) == lease.as_ptr());
         if !is_current() {
             return Ok(());
@@ -248,7 +251,10 @@ impl CachedFile {
         let _lease = self.find_lease().ok_or(Errno::ESTALE)?;
         let error = loop {
             match file.write_back_pages(offset, data).await {
-                Ok(()) => return Ok(()),
+                Ok(()) => {
+                    self.state.lock().unpublished_write_backs.end += 1;
+                    return Ok(());
+                }
                 Err(error) if error.is_retryable() => sleep(RETRY_DELAY).await,
                 Err(error) => break error,
             }

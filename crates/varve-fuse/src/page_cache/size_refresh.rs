@@ -1,6 +1,5 @@
 //! Gives the kernel an open file's size, and keeps replies from changing that size unsafely.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -15,6 +14,7 @@ use super::OPTIONAL_REFRESH_TIMEOUT;
 use super::cached_file::{CachedFile, FileState};
 use super::leased_pages::LeaseState;
 use crate::attributes::{ReplyAttributes, read_attributes};
+use crate::call_stack::wait_for_return;
 use crate::convert::convert_attributes;
 use crate::errno::report_stale_inode;
 
@@ -73,7 +73,7 @@ impl CachedFile {
     }
 
     /// Drops the pages, unless a lease keeps them current.
-    async fn drop_unleased_pages(self: &Arc<Self>) -> Result<(), Errno> {
+    pub(super) async fn drop_unleased_pages(self: &Arc<Self>) -> Result<(), Errno> {
         let has_pages = || {
             let state = self.state.lock();
             state.lease_state.is_none() && !state.pages.is_empty()
@@ -117,6 +117,22 @@ impl CachedFile {
         Ok(convert_attributes(&attributes))
     }
 
+    /// Waits until the kernel has applied the latest reply whose size replaces even a later one.
+    async fn wait_for_change_reply(&self) {
+        let Some(thread_id) = self.state.lock().change_thread_id else { return };
+        let next_request = async {
+            while self.state.lock().change_thread_id == Some(thread_id) {
+                tokio::time::sleep(TRUNCATION_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = next_request => {}
+            () = wait_for_return(thread_id, &["fuse_do_setattr", "fuse_link", "fuse_create_open"]) => {
+                self.state.lock().change_thread_id.take_if(|it| *it == thread_id);
+            }
+        }
+    }
+
     /// Makes the kernel request the attributes until its size meets `target`, or is a later one.
     /// Returns false if the mount has been detached.
     async fn refresh_size(self: &Arc<Self>, target: SizeTarget) -> Result<bool, Error> {
@@ -127,6 +143,8 @@ impl CachedFile {
             }
             let pauses_writes = attempt > 0 && !self.state.lock().is_mapped();
             let _pause = OptionFuture::from(pauses_writes.then(|| self.write_gate.write())).await;
+            let change_reply_count = self.state.lock().change_reply_count;
+            self.wait_for_change_reply().await;
             let (is_mapped, change_count) = {
                 let state = self.state.lock();
                 (state.is_mapped(), state.size.get_change_count())
@@ -140,7 +158,11 @@ impl CachedFile {
             let request = self.context.inode_directory.read_size(self.number, true);
             let result = timeout(SIZE_REQUEST_TIMEOUT, request).await.map_err(|_| Errno::EIO)?;
             let Some(kernel_size) = result? else { return Ok(false) };
-            let size = &mut self.state.lock().size;
+            let state = &mut *self.state.lock();
+            if state.change_reply_count != change_reply_count {
+                continue;
+            }
+            let size = &mut state.size;
             if size.get_own_reply_size() == Some(kernel_size) {
                 size.confirm_size(kernel_size, change_count);
                 return Ok(true);
@@ -236,7 +258,7 @@ impl CachedFile {
                 RequestType::Lookup => false,
             }
         };
-        let mut preparation = pin!(async {
+        let mut preparation = Box::pin(async {
             self.drop_padded_pages(attributes.size).await?;
             match needs_refresh && reply.is_exact {
                 true => self.refresh_size(SizeTarget::AtLeast(attributes.size)).await.map(Some),
@@ -251,16 +273,25 @@ impl CachedFile {
                 Err(_) => break None,
             }
         };
+        // After a timeout, it may hold `write_gate`.
+        drop(preparation);
+        let is_change = request.kind == RequestType::Change;
+        let _gate = OptionFuture::from(is_change.then(|| self.write_gate.read())).await;
         let mut state = self.state.lock();
+        if is_change {
+            state.record_change_reply(request.thread_id);
+            // `reply` may precede another node's write that the kernel has been given since.
+            attributes.size = state.size.get_expected().unwrap_or(attributes.size);
+        }
         let is_detached = result == Some(Some(false));
         let is_unsafe = match state.is_mapped() {
             // The kernel would zero the last page beyond this size, at any later time.
             true => state.size.get_applied() != Some(attributes.size) && !is_detached,
             false => result.is_none() && !state.pages.is_empty(),
         };
-        if is_unsafe && request.kind != RequestType::Change {
+        if is_unsafe && !is_change {
             self.discard_pending_attributes(&mut state);
-        } else if request.kind == RequestType::Change || result != Some(Some(true)) {
+        } else if is_change || result != Some(Some(true)) {
             let size = state.size.get_expected().filter(|_| is_unsafe).unwrap_or(attributes.size);
             state.size.record_reply(size);
             return FileAttr { size, ..attributes };

@@ -1,0 +1,80 @@
+//! Makes a write or truncation wait for the mounts that [subscribe](super::subscription) to its file.
+//!
+//! The holder of an exclusive lease omits that once it knows that the file has no subscriber. A new
+//! subscriber reads the file's size, and so makes the home send that holder a `Notice::RequestReport`.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use varve_proto::{FileGeneration, InodeId, Query, QueryOutput};
+
+use super::service::DataService;
+use super::state::{ExclusiveLease, State};
+use crate::{Client, Error};
+
+/// The time under one exclusive lease and between two calls of `DataService::end_exemption`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct LeasePeriod {
+    generation: FileGeneration,
+    notice_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct PublicationState {
+    notice_count: u64,
+    /// In this period, no other client subscribes to the file.
+    pub(super) exempt_period: Option<LeasePeriod>,
+}
+
+impl State {
+    fn get_lease_period(&self) -> Option<LeasePeriod> {
+        let generation = self.get_lease().map(ExclusiveLease::get_generation)?;
+        Some(LeasePeriod { generation, notice_count: self.publication.notice_count })
+    }
+
+    pub(super) fn needs_publication(&self) -> bool {
+        self.publication.exempt_period.is_none_or(|period| Some(period) != self.get_lease_period())
+    }
+}
+
+impl DataService {
+    /// Notes that `inode` may have a new subscriber.
+    pub(super) fn end_exemption(&self, inode: InodeId) {
+        if self.find_file(inode).is_none() {
+            self.unmatched_notice_count.fetch_add(1, SeqCst);
+        }
+        // A create may have registered the file in between.
+        self.find_file(inode).inspect(|file| file.state.lock().publication.notice_count += 1);
+    }
+
+    /// See [`Client::publish_change`].
+    pub(crate) async fn publish_change(
+        &self,
+        client: &Client,
+        inode: InodeId,
+    ) -> Result<(), Error> {
+        let file = self.find_file(inode);
+        let period = match file.as_ref().map(|file| file.state.lock()) {
+            Some(state) if !state.needs_publication() => return Ok(()),
+            state => state.and_then(|state| state.get_lease_period()),
+        };
+        let result = client.query(Query::PublishChange { inode, holder: self.holder }).await;
+        let output = result.map_err(Error::into_outcome_unknown)?;
+        if let (QueryOutput::Published { has_subscribers: false }, Some(file)) = (output, file) {
+            file.state.lock().publication.exempt_period = period;
+        }
+        Ok(())
+    }
+}
+
+impl super::OpenFile {
+    /// Ends a write or truncation. A subscriber publishes its own, after it has released the locks
+    /// that its listener needs.
+    pub(super) async fn finish_change(&self, client: &Client) -> Result<(), Error> {
+        if self.service.subscriptions.listener.get().is_some()
+            || !self.state.lock().needs_publication()
+        {
+            return Ok(());
+        }
+        Box::pin(self.service.publish_change(client, self.inode)).await
+    }
+}
