@@ -165,6 +165,8 @@ impl Filesystem for Adapter {
         config.add_capabilities(capabilities).map_err(|missing| {
             io::Error::other(format!("the kernel lacks {missing:?}; Linux 5.11 or later is needed"))
         })?;
+        // With it, the caller of a READ or WRITE may have left its system call, which the mount reads.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         if capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
             self.file_system.files.page_cache.allow_shared_mappings();
         }
@@ -228,6 +230,7 @@ impl Filesystem for Adapter {
         &self, request: &Request, number: INodeNo, changes: SetAttr, handle: Option<HandleNumber>,
         is_unprivileged: bool, reply: ReplyAttr,
     ) {
+        self.file_system.files.page_cache.record_change_request(request.pid());
         let caller = self.end_lookups(request, number);
         // The kernel sends a size with no other change but the time, which truncation sets.
         let Some(size) = changes.size else {
@@ -282,6 +285,7 @@ impl Filesystem for Adapter {
     fn link(
         &self, request: &Request, number: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
+        self.file_system.files.page_cache.record_change_request(request.pid());
         let namespace = &self.file_system.namespace;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
@@ -454,6 +458,7 @@ impl Filesystem for Adapter {
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
         flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
+        self.file_system.files.page_cache.record_change_request(request.pid());
         let FileSystem { client, namespace, files, .. } = self.file_system;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);

@@ -291,6 +291,30 @@ fn is_runnable(thread_id: u32) -> bool {
     status.is_ok_and(|status| status.state.starts_with('R'))
 }
 
+/// How far a thread is with the reply to a SETATTR, LINK or CREATE.
+pub(crate) enum ReplyProgress {
+    Pending,
+    /// It has applied the size, and waits for a page.
+    DroppingPages,
+    /// That includes a thread that has exited or is hidden.
+    Finished,
+}
+
+/// Returns `None` if `thread_id` is on a CPU.
+pub(crate) fn read_reply_progress(thread_id: u32) -> Option<ReplyProgress> {
+    let classify = |stack: &str| {
+        let functions = ["fuse_do_setattr", "fuse_link", "fuse_create_open"];
+        if !functions.iter().any(|name| stack.contains(name)) {
+            classify_stack(stack).map(|_| ReplyProgress::Finished)
+        } else if stack.contains("folio_wait") || stack.contains("_page") {
+            Some(ReplyProgress::DroppingPages)
+        } else {
+            Some(ReplyProgress::Pending)
+        }
+    };
+    read_stack(thread_id, classify).unwrap_or(Some(ReplyProgress::Finished))
+}
+
 /// The kernel truncates the stack of a thread that runs, which gives `None`.
 fn classify_stack(stack: &str) -> Option<KernelCall> {
     let functions = list_functions(stack);

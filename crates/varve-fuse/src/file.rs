@@ -366,7 +366,7 @@ impl OpenFiles {
             cached_file
                 .run_write((range, mode.is_append), mode.thread_id, try_buffer, write)
                 .await?;
-            cached_file.record_written_contents(file);
+            cached_file.record_written_contents(file, is_last_request || !mode.is_append);
             if is_last_request {
                 cached_file.release_append_lease();
             }

@@ -130,6 +130,7 @@ impl FileSystem {
         reference.file.publish_truncation().await?;
         let attributes =
             ReplyAttributes::from(namespace.read_changed_attributes(caller, number).await?);
+        reference.file.prepare_truncation_reply(attributes.size).await?;
         reference.file.record_new_size(attributes.size, caller.thread_id);
         Ok(*attributes)
     }

@@ -25,6 +25,7 @@ mod permission_refresh;
 mod publication;
 mod range_set;
 mod recent_sizes;
+mod size_change;
 mod size_refresh;
 mod write_back;
 
@@ -39,7 +40,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use varve_client::{Client, Error, File};
 use varve_proto::Errno;
-use varve_proxy::WriteGuard;
+use varve_proxy::{PageAction, WriteGuard};
 
 pub(crate) use self::cached_file::{CachedFile, PageAccess};
 pub(crate) use self::inode_directory::{InodeDirectory, OwnEntry};
@@ -70,6 +71,8 @@ pub(crate) struct MountContext {
     pub(crate) inode_directory: InodeDirectory,
     /// Each file whose pages may become dirty has a clone.
     mapping_token: Arc<()>,
+    /// By thread ID, the file of the thread's latest `record_change_reply`.
+    changed_files: Mutex<FxHashMap<u32, INodeNo>>,
 }
 
 impl MountContext {
@@ -120,6 +123,7 @@ impl PageCache {
                 notifier,
                 inode_directory,
                 mapping_token: Arc::default(),
+                changed_files: Mutex::default(),
             }),
             table: Mutex::default(),
             open_signal: Notify::new(),
@@ -152,6 +156,14 @@ impl PageCache {
         Some(self.table.lock().open_files.get(&number)?.0.clone())
     }
 
+    /// Notes a SETATTR, LINK or CREATE of `thread_id`, which has therefore applied its previous one.
+    pub(crate) fn record_change_request(&self, thread_id: u32) {
+        let number = self.context.changed_files.lock().remove(&thread_id);
+        if let Some(file) = number.and_then(|number| self.find_open_file(number)) {
+            file.state.lock().change_thread_id.take_if(|it| *it == thread_id);
+        }
+    }
+
     /// Returns what the reply to `request` may carry, once the kernel is ready for it.
     pub(crate) async fn prepare_reply(
         &self,
@@ -181,12 +193,19 @@ impl PageCache {
         self.find_open_file(number).ok_or(Errno::ESTALE)?.read_own_attributes(is_discarded).await
     }
 
-    /// Precedes a change of the contents that does not pass through the kernel. The file has no
-    /// pages until the result is dropped, or is awaited to give all kernels the change.
-    pub(crate) async fn begin_socket_write(
+    /// Precedes a call that does not pass through the kernel. After `PageAction::Invalidate`, the file
+    /// has no pages until the result is dropped, or is awaited to give all kernels the change.
+    pub(crate) async fn begin_socket_call(
         self: Arc<Self>,
         number: INodeNo,
+        action: PageAction,
     ) -> Result<WriteGuard, Error> {
+        if action == PageAction::WriteBack {
+            if let Some(file) = self.find_open_file(number) {
+                file.write_back_mappings(WriteBackMode::Sync).await?;
+            }
+            return Ok(Box::pin(std::future::ready(Ok(()))));
+        }
         let reference = self.add_reference(number, PageAccess::None, 0);
         let append_order = reference.file.append_order.clone().lock_owned().await;
         let barrier = reference.file.raise_barrier().await;

@@ -55,8 +55,8 @@ impl Session {
         let classifier = Arc::new(StackClassifier::default());
         let files = OpenFiles::new(client.clone());
         let page_cache = files.page_cache.clone();
-        let write_listener: WriteListener = Box::new(move |inode| {
-            Box::pin(page_cache.clone().begin_socket_write(convert_inode(inode)))
+        let write_listener: WriteListener = Box::new(move |inode, action| {
+            Box::pin(page_cache.clone().begin_socket_call(convert_inode(inode), action))
         });
         let page_cache = files.page_cache.clone();
         client.set_change_listener(Box::new(move |inode| {

@@ -91,6 +91,7 @@ impl<'a> Executor<'a> {
             ProxyCall::Change(change) => {
                 if let Change::SetAttributes { node, .. } = &change {
                     // A later commit of the mount's writes would overwrite the time or the mode.
+                    self.files.write_back_pages(node.get_inode()).await?;
                     Box::pin(client.sync_file(node.get_inode())).await?;
                 }
                 client.change(change).await?.into()

@@ -11,7 +11,7 @@ use varve_client::proxy::{FileCall, ProxyOutput};
 use varve_client::{Client, Error, File};
 use varve_proto::{Attributes, Errno, InodeId};
 
-use crate::{WriteGuard, WriteListener};
+use crate::{PageAction, WriteGuard, WriteListener};
 
 const MAX_WRITTEN_INODE_COUNT: usize = 4096;
 
@@ -42,6 +42,11 @@ impl<'a> FileTable<'a> {
             .collect()
     }
 
+    /// Precedes a call that has to follow this node's stores to mappings of `inode`.
+    pub(crate) async fn write_back_pages(&self, inode: InodeId) -> Result<(), Error> {
+        (self.write_listener)(inode, PageAction::WriteBack).await?.await
+    }
+
     /// Precedes a call on `inode`, which changes the contents if `is_write`.
     pub(crate) async fn begin_write(
         &self,
@@ -51,7 +56,7 @@ impl<'a> FileTable<'a> {
         if !is_write {
             return Ok(Box::pin(std::future::ready(Ok(()))));
         }
-        let guard = (self.write_listener)(inode).await?;
+        let guard = (self.write_listener)(inode, PageAction::Invalidate).await?;
         let mut written_inodes = self.written_inodes.lock();
         if written_inodes.len() < MAX_WRITTEN_INODE_COUNT {
             written_inodes.insert(inode);
@@ -81,6 +86,9 @@ impl<'a> FileTable<'a> {
         let file = self.files.lock().get(&number).ok_or(Errno::EBADF)?.0.clone();
         let is_write =
             matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_));
+        if matches!(call, FileCall::Read { .. } | FileCall::Sync) {
+            self.write_back_pages(file.get_handle().inode).await?;
+        }
         let write_guard = self.begin_write(file.get_handle().inode, is_write).await?;
         let mut append_offset = 0;
         let mut read_data = Bytes::new();

@@ -10,4 +10,4 @@ mod scope;
 mod server;
 mod user_limits;
 
-pub use server::{ConnectionGrant, ProxyServer, WriteGuard, WriteListener};
+pub use server::{ConnectionGrant, PageAction, ProxyServer, WriteGuard, WriteListener};

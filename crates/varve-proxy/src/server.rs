@@ -29,9 +29,21 @@ use crate::user_limits::UserLimits;
 const MAX_OUTPUT_BYTES: usize = 64 << 10;
 const USER_CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Receives a file before each call that changes it, so that the mount drops its pages.
+/// What a call needs of the mount's pages of its file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PageAction {
+    /// The call depends on the stores to mappings.
+    WriteBack,
+    /// The call changes the contents.
+    Invalidate,
+}
+
+/// Receives a file before each call that uses its contents.
 pub type WriteListener = Box<
-    dyn Fn(InodeId) -> futures::future::BoxFuture<'static, Result<WriteGuard, varve_client::Error>>
+    dyn Fn(
+            InodeId,
+            PageAction,
+        ) -> futures::future::BoxFuture<'static, Result<WriteGuard, varve_client::Error>>
         + Send
         + Sync,
 >;

@@ -66,6 +66,8 @@ pub(super) struct FileState {
     /// The caller of the latest change of attributes or create, which may not have applied its reply.
     pub(super) change_thread_id: Option<u32>,
     pub(super) change_reply_count: u64,
+    /// Those of the running calls of `prepare_short_read`.
+    pub(super) short_read_ends: Vec<u64>,
     pub(super) append: AppendState,
     /// Those after the latest write, if the kernel then had the file's size.
     pub(super) sized_contents: Option<ContentState>,
@@ -77,9 +79,11 @@ impl FileState {
         self.lease_state.as_ref().is_some_and(|state| state.mapping_token.is_some())
     }
 
-    pub(super) fn record_change_reply(&mut self, thread_id: u32) {
-        self.change_thread_id = Some(thread_id);
-        self.change_reply_count += 1;
+    /// Returns whether a kernel with `size` could show the zeros that pad an unleased page.
+    pub(super) fn would_show_padding(&self, size: u64) -> bool {
+        self.lease_state.is_none()
+            && (self.pages.has_padding_below(size)
+                || self.short_read_ends.iter().any(|end| *end < size))
     }
 
     /// Admits the waiting READs if it can. At a write-back, the kernel zeroes the end of the page
@@ -184,6 +188,7 @@ impl CachedFile {
             unpublished_write_backs: 0..0,
             change_thread_id: None,
             change_reply_count: 0,
+            short_read_ends: Vec::new(),
             append: AppendState::default(),
             sized_contents: None,
         };
@@ -289,23 +294,24 @@ impl CachedFile {
                 result = Box::pin(self.prepare_reads()) => result?,
             }
         }
-        self.state.lock().pages.record_contents(file.get_content_state());
-        let data = file.read_at(offset, length).await?;
-        if data.len() < length {
-            // The kernel lowers its size to the end of a short READ.
-            let (end, size) = (offset + data.len() as u64, &mut self.state.lock().size);
-            if size.get_expected().is_none_or(|expected| expected > end) {
-                size.record_reply(end);
+        let mut size_timeout = MIN_ADMISSION_DELAY;
+        loop {
+            self.state.lock().pages.record_contents(file.get_content_state());
+            let data = file.read_at(offset, length).await?;
+            let end = offset + data.len() as u64;
+            if data.len() == length || Box::pin(self.prepare_short_read(end, size_timeout)).await? {
+                return Ok(data);
             }
+            size_timeout = MAX_ADMISSION_DELAY.min(size_timeout * 2);
         }
-        Ok(data)
     }
 
-    /// Follows a write to `file` that did not use [`Self::try_write`].
-    pub(crate) fn record_written_contents(&self, file: &File) {
+    /// Follows a write to `file` that did not use [`Self::try_write`]. Without `is_complete`, the next
+    /// request may continue an append, at an offset from an earlier size.
+    pub(crate) fn record_written_contents(&self, file: &File, is_complete: bool) {
         let (contents, size) = (file.get_content_state(), file.get_size());
         let mut state = self.state.lock();
-        let has_size = state.size.get_expected() == Some(size) && !state.has_barrier;
+        let has_size = is_complete && state.size.get_expected() == Some(size) && !state.has_barrier;
         state.sized_contents = (has_size && contents != ContentState::Volatile).then_some(contents);
     }
 
@@ -391,6 +397,6 @@ impl CachedFile {
     pub(crate) fn record_new_size(&self, size: u64, thread_id: u32) {
         let mut state = self.state.lock();
         state.size.record_change(Some(size), thread_id);
-        state.record_change_reply(thread_id);
+        self.record_change_reply(&mut state, thread_id);
     }
 }

@@ -8,9 +8,11 @@ const MAX_LOGGED_SIZE_COUNT: usize = 64;
 pub(super) struct KernelSize {
     /// The size once the kernel has applied the replies to all writes and truncations.
     expected: Option<u64>,
+    /// No size that the kernel has or may still apply is larger.
+    upper_bound: Option<u64>,
     /// The caller of the latest such reply that changed the size, unless it has been applied.
     pending_thread_id: Option<u32>,
-    /// Counts the replies that may have changed the size, other than to the mount's own `statx`.
+    /// Counts the replies that may have changed the size, and those to the mount's own `statx` once confirmed.
     change_count: u64,
     /// From the latest reply to that `statx`.
     own_reply_size: Option<u64>,
@@ -21,7 +23,7 @@ pub(super) struct KernelSize {
 
 impl KernelSize {
     pub(super) fn new(expected: Option<u64>) -> Self {
-        Self { expected, ..Self::default() }
+        Self { expected, upper_bound: expected, ..Self::default() }
     }
 
     pub(super) fn get_expected(&self) -> Option<u64> {
@@ -31,6 +33,10 @@ impl KernelSize {
     /// Returns the size that the kernel has now.
     pub(super) fn get_applied(&self) -> Option<u64> {
         self.expected.filter(|_| self.pending_thread_id.is_none())
+    }
+
+    pub(super) fn get_upper_bound(&self) -> Option<u64> {
+        self.upper_bound
     }
 
     pub(super) fn get_change_count(&self) -> u64 {
@@ -53,7 +59,12 @@ impl KernelSize {
             || self.logged_sizes.iter().take(size_count).any(|it| *it == size)
     }
 
+    fn raise_upper_bound(&mut self, size: u64) {
+        self.upper_bound = self.upper_bound.map(|bound| bound.max(size));
+    }
+
     fn log_size(&mut self, size: u64) {
+        self.raise_upper_bound(size);
         if self.logged_sizes.front() != Some(&size) {
             self.logged_sizes.truncate(MAX_LOGGED_SIZE_COUNT - 1);
             self.logged_sizes.push_front(size);
@@ -83,6 +94,7 @@ impl KernelSize {
 
     /// Notes a write for which the kernel chose a range up to `end`.
     pub(super) fn record_write(&mut self, end: u64, thread_id: u32) {
+        self.raise_upper_bound(end);
         if self.expected.is_none_or(|expected| end > expected) {
             self.record_change(self.expected.map(|_| end), thread_id);
         }
@@ -97,10 +109,13 @@ impl KernelSize {
     }
 
     /// Notes that the kernel had the file's `size` at some time since `change_count` was read.
-    pub(super) fn confirm_size(&mut self, size: u64, change_count: u64) {
-        if self.change_count == change_count {
-            self.expected = Some(size);
-            self.pending_thread_id = None;
+    /// Returns false if a reply may have changed it since.
+    pub(super) fn confirm_size(&mut self, size: u64, change_count: u64) -> bool {
+        if self.change_count != change_count {
+            return self.get_applied() == Some(size);
         }
+        self.change_count += u64::from(self.expected != Some(size));
+        (self.expected, self.upper_bound, self.pending_thread_id) = (Some(size), Some(size), None);
+        true
     }
 }

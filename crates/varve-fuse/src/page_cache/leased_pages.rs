@@ -19,7 +19,9 @@ use super::size_refresh::RefreshOutcome;
 
 const MIN_TURN_DURATION: Duration = Duration::from_millis(2);
 const MAX_TURN_DOUBLING_COUNT: u32 = 9;
-const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A poll makes the kernel discard the reply to the running `statx`, so the interval doubles.
+const MIN_SIZE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Ends the deadlock of a `statx` that needs the root's lock with a write that its holder waits for.
 const SIZE_REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this many discarded replies without a notification, a truncation is taken to be the cause.
@@ -192,13 +194,24 @@ impl CachedFile {
 
     /// Repeats a `statx`, which it keeps in `request`, until the kernel has the size of `lease`.
     async fn poll_kernel_size<'a>(
-        &'a self,
+        self: &'a Arc<Self>,
         lease: &PageLease,
         request: &mut Fuse<BoxFuture<'a, Result<Option<u64>, Errno>>>,
     ) -> Result<RefreshOutcome, Errno> {
         let directory = &self.context.inode_directory;
         let (mut notification_count, mut discarded_count) = (0, 0);
+        let mut poll_interval = MIN_SIZE_POLL_INTERVAL;
         loop {
+            let reply_count = self.state.lock().change_reply_count;
+            self.wait_for_change_reply().await;
+            // Before a reply or a write raises its size, a kernel may wait for the READ of its last page.
+            let has_size = self.state.lock().size.get_applied() == Some(lease.get_size());
+            let is_usable =
+                self.state.lock().lease_state.as_ref().is_some_and(|it| !it.has_unusable_lease());
+            if !has_size && is_usable && self.try_raise_size(lease.get_size()).await? {
+                self.state.lock().try_admit_reads();
+                return Ok(RefreshOutcome::Applied);
+            }
             let change_count = {
                 let state = self.state.lock();
                 if state.lease_state.as_ref().is_none_or(LeaseState::has_unusable_lease) {
@@ -213,12 +226,17 @@ impl CachedFile {
             // The `statx` may wait for a READ, which in turn waits for this loop.
             let kernel_size = tokio::select! {
                 result = &mut *request => result?,
-                () = sleep(SIZE_POLL_INTERVAL) => directory.read_size(self.number, false).await?,
+                () = sleep(poll_interval) => {
+                    poll_interval = MAX_SIZE_POLL_INTERVAL.min(poll_interval * 2);
+                    directory.read_size(self.number, false).await?
+                }
             };
             let state = &mut *self.state.lock();
-            if state.size.get_change_count() != change_count {
+            if state.size.get_change_count() != change_count
+                || state.change_reply_count != reply_count
+            {
                 discarded_count = 0;
-            } else if kernel_size.is_none_or(|kernel_size| kernel_size == size) {
+            } else if kernel_size.map_or(state.size.get_expected() >= Some(size), |it| it == size) {
                 state.size.confirm_size(size, change_count);
                 state.try_admit_reads();
                 return Ok(

@@ -9,6 +9,21 @@ use varve_proto::Errno;
 
 use crate::own_thread::run_with_descriptor;
 
+const FUSE_NOTIFY_STORE: i32 = 4;
+
+/// `fuse_out_header` and `fuse_notify_store_out`.
+#[repr(C)]
+#[derive(Default)]
+struct StoreNotification {
+    message_bytes: u32,
+    code: i32,
+    request_id: u64,
+    number: u64,
+    offset: u64,
+    data_bytes: u32,
+    padding: u32,
+}
+
 /// The notifier and its descriptor, which are set before the first request.
 #[derive(Default)]
 pub(crate) struct KernelNotifier(OnceLock<(Notifier, RawFd)>);
@@ -27,6 +42,34 @@ impl KernelNotifier {
     pub(super) fn discard_pending_attributes(&self, number: INodeNo) {
         // This fails only if the kernel does not have the inode.
         _ = self.get_mount().0.inval_inode(number, -1, 0);
+    }
+
+    /// Raises the kernel's size of `number` to at least `size`, and then waits for a running READ of the
+    /// last page. Unlike a reply, this is never discarded, and zeroes and drops no page.
+    ///
+    /// It announces a store of the last byte, whose address is null. The kernel raises its size first.
+    pub(super) async fn raise_size(&self, number: INodeNo, size: u64) {
+        let (device, Some(offset)) = (self.get_mount().1, size.checked_sub(1)) else { return };
+        let send_notification = move |_| {
+            let mut header = StoreNotification {
+                message_bytes: size_of::<StoreNotification>() as u32 + 1,
+                code: FUSE_NOTIFY_STORE,
+                number: number.0,
+                offset,
+                data_bytes: 1,
+                ..Default::default()
+            };
+            let parts = [
+                libc::iovec { iov_base: (&raw mut header).cast(), iov_len: size_of_val(&header) },
+                libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+            ];
+            // SAFETY: the kernel only reads `parts`, and gives `EFAULT` for the second.
+            unsafe { libc::writev(device, parts.as_ptr(), 2) }
+        };
+        _ = tokio::task::spawn_blocking(move || {
+            run_with_descriptor(Some(device), send_notification)
+        })
+        .await;
     }
 
     /// Makes the kernel write back and drop the pages in `ranges`. It waits for running READs of them.

@@ -25,11 +25,23 @@ pub(super) struct PageTable {
     last_read_id: u64,
     /// That of the file before each READ of `cached`, or `Volatile` if they differ.
     contents: Option<ContentState>,
+    /// The lowest offset from which the kernel has filled a page with zeros.
+    padding_start: Option<u64>,
+    /// The kernel may still have the result of `take_pages`.
+    is_invalidating: bool,
 }
 
 impl PageTable {
     pub(super) fn is_empty(&self) -> bool {
-        self.cached.is_empty()
+        self.cached.is_empty() && !self.is_invalidating
+    }
+
+    pub(super) fn record_padding(&mut self, start: u64) {
+        self.padding_start = Some(self.padding_start.map_or(start, |it| it.min(start)));
+    }
+
+    pub(super) fn has_padding_below(&self, size: u64) -> bool {
+        self.padding_start.is_some_and(|start| start < size)
     }
 
     pub(super) fn has_had_read(&self) -> bool {
@@ -76,21 +88,24 @@ impl PageTable {
         !self.is_empty() && !is_current
     }
 
-    /// Forgets the pages in `range`, and returns those that the caller has to invalidate. The pages
-    /// of a waiting READ have no contents, and their invalidation would wait for that READ.
+    /// Forgets the pages in `range`, and returns those that the caller has to invalidate before it
+    /// calls this again. The pages of a waiting READ have no contents, and their invalidation would
+    /// wait for that READ.
     pub(super) fn take_pages(&mut self, range: Range<u64>) -> Vec<Range<u64>> {
         for (range, _) in self.waiting_reads.values() {
             self.cached.take_range(range.clone());
         }
         let ranges = self.cached.take_range(align_to_pages(range));
-        if ranges.is_empty() && self.is_empty() {
-            self.contents = None;
+        self.is_invalidating = !ranges.is_empty();
+        if self.is_empty() {
+            (self.contents, self.padding_start) = (None, None);
         }
         ranges
     }
 
     /// Undoes [`Self::take_pages`].
     pub(super) fn restore_pages(&mut self, ranges: Vec<Range<u64>>) {
+        self.is_invalidating = false;
         ranges.into_iter().for_each(|range| self.cached.insert_range(range));
     }
 }

@@ -29,7 +29,9 @@ impl CachedFile {
                 _ = truncation.wait_for(|is_publishing| *is_publishing) => {}
                 result = self.refresh_pages() => return result,
             }
-            Ok(self.drop_unleased_pages().await?)
+            // A short READ waits for that reply too.
+            let invalidation = timeout(BLOCKED_RECALL_DURATION, self.drop_unleased_pages());
+            Ok(invalidation.await.unwrap_or(Ok(()))?)
         };
         let result = timeout(REFRESH_TIMEOUT, refresh).await;
         if !matches!(result, Ok(Ok(()))) {

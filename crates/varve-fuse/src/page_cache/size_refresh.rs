@@ -14,7 +14,6 @@ use super::OPTIONAL_REFRESH_TIMEOUT;
 use super::cached_file::{CachedFile, FileState};
 use super::leased_pages::LeaseState;
 use crate::attributes::{ReplyAttributes, read_attributes};
-use crate::call_stack::wait_for_return;
 use crate::convert::convert_attributes;
 use crate::errno::report_stale_inode;
 
@@ -87,7 +86,7 @@ impl CachedFile {
 
     /// Precedes a reply with `size`, which could show the zeros that pad a cached last page.
     async fn drop_padded_pages(self: &Arc<Self>, size: u64) -> Result<(), Errno> {
-        if self.state.lock().size.get_expected() == Some(size) {
+        if !self.state.lock().pages.has_padding_below(size) {
             return Ok(());
         }
         self.drop_unleased_pages().await
@@ -108,6 +107,7 @@ impl CachedFile {
             && state.size.get_applied() != Some(attributes.size);
         if is_discarded
             || is_unguarded
+            || state.would_show_padding(attributes.size)
             || state.lease_state.as_ref().is_some_and(LeaseState::has_unusable_lease)
         {
             self.discard_pending_attributes(state);
@@ -115,22 +115,6 @@ impl CachedFile {
             state.size.record_own_reply(attributes.size);
         }
         Ok(convert_attributes(&attributes))
-    }
-
-    /// Waits until the kernel has applied the latest reply whose size replaces even a later one.
-    async fn wait_for_change_reply(&self) {
-        let Some(thread_id) = self.state.lock().change_thread_id else { return };
-        let next_request = async {
-            while self.state.lock().change_thread_id == Some(thread_id) {
-                tokio::time::sleep(TRUNCATION_POLL_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            () = next_request => {}
-            () = wait_for_return(thread_id, &["fuse_do_setattr", "fuse_link", "fuse_create_open"]) => {
-                self.state.lock().change_thread_id.take_if(|it| *it == thread_id);
-            }
-        }
     }
 
     /// Makes the kernel request the attributes until its size meets `target`, or is a later one.
@@ -149,7 +133,16 @@ impl CachedFile {
                 let state = self.state.lock();
                 (state.is_mapped(), state.size.get_change_count())
             };
-            if is_mapped {
+            let (SizeTarget::Exactly(size) | SizeTarget::AtLeast(size)) = target;
+            // This takes no lease from the node that has extended the file.
+            if is_mapped
+                && attempt == 0
+                && size > 0
+                && self.find_lease().is_none()
+                && self.try_raise_size(size).await?
+            {
+                return Ok(true);
+            } else if is_mapped {
                 match self.refresh_leased_size().await? {
                     RefreshOutcome::Overtaken => continue,
                     outcome => return Ok(outcome == RefreshOutcome::Applied),
@@ -279,22 +272,23 @@ impl CachedFile {
         let _gate = OptionFuture::from(is_change.then(|| self.write_gate.read())).await;
         let mut state = self.state.lock();
         if is_change {
-            state.record_change_reply(request.thread_id);
+            self.record_change_reply(&mut state, request.thread_id);
             // `reply` may precede another node's write that the kernel has been given since.
-            attributes.size = state.size.get_expected().unwrap_or(attributes.size);
-        }
-        let is_detached = result == Some(Some(false));
-        let is_unsafe = match state.is_mapped() {
-            // The kernel would zero the last page beyond this size, at any later time.
-            true => state.size.get_applied() != Some(attributes.size) && !is_detached,
-            false => result.is_none() && !state.pages.is_empty(),
-        };
-        if is_unsafe && !is_change {
-            self.discard_pending_attributes(&mut state);
-        } else if is_change || result != Some(Some(true)) {
-            let size = state.size.get_expected().filter(|_| is_unsafe).unwrap_or(attributes.size);
+            let leased_size = state.lease_state.as_ref().and_then(LeaseState::get_leased_size);
+            let leased_size = leased_size.filter(|_| !state.pages.is_empty());
+            let size = state.size.get_expected().or(leased_size).unwrap_or(attributes.size);
             state.size.record_reply(size);
             return FileAttr { size, ..attributes };
+        }
+        let is_unsafe = match state.is_mapped() {
+            // The kernel would zero the last page beyond this size, at any later time.
+            true => state.size.get_applied() != Some(attributes.size),
+            false => state.would_show_padding(attributes.size),
+        };
+        if is_unsafe {
+            self.discard_pending_attributes(&mut state);
+        } else if result != Some(Some(true)) {
+            state.size.record_reply(attributes.size);
         }
         attributes
     }

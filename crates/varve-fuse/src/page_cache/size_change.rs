@@ -1,0 +1,151 @@
+//! Changes of the kernel's size that must not overtake a reply or a READ.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use varve_proto::Errno;
+
+use super::cached_file::{CachedFile, DropGuard, FileState};
+use crate::call_stack::{ReplyProgress, read_reply_progress};
+
+const MAX_CHANGE_THREAD_COUNT: usize = 1 << 16;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A detached mount cannot read the kernel's size. A raise that lasts this long waits for a page.
+const BLOCKED_RAISE_DURATION: Duration = Duration::from_millis(200);
+/// A thread that stays in a change for this long is taken to wait in its next one.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A thread that is on a CPU at this many polls in a row has applied its reply.
+const MAX_RUNNING_POLL_COUNT: usize = 3;
+
+impl CachedFile {
+    pub(super) fn record_change_reply(&self, state: &mut FileState, thread_id: u32) {
+        state.change_thread_id = Some(thread_id);
+        state.change_reply_count += 1;
+        let mut changed_files = self.context.changed_files.lock();
+        if changed_files.len() >= MAX_CHANGE_THREAD_COUNT {
+            changed_files.clear();
+        }
+        changed_files.insert(thread_id, self.number);
+    }
+
+    /// Waits until the kernel has applied the latest reply whose size replaces even a later one.
+    /// Returns false if its caller still has to drop pages for that size, and waits for one.
+    pub(super) async fn wait_for_change_reply(&self) -> bool {
+        let (deadline, mut running_count) = (Instant::now() + REPLY_TIMEOUT, 0);
+        let reply_count = self.state.lock().change_reply_count;
+        loop {
+            let Some(thread_id) = self.state.lock().change_thread_id else { return true };
+            match read_reply_progress(thread_id) {
+                Some(ReplyProgress::DroppingPages) => return false,
+                Some(ReplyProgress::Pending) if Instant::now() < deadline => running_count = 0,
+                None if running_count < MAX_RUNNING_POLL_COUNT => running_count += 1,
+                _ => break,
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        let mut state = self.state.lock();
+        if state.change_reply_count == reply_count {
+            state.change_thread_id = None;
+        }
+        true
+    }
+
+    /// Raises the kernel's size to at least `size`. Returns that size, or `None` if the mount cannot
+    /// reach itself.
+    async fn raise_size(self: &Arc<Self>, size: u64) -> Result<Option<u64>, Errno> {
+        let (file, start_time) = (self.clone(), Instant::now());
+        let reply_count = self.state.lock().change_reply_count;
+        let mut raise = pin!(tokio::spawn(async move {
+            file.context.notifier.raise_size(file.number, size).await;
+            // It may have overtaken a reply with a lower size.
+            let mut state = file.state.lock();
+            if state.change_reply_count != reply_count
+                && state.size.get_expected().is_none_or(|expected| expected < size)
+            {
+                state.size.record_reply(size);
+            }
+        }));
+        loop {
+            let is_finished = timeout(POLL_INTERVAL, &mut raise).await.is_ok();
+            let kernel_size = self.context.inode_directory.read_size(self.number, false).await?;
+            let is_blocked = start_time.elapsed() >= BLOCKED_RAISE_DURATION;
+            if is_finished || kernel_size >= Some(size) || (is_blocked && kernel_size.is_none()) {
+                return Ok(kernel_size);
+            } else if start_time.elapsed() >= REPLY_TIMEOUT {
+                return Err(Errno::EIO);
+            }
+        }
+    }
+
+    /// Gives the kernel the file's `size` without a `statx`, unless it has a larger one or a truncation
+    /// is running. Returns whether it has `size`. The file must have no unleased page.
+    pub(super) async fn try_raise_size(self: &Arc<Self>, size: u64) -> Result<bool, Errno> {
+        let change_count = {
+            let mut state = self.state.lock();
+            if state.is_truncating
+                || state.change_thread_id.is_some()
+                || state.size.get_expected() > Some(size)
+            {
+                return Ok(false);
+            }
+            state.size.record_own_reply(size);
+            state.size.get_change_count()
+        };
+        let has_size = self.raise_size(size).await?.is_none_or(|it| it == size);
+        Ok(has_size && self.state.lock().size.confirm_size(size, change_count))
+    }
+
+    /// Precedes the reply to a truncation. After it has applied a larger `size`, the kernel zeroes its
+    /// pages from its old size on, although they may have other nodes' bytes or new stores by then.
+    pub(crate) async fn prepare_truncation_reply(self: &Arc<Self>, size: u64) -> Result<(), Errno> {
+        {
+            let mut state = self.state.lock();
+            if state.lease_state.is_none() || size == 0 || state.size.get_applied() >= Some(size) {
+                return Ok(());
+            }
+            state.size.record_reply(size);
+        }
+        self.raise_size(size).await.map(drop)
+    }
+
+    /// Precedes the reply to a READ that meets the end of the file at `end`. The kernel pads its pages
+    /// with zeros, which it shows up to its own size. Returns false if the READ must be repeated.
+    pub(super) async fn prepare_short_read(
+        self: &Arc<Self>,
+        end: u64,
+        size_timeout: Duration,
+    ) -> Result<bool, Errno> {
+        {
+            let mut state = self.state.lock();
+            if state.size.get_upper_bound().is_some_and(|size| size <= end) {
+                state.pages.record_padding(end);
+                return Ok(true);
+            }
+        }
+        let directory = &self.context.inode_directory;
+        // With a lower size, the `statx` waits for this READ.
+        _ = timeout(size_timeout, directory.read_size(self.number, true)).await;
+        let reply_count = self.state.lock().change_reply_count;
+        self.wait_for_change_reply().await;
+        // From here on, replies with a larger size are discarded. `read_size` discards the earlier ones.
+        self.state.lock().short_read_ends.push(end);
+        let _removal = DropGuard(|| {
+            let ends = &mut self.state.lock().short_read_ends;
+            ends.swap_remove(ends.iter().position(|it| *it == end).expect("`end` was added"));
+        });
+        let kernel_size = directory.read_size(self.number, false).await?;
+        let mut state = self.state.lock();
+        // Only a truncation shrinks a leased file, and no `statx` here changes its size.
+        let is_leased = state.is_mapped() && !state.is_truncating;
+        if (kernel_size > Some(end) && !is_leased) || state.change_reply_count != reply_count {
+            return Ok(false);
+        } else if kernel_size.is_none_or(|size| size > end) {
+            // The kernel may lower its size to `end`.
+            state.size.record_reply(end);
+        }
+        state.pages.record_padding(end);
+        Ok(true)
+    }
+}
