@@ -1,6 +1,7 @@
 //! Open files and their data.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +33,8 @@ pub(crate) struct OpenFile {
     pub(crate) is_read_only: bool,
     pub(crate) reference: FileReference,
     _subscription: FileSubscription,
+    /// The failed write-backs that precede the open or the latest sync.
+    reported_failure_count: AtomicU64,
     /// The opener's writes leave the setuid and setgid bits in place.
     keeps_privilege_bits: bool,
     pub(crate) release_delay: ReleaseDelay,
@@ -144,6 +147,7 @@ impl OpenFiles {
         let handle = self.handles.insert_handle(OpenFile {
             file,
             is_read_only: flags.acc_mode() == OpenAccMode::O_RDONLY,
+            reported_failure_count: reference.file.get_failure_count().into(),
             reference,
             _subscription: subscription,
             keeps_privilege_bits: client.get_effective_credentials().keeps_privilege_bits(),
@@ -309,9 +313,11 @@ impl OpenFiles {
         mode: WriteMode,
     ) -> Result<bool, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        // At a settled size, an append and a write at the kernel's offset have the same effect.
-        let is_unambiguous = |size| {
-            !mode.is_append || (offset == size && (data.len() as u64) < MAX_REQUEST_PAGE_COUNT)
+        // The kernel sends an append with its size. If that is right and no request follows, the call's
+        // own flags do not matter.
+        let is_unambiguous = |size| match offset == size {
+            true => (data.len() as u64) < MAX_REQUEST_PAGE_COUNT,
+            false => !mode.is_append,
         };
         let settled_size = open_file.reference.file.find_settled_size(&open_file.file);
         if mode.is_writeback || !settled_size.is_some_and(is_unambiguous) {
@@ -370,6 +376,9 @@ impl OpenFiles {
             if is_last_request {
                 cached_file.release_append_lease();
             }
+            if mode.is_append {
+                cached_file.correct_size_after_append(file).await;
+            }
             cached_file.publish_change().await
         };
         cached_file.guard_against_rollback(mode.thread_id, write).await
@@ -381,6 +390,10 @@ impl OpenFiles {
         }
         let open_file = self.handles.get_handle(handle)?;
         let _change = open_file.reference.file.begin_change();
+        // The kernel sends no FSYNC until it has reported failed write-backs on this descriptor.
+        open_file
+            .reported_failure_count
+            .store(open_file.reference.file.get_failure_count(), Relaxed);
         open_file.file.sync().await?;
         open_file.reference.file.publish_write_backs().await
     }
@@ -393,7 +406,10 @@ impl OpenFiles {
         open_file.release_delay.wait_for_page_reads().await;
         let write_back_result = match open_file.is_read_only {
             true => Ok(()),
-            false => open_file.reference.file.check_write_back(),
+            false => open_file
+                .reference
+                .file
+                .check_write_backs(open_file.reported_failure_count.load(Relaxed)),
         };
         sync_result.and(unlock.await).and(write_back_result.map_err(Into::into))?;
         match open_file.is_read_only {

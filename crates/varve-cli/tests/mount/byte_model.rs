@@ -1,7 +1,7 @@
 //! Random concurrent calls on one file from three mounts, checked against the byte-level model.
 
 use std::fs::File;
-use std::io::{Read as _, Seek, SeekFrom, Write};
+use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -20,6 +20,11 @@ const FILE_COUNT: u64 = 12;
 const MAPPED_FILE_COUNT: u64 = 3;
 const THREADS_PER_MOUNT: usize = 2;
 const CALLS_PER_THREAD: usize = 150;
+/// After this many calls of each thread, all only read. Reads that overlap many writes allow almost
+/// any result, and how many do depends on the machine.
+const CALLS_PER_ROUND: usize = 15;
+const QUIET_CALL_COUNT: usize = 4;
+const TAIL_READ_BYTES: usize = 60_000;
 const MAX_CALL_BYTES: usize = 6000;
 /// Calls start within this many bytes, so that they share pages.
 const WINDOW_BYTES: u64 = 16_000;
@@ -45,6 +50,9 @@ enum CallKind {
     AsynchronousWrite,
     /// An asynchronous write beyond the largest size, which the kernel undoes with a truncation.
     FailedWrite,
+    /// These two read across the end of the file, for which the kernel uses its own size.
+    AsynchronousTailRead,
+    TailSendfile,
     /// Lets other threads use the file alone, so that they cache and buffer.
     Sleep,
 }
@@ -118,6 +126,15 @@ impl<'a> Caller<'a> {
                 data.truncate(byte_count);
                 FileOperation::Read { offset, length, data }
             }
+            AsynchronousTailRead | TailSendfile => {
+                data.resize(TAIL_READ_BYTES, 0);
+                let byte_count = match kind {
+                    TailSendfile => self.send_bytes(&mut data, offset)?,
+                    _ => self.aio_context.transfer_bytes(&self.reader, false, &mut data, offset)?,
+                };
+                data.truncate(byte_count);
+                FileOperation::Read { offset, length: TAIL_READ_BYTES as u64, data }
+            }
             Overwrite => {
                 self.writer.write_all_at(&data, offset)?;
                 FileOperation::Write { offset, data }
@@ -181,6 +198,14 @@ impl<'a> Caller<'a> {
         }))
     }
 
+    /// Reads with `sendfile`.
+    fn send_bytes(&self, buffer: &mut [u8], mut offset: u64) -> std::io::Result<usize> {
+        let copy = tempfile::tempfile()?;
+        let byte_count =
+            rustix::fs::sendfile(&copy, &self.reader, Some(&mut offset), buffer.len())?;
+        copy.read_exact_at(&mut buffer[..byte_count], 0).map(|()| byte_count)
+    }
+
     fn access_mapped_range(
         &self,
         kind: CallKind,
@@ -192,14 +217,7 @@ impl<'a> Caller<'a> {
             Store => mapping.store_bytes(offset as usize, &data),
             Load => mapping.load_bytes(offset as usize, &mut data),
             Msync => return mapping.sync_pages().map(|()| FileOperation::Sync),
-            Sendfile => {
-                let mut copy = tempfile::tempfile()?;
-                let byte_count =
-                    rustix::fs::sendfile(&copy, &self.reader, Some(&mut { offset }), length)?;
-                assert_eq!(byte_count, length);
-                copy.rewind()?;
-                copy.read_exact(&mut data)?;
-            }
+            Sendfile => assert_eq!(self.send_bytes(&mut data, offset)?, length),
             _ => {
                 let is_write = kind == AsynchronousWrite;
                 let file = if is_write { &self.writer } else { &self.reader };
@@ -286,24 +304,28 @@ fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileC
         0
     };
     File::create(&paths[0]).unwrap().set_len(size).unwrap();
-    let mut calls: Vec<_> = std::thread::scope(|scope| {
-        let mut threads = Vec::new();
-        for node in (0..paths.len()).cycle().take(paths.len() * THREADS_PER_MOUNT) {
-            let mut caller =
-                Caller::new(node, paths[node].clone(), clock, random.u64(..), window_start);
-            threads.push(move || {
-                for _ in 0..CALLS_PER_THREAD {
-                    let kind = *caller.random.choice(kinds).unwrap();
-                    caller.record_call(kind);
-                }
-                caller
-            });
-        }
-        let threads: Vec<_> = threads.into_iter().map(|thread| scope.spawn(thread)).collect();
-        // A close would release locks without a record, so all callers outlive all calls.
-        let callers: Vec<_> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
-        callers.into_iter().flat_map(|caller| caller.calls).collect()
-    });
+    // A close would release locks without a record, so all callers outlive all calls.
+    let nodes = (0..paths.len()).cycle().take(paths.len() * THREADS_PER_MOUNT);
+    let mut callers: Vec<_> = nodes
+        .map(|node| Caller::new(node, paths[node].clone(), clock, random.u64(..), window_start))
+        .collect();
+    let mut run_calls = |kinds: &[CallKind], call_count| {
+        std::thread::scope(|scope| {
+            for caller in &mut callers {
+                scope.spawn(move || {
+                    for _ in 0..call_count {
+                        let kind = *caller.random.choice(kinds).unwrap();
+                        caller.record_call(kind);
+                    }
+                });
+            }
+        })
+    };
+    for _ in 0..CALLS_PER_THREAD / CALLS_PER_ROUND {
+        run_calls(kinds, CALLS_PER_ROUND);
+        run_calls(&[Read, Stat, AsynchronousTailRead, TailSendfile], QUIET_CALL_COUNT);
+    }
+    let mut calls: Vec<_> = callers.into_iter().flat_map(|caller| caller.calls).collect();
     let contents = std::fs::read(&paths[0]).unwrap();
     locate_appends(&mut calls, &contents, size as usize);
     let data = contents.get(window_start as usize..).unwrap_or_default().to_vec();
@@ -327,13 +349,12 @@ fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileC
 }
 
 fn check_random_calls(kinds: &[CallKind]) {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_with_options(&[]) else { return };
     let third = mounts.cluster.get_scratch_path("third");
     std::fs::create_dir(&third).unwrap();
-    mounts.cluster.run_successfully(["mount", "--timeout", "120", third.to_str().unwrap()]);
+    mounts.cluster.run_successfully(["mount", third.to_str().unwrap()]);
     let file_count = if kinds.contains(&Store) { MAPPED_FILE_COUNT } else { FILE_COUNT };
-    let mut conclusive_count = 0;
-    for seed in 0..2 * FILE_COUNT {
+    for seed in 0..file_count {
         let paths = [&mounts.first, &mounts.second, &third].map(|root| root.join(seed.to_string()));
         let calls = record_history(&paths, seed, kinds);
         let report = check_file_history(&calls).unwrap_or_else(|violation| {
@@ -343,14 +364,8 @@ fn check_random_calls(kinds: &[CallKind]) {
             }
             panic!("seed {seed}: {violation}")
         });
-        // A history whose calls overlap too much allows almost any result, so another replaces it.
-        conclusive_count +=
-            u64::from(report.exact_observation_count > report.observation_count / 10);
-        if conclusive_count == file_count {
-            break;
-        }
+        assert!(report.exact_observation_count > report.observation_count / 10, "{report:?}");
     }
-    assert_eq!(conclusive_count, file_count, "too few histories have 10% exact observations");
     mounts.check_consistency();
 }
 

@@ -385,3 +385,75 @@ print(read_file("file"), oct(os.stat("file").st_mode))
     );
     assert_eq!(output, "b'old' 0o104777\nb'new' 0o100777\n");
 }
+
+/// Before it raises its size, Linux 7.3 waits for the READ of the page that has the old one.
+#[test]
+fn faults_and_copies_in_the_last_page_do_not_stop_a_local_appender() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+write_file("log", b"x")
+appender, reader = os.open("log", os.O_RDWR | os.O_APPEND), os.open("log", os.O_RDWR)
+def load_last_byte():
+    with mmap.mmap(reader, 0) as mapping:
+        assert mapping[-1] == ord("x")
+def append_records():
+    for _ in iterate_for(3):
+        os.write(appender, b"x" * 100)
+        time.sleep(0.001)
+null = os.open(os.devnull, os.O_WRONLY)
+with repeat_calls(load_last_byte, lambda: os.sendfile(null, reader, 0, 1 << 20)):
+    assert Call(append_records).wait_for_result() == "ok"
+"#,
+    );
+}
+
+#[test]
+fn stores_survive_extending_truncations_on_two_mounts_beside_chmod() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+import multiprocessing
+SLOT_BYTES = 200
+LIBC.mmap.restype = ctypes.c_void_p
+slot_count = multiprocessing.Value("i", 0)
+def fill_slots(root):
+    descriptor = os.open(f"{root}/file", os.O_RDWR)
+    address = LIBC.mmap(None, 1 << 28, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+    for _ in iterate_for(6):
+        with slot_count:
+            slot_count.value = index = slot_count.value + 1
+            os.ftruncate(descriptor, index * SLOT_BYTES)
+        time.sleep(index % 5 / 1000)
+        ctypes.memset(address + (index - 1) * SLOT_BYTES, ord("x"), SLOT_BYTES)
+    os.fsync(descriptor)
+write_file("file", b"")
+with repeat_calls(lambda: (os.nice(19), os.chmod("file", 0o644), time.sleep(0.01))):
+    for call in [start_process(fill_slots, root) for root in (FIRST, SECOND) * 3]:
+        join_process(call)
+assert read_file("file") == b"x" * SLOT_BYTES * slot_count.value
+"#,
+    );
+}
+
+#[test]
+fn detached_mount_keeps_another_mounts_append_to_a_mapped_page() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+MNT_DETACH = 2
+assert LIBC.umount2(FIRST.encode(), MNT_DETACH) == 0
+descriptor = os.open("log", os.O_RDWR | os.O_CREAT)
+os.write(descriptor, b"0")
+mapping = mmap.mmap(descriptor, 1)
+mapping[:] = b"1"
+write_durably(f"{SECOND}/log", b" remote", 1)
+for value in b"23":
+    mapping[0] = value
+    mapping.flush()
+    os.fstat(descriptor)
+print(read_file(f"{SECOND}/log"))
+"#,
+    );
+    assert_eq!(output, "b'3 remote'\n");
+}

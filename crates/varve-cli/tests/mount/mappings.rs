@@ -218,3 +218,42 @@ for value in range(20):
 "#,
     );
 }
+
+#[test]
+fn copies_of_a_file_that_another_mount_rewrites_have_no_zeros() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+def copy_file():
+    with open("file", "rb") as source, open(os.memfd_create("copy"), "rb") as copy:
+        os.sendfile(copy.fileno(), source.fileno(), 0, 1 << 20)
+        assert 0 not in os.pread(copy.fileno(), 1 << 20, 0)
+write_file("file", b"")
+with repeat_calls(*[copy_file] * 3):
+    for index in iterate_for(5):
+        write_file(f"{SECOND}/file", b"x" * (1 + index * 777 % 9000))
+"#,
+    );
+}
+
+#[test]
+fn concurrent_lockers_get_the_pages_that_were_written_while_their_mount_was_silent() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+from concurrent.futures import ThreadPoolExecutor
+BYTE_COUNT = 16 << 20
+write_file("file", bytes(BYTE_COUNT))
+descriptors, process_id = [os.open("file", os.O_RDONLY) for _ in range(4)], find_mount_process(FIRST)
+mapping = mmap.mmap(descriptors[0], 0, flags=mmap.MAP_PRIVATE, prot=mmap.PROT_READ)
+def load_under_lock(descriptor):
+    fcntl.flock(descriptor, fcntl.LOCK_SH)
+    return mapping[-1]
+for value in (1, 2, 3):
+    mapping[::PAGE_BYTES]
+    with pause_processes([process_id]):
+        write_durably(f"{SECOND}/file", bytes([value]), BYTE_COUNT - 1)
+    assert list(ThreadPoolExecutor().map(load_under_lock, descriptors)) == [value] * 4
+"#,
+    );
+}

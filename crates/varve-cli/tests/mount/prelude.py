@@ -20,9 +20,12 @@ def is_stopped(process_id):
     return True
 
 
-@contextlib.contextmanager
 def pause_servers(*names):
-    process_ids = [int(open(f"{os.environ['CLUSTER']}/{name}.pid").read()) for name in names]
+    return pause_processes([int(open(f"{os.environ['CLUSTER']}/{name}.pid").read()) for name in names])
+
+
+@contextlib.contextmanager
+def pause_processes(process_ids):
     try:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGSTOP)

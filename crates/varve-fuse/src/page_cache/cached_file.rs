@@ -49,8 +49,8 @@ pub(super) struct FileState {
     /// Counts the calls of `discard_pending_attributes`.
     pub(super) notification_count: u64,
     pub(super) failed_write: Option<FailedWrite>,
-    /// From the mount's own sync, which has taken it from the next `close`.
-    pub(super) write_back_errno: Option<Errno>,
+    /// The count of failed write-backs, and the latest error.
+    pub(super) write_back_failures: Option<(u64, Errno)>,
     /// The running calls of `apply_leased_size`.
     pub(super) leased_refresh_count: usize,
     has_barrier: bool,
@@ -177,7 +177,7 @@ impl CachedFile {
             lease_state: None,
             notification_count: 0,
             failed_write: None,
-            write_back_errno: None,
+            write_back_failures: None,
             leased_refresh_count: 0,
             has_barrier: false,
             change_start_time: None,

@@ -266,8 +266,11 @@ impl CachedFile {
         offset: u64,
         data: &[u8],
     ) -> Result<(), Error> {
-        let _lease = self.find_lease().ok_or(Errno::ESTALE)?;
-        let error = loop {
+        let lease = self.find_lease();
+        let error: Error = loop {
+            if lease.is_none() {
+                break Errno::ESTALE.into();
+            }
             match file.write_back_pages(offset, data).await {
                 Ok(()) => {
                     self.state.lock().unpublished_write_backs.end += 1;
@@ -277,6 +280,8 @@ impl CachedFile {
                 Err(error) => break error,
             }
         };
+        let failures = &mut self.state.lock().write_back_failures;
+        *failures = Some((failures.map_or(0, |(count, _)| count) + 1, error.to_data_errno()));
         // The mappings must not keep bytes that the file lacks.
         let (file, range) = (self.clone(), offset..offset + data.len() as u64);
         tokio::spawn(async move { file.raise_barrier().await.drop_pages(range).await });

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fuser::FileAttr;
 use futures::future::OptionFuture;
 use tokio::time::timeout;
-use varve_client::Error;
+use varve_client::{Error, File};
 use varve_proto::{Attributes, Errno, FileHandle, FileKind, InodeId, Node, Permissions};
 
 use super::OPTIONAL_REFRESH_TIMEOUT;
@@ -150,7 +150,11 @@ impl CachedFile {
             }
             let request = self.context.inode_directory.read_size(self.number, true);
             let result = timeout(SIZE_REQUEST_TIMEOUT, request).await.map_err(|_| Errno::EIO)?;
-            let Some(kernel_size) = result? else { return Ok(false) };
+            let Some(kernel_size) = result? else {
+                self.drop_padded_pages(size).await?;
+                self.try_raise_size(size).await?;
+                return Ok(false);
+            };
             let state = &mut *self.state.lock();
             if state.change_reply_count != change_reply_count {
                 continue;
@@ -200,6 +204,15 @@ impl CachedFile {
         let result = timeout(OPTIONAL_REFRESH_TIMEOUT, self.refresh_attributes()).await;
         let (attributes, has_size) = result.ok()?.ok()?;
         has_size.then_some(attributes.size)
+    }
+
+    /// Follows an append to `file`. The kernel derives its next size from its own offset, which
+    /// another node's append may have overtaken.
+    pub(crate) async fn correct_size_after_append(self: &Arc<Self>, file: &File) {
+        let size = file.get_size();
+        if self.state.lock().size.get_expected() != Some(size) {
+            Box::pin(self.try_refresh_pages()).await;
+        }
     }
 
     /// Runs [`Self::refresh_pages`] in the background, unless it is running there.

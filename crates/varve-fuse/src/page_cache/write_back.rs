@@ -38,7 +38,7 @@ fn sync_pages(file: &OwnedFd, mode: WriteBackMode) -> rustix::io::Result<()> {
 }
 
 impl CachedFile {
-    /// Makes the kernel send the stores to mappings. The next `close` reports their failure.
+    /// Makes the kernel send the stores to mappings. `close` and `fsync` report their failure.
     pub(crate) async fn write_back_mappings(
         self: &Arc<Self>,
         mode: WriteBackMode,
@@ -51,15 +51,21 @@ impl CachedFile {
         let sync = move |file: &OwnedFd| Ok(sync_pages(file, mode).is_ok());
         // `O_NONBLOCK` avoids a wait for a program's `F_SETLEASE`.
         let flags = OFlags::RDONLY | OFlags::NONBLOCK;
-        match self.context.inode_directory.use_file(self.number, "", flags, sync).await {
-            Ok(Some(true)) => {}
-            Ok(Some(false)) => self.state.lock().write_back_errno = Some(Errno::EIO),
-            _ => self.raise_barrier().await.drop_pages(ALL_PAGES).await?,
+        let result = self.context.inode_directory.use_file(self.number, "", flags, sync).await;
+        if !matches!(result, Ok(Some(_))) {
+            self.raise_barrier().await.drop_pages(ALL_PAGES).await?;
         }
         Ok(())
     }
 
-    pub(crate) fn check_write_back(&self) -> Result<(), Errno> {
-        self.state.lock().write_back_errno.take().map_or(Ok(()), Err)
+    pub(crate) fn get_failure_count(&self) -> u64 {
+        self.state.lock().write_back_failures.map_or(0, |(count, _)| count)
+    }
+
+    /// Fails if more than `known_count` write-backs have. The kernel reports such a failure only to the
+    /// file's next `read` or `close`, by any process.
+    pub(crate) fn check_write_backs(&self, known_count: u64) -> Result<(), Errno> {
+        let failures = self.state.lock().write_back_failures;
+        failures.filter(|(count, _)| *count > known_count).map_or(Ok(()), |(_, errno)| Err(errno))
     }
 }
