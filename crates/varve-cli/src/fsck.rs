@@ -311,7 +311,17 @@ async fn check_and_repair(
         let counts = cluster.check_data(client, &mut report, options).await?;
         Ok((report, counts))
     };
-    let (report, data_counts) = cluster.repeat_after_failover(check_data).await?;
+    let (mut data_report, mut data_counts) = cluster.repeat_after_failover(check_data).await?;
+    let is_fenced = |it: &Finding| matches!(it.fault, varve_fsck::Fault::WrongObjectEpoch { .. });
+    if deletes_orphans && data_report.findings.iter().any(is_fenced) {
+        // Only another check shows which of the fenced files have lost bytes.
+        data_report.findings.retain(is_fenced);
+        output.print_text(|| format_findings(&data_report.findings))?;
+        let deleted_count = data_counts.deleted_count;
+        (data_report, data_counts) = cluster.repeat_after_failover(check_data).await?;
+        data_counts.deleted_count += deleted_count;
+    }
+    let report = data_report;
     if deletes_orphans {
         output.print_text(|| {
             format!("repair: {} orphaned objects deleted\n", data_counts.deleted_count)

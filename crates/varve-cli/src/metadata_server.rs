@@ -15,8 +15,8 @@ use varve_client::{
 };
 use varve_core::{scan_files, scan_queue};
 use varve_proto::{
-    DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId, QueueReason,
-    ReclaimBatch, ReclaimStep, ShardId,
+    ClientId, DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId,
+    QueueReason, ReclaimBatch, ReclaimStep, ShardId,
 };
 
 use varve_host::HostError;
@@ -112,8 +112,11 @@ impl ShardAccess for LedShard {
         self.0.submit_call(move |shard| shard.set_down_data_servers(servers));
     }
 
-    async fn read_hold_clock(&self) -> io::Result<HoldClock> {
-        self.0.call_server(|shard| shard.read_hold_clock()).await.map_err(convert_call_error)
+    async fn read_hold_clock(&self, worker: ClientId) -> io::Result<HoldClock> {
+        self.0
+            .call_server(move |shard| shard.read_hold_clock(worker))
+            .await
+            .map_err(convert_call_error)
     }
 
     async fn take_min_domain_count(&self) -> io::Result<Option<usize>> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -14,9 +15,9 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::io::InspectReader;
 use varve_net::{
     BulkFrame, ConnectError, Purpose, ServerAddress, ServerTable, TlsStream, read_bulk_frame,
-    write_bulk_frames,
+    read_tcp_info, write_bulk_frames,
 };
-use varve_proto::{ClientId, DataRequest, DataServerId, MonotonicTime, Timestamp};
+use varve_proto::{ClientId, DataRequest, DataServerId, HEARTBEAT_TAG, MonotonicTime, Timestamp};
 
 use crate::data_engine::{DataConnectionId, DataDriver, DataEngine, DataEngineConfig};
 use crate::engine::{Clock, Disconnection};
@@ -28,6 +29,10 @@ const SERVER_LIST_LIFETIME: Duration = Duration::from_secs(10);
 const PROGRESS_BYTES: usize = 8 << 10;
 /// The transfer of a smaller payload takes too little time to repay another message.
 const MIN_STAGED_BYTES: usize = 32 << 10;
+
+/// After this many consecutive timeouts of one TCP segment, which take 1.4 s or more, requests do not
+/// reach the server, although its heartbeats may arrive. An MTU mismatch causes that.
+const MAX_RETRANSMISSION_COUNT: u8 = 3;
 
 /// Starts no task and no connection, so a client that opens no file pays nothing.
 pub(crate) fn create_data_engine(
@@ -191,6 +196,7 @@ async fn transfer_frames(
     stream: TlsStream,
     frames: mpsc::UnboundedReceiver<BulkFrame>,
 ) -> io::Error {
+    let socket = stream.get_ref().0.as_raw_fd();
     let (reader, writer) = tokio::io::split(stream);
     let mut unreported_bytes = 0;
     let mut reader = InspectReader::new(reader, |bytes: &[u8]| {
@@ -207,6 +213,11 @@ async fn transfer_frames(
         get_engine()?.handle_connected(id);
         loop {
             let (tag, reply, payload) = read_bulk_frame(&mut reader).await?;
+            if tag == HEARTBEAT_TAG
+                && read_tcp_info(socket).tcpi_retransmits >= MAX_RETRANSMISSION_COUNT
+            {
+                get_engine()?.handle_blocked_output(id);
+            }
             get_engine()?.handle_reply(id, tag, reply, payload);
         }
     };

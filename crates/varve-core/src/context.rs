@@ -43,7 +43,15 @@ impl Context {
     pub(crate) fn set_time(&mut self, now: Now) {
         self.now = now;
         self.database.set_time(now.monotonic);
-        self.database.namespace.holds.set_time(now.monotonic, self.leases.get_leader_lease_end());
+        let (position, own_shard) = (self.outbox.get_durable_position(), self.id.into());
+        let state = varve_namespace::ServingState {
+            leader_lease_end: self.leases.get_leader_lease_end(),
+            waiting_position: Some(position)
+                .filter(|it| *it < self.outbox.get_last_transaction_end()),
+            is_isolated: (self.membership.get_reachable() - own_shard).is_empty()
+                && self.membership.get_all_shards() != own_shard,
+        };
+        self.database.namespace.holds.set_time(now.monotonic, state);
         self.outbox.set_time(now.monotonic);
     }
 

@@ -75,6 +75,16 @@ pub(crate) fn compute_report_deadline(context: &Context) -> Duration {
     get_serving_time(context) + add_drift_margin(context.settings.lease_term)
 }
 
+/// Makes idle holders send a report that no query waits for, which shows that they reach the shard.
+pub(crate) fn request_contact(context: &mut Context) {
+    let notice = ShardMessage::Notice(Notice::RequestReport { inode: InodeId::ROOT, tag: 0 });
+    for holder in context.database.namespace.holds.take_holders_to_probe() {
+        if let Some(connection) = context.leases.find_connection(holder) {
+            context.outbox.send_to_client(connection, &notice, SendPolicy::Immediate);
+        }
+    }
+}
+
 impl Recalls {
     /// Answers `task` with `file_use`, after the report of the lease's holder if it needs one.
     pub(crate) fn answer_query(

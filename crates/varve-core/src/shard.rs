@@ -173,6 +173,7 @@ impl ShardStateMachine {
         self.context.tasks.wake_expired(now);
         self.run_ready_work();
         self.run_queued_requests();
+        crate::recall::request_contact(&mut self.context);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
             self.executor.coordinator.sessions.expire_sessions(&mut self.context, self.start_time);

@@ -157,9 +157,7 @@ impl Service {
             let buffer = tokio::time::timeout(IDLE_TIMEOUT, buffer).await?;
             let write_buffer = acquire_permits(&self.write_buffers, payload.len()).await;
             let request_slot = acquire_permits(&self.request_slots, 1).await;
-            let is_read =
-                matches!(request, DataRequest::Read { .. } | DataRequest::ReadUnit { .. });
-            let running_request = self.watchdog.register_request(is_read);
+            let running_request = self.watchdog.register_request(&request);
             let service = self.clone();
             let session = session.clone();
             let replies = replies.clone();
@@ -185,6 +183,7 @@ impl Service {
                     &send_output,
                 );
                 drop(payload);
+                running_request.finish_reads();
                 let Some(mut response) = response else { return };
                 if let Ok(DataOutput::Status(status)) = &mut response.reply {
                     *status = service.complete_status(*status);

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use varve_objects::STALL_TIMEOUT;
+use varve_objects::{STALL_TIMEOUT, StoreSettings};
+use varve_proto::DataRequest;
 
 use crate::disk::LocalDisk;
 
@@ -48,7 +49,7 @@ impl ProbeTimer {
 struct Requests {
     next_sequence: u64,
     running_sequences: BTreeSet<u64>,
-    /// For each running read, the probes that have completed while it was the oldest.
+    /// For each running read, the probes that it may still outlast as the oldest.
     read_probe_counts: BTreeMap<u64, u32>,
 }
 
@@ -66,6 +67,27 @@ pub(crate) struct RunningRequest {
     sequence: u64,
 }
 
+impl RunningRequest {
+    /// The request now only waits for the journal.
+    pub(crate) fn finish_reads(&self) {
+        self.requests.lock().read_probe_counts.remove(&self.sequence);
+    }
+}
+
+/// Returns the probes that `request` may outlast, if it may read from its object.
+fn get_probe_limit(request: &DataRequest) -> Option<u32> {
+    match request {
+        DataRequest::Read { .. } | DataRequest::ReadUnit { .. } => Some(MAX_READ_PROBE_COUNT),
+        DataRequest::Write { header, .. } | DataRequest::MirrorWrite { header, .. } => {
+            let byte_count: usize = header.ranges.iter().map(|range| range.length as usize).sum();
+            // The `fdatasync` of a large write can outlast many probes on a busy disk.
+            let is_large = byte_count > StoreSettings::default().max_journaled_write_bytes;
+            Some(MAX_READ_PROBE_COUNT * if is_large { 6 } else { 1 })
+        }
+        _ => None,
+    }
+}
+
 impl Drop for RunningRequest {
     fn drop(&mut self) {
         let mut requests = self.requests.lock();
@@ -75,12 +97,12 @@ impl Drop for RunningRequest {
 }
 
 impl DiskWatchdog {
-    pub(crate) fn register_request(&self, is_read: bool) -> RunningRequest {
+    pub(crate) fn register_request(&self, request: &DataRequest) -> RunningRequest {
         let mut requests = self.requests.lock();
         let sequence = requests.next_sequence;
         requests.next_sequence += 1;
         requests.running_sequences.insert(sequence);
-        requests.read_probe_counts.extend(is_read.then_some((sequence, 0)));
+        requests.read_probe_counts.extend(get_probe_limit(request).map(|limit| (sequence, limit)));
         RunningRequest { requests: self.requests.clone(), sequence }
     }
 
@@ -125,7 +147,7 @@ impl DiskWatchdog {
         loop {
             thread::sleep(TICK_PERIOD);
             if probe.is_finished() {
-                return self.set_hung(self.count_completed_probe() >= MAX_READ_PROBE_COUNT);
+                return self.set_hung(self.count_completed_probe());
             }
             let current = disk.read_counters();
             let is_busy = current.is_busy_since(previous, TICK_PERIOD);
@@ -139,11 +161,11 @@ impl DiskWatchdog {
         }
     }
 
-    /// Returns the probes that the oldest running read has outlasted.
-    fn count_completed_probe(&self) -> u32 {
-        self.requests.lock().read_probe_counts.values_mut().next().map_or(0, |count| {
-            *count += 1;
-            *count
+    /// Returns whether the oldest running read has reached its limit.
+    fn count_completed_probe(&self) -> bool {
+        self.requests.lock().read_probe_counts.values_mut().next().is_some_and(|count| {
+            *count = count.saturating_sub(1);
+            *count == 0
         })
     }
 

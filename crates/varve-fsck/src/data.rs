@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use futures::StreamExt;
 use futures::future::try_join_all;
-use varve_client::{Client, CopyChecker, CopyReport, ObjectClient};
+use varve_client::{Cause, Client, CopyChecker, CopyReport, ObjectClient};
 use varve_proto::{
     Change, CopyId, DataChange, DataEpoch, DataServerId, DataServerStatus, DataState, Errno,
     InodeId, OBJECT_BUCKET_COUNT, ObjectSummary, Sharing,
@@ -79,7 +79,8 @@ impl Cluster {
         options: DataCheckOptions,
     ) -> Result<DataCounts> {
         let max_fault_count = options.max_fault_count;
-        let statuses = &client.get_data_server_statuses().await;
+        let statuses = (0..).map(DataServerId).zip(client.get_data_server_statuses().await);
+        let statuses = &Vec::from_iter(statuses.map(|(server, it)| check_usable(server, it?)));
         if statuses.is_empty() {
             return Ok(DataCounts::default());
         }
@@ -114,6 +115,19 @@ impl Cluster {
         }
         Ok(counts)
     }
+}
+
+/// A stalled server would answer no request, and a removed one keeps objects that no inode uses.
+fn check_usable(
+    server: DataServerId,
+    status: DataServerStatus,
+) -> Result<DataServerStatus, varve_client::Error> {
+    let reason = match status {
+        DataServerStatus { is_stalled: true, .. } => "its disk is stalled",
+        DataServerStatus { is_removed: true, .. } => "it was removed",
+        _ => return Ok(status),
+    };
+    Err(varve_client::Error::DataUnavailable { server, cause: Cause::Unreachable(reason.into()) })
 }
 
 impl Checker<'_> {

@@ -7,17 +7,20 @@ use rustc_hash::FxHashMap;
 use varve_proto::limits::{add_drift_margin, get_renewal_check_period, get_renewal_period};
 use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend};
 
-/// A running shard reads its clock more often than this.
-const MAX_TIME_STEP: Duration = Duration::from_millis(500);
+use crate::serving_clock::{ServingClock, ServingState};
+
+/// How often a shard without contact asks the holders for a message.
+const PROBE_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub struct OpenFileLeases {
     /// Longer than the clients' term, for clocks whose rates differ, and for the time between a
     /// client's last renewal and the start of its silence.
     term: Duration,
-    last_clock_reading: MonotonicTime,
-    /// Advances only while clients can renew, so that the shard's own outage evicts none of them.
-    now: MonotonicTime,
+    clock: ServingClock,
+    /// The shard's own workers, which reach it in any partition.
+    pub local_client: Option<ClientId>,
+    next_probe: MonotonicTime,
     start_time: MonotonicTime,
     grace_end: MonotonicTime,
     next_purge: MonotonicTime,
@@ -34,8 +37,7 @@ impl OpenFileLeases {
         };
         Self {
             term: add_margins(client_term),
-            last_clock_reading: now,
-            now,
+            clock: ServingClock::new(add_margins(client_term), now),
             start_time: now,
             grace_end: now + add_margins(client_term.max(previous_term)),
             ..Self::default()
@@ -48,15 +50,32 @@ impl OpenFileLeases {
     }
 
     #[inline]
-    pub fn set_time(&mut self, now: MonotonicTime, leader_lease_end: MonotonicTime) {
-        let serving_time = now.min(leader_lease_end) - self.last_clock_reading;
-        self.now = self.now + serving_time.min(MAX_TIME_STEP);
-        self.last_clock_reading = now;
+    pub fn set_time(&mut self, now: MonotonicTime, state: ServingState) {
+        self.clock.set_time(now, state);
+    }
+
+    /// Records a message from the client that `find_client` returns.
+    #[inline]
+    pub fn record_contact(&mut self, find_client: impl FnOnce() -> Option<ClientId>) {
+        if !self.clock.has_current_contact()
+            && find_client().is_some_and(|client| Some(client) != self.local_client)
+        {
+            self.clock.record_contact();
+        }
+    }
+
+    /// Returns the holders whose answer would show that an idle shard is reachable, if that is due.
+    pub fn take_holders_to_probe(&mut self) -> Vec<ClientId> {
+        if !self.clock.is_contact_due() || self.get_time() < self.next_probe {
+            return Vec::new();
+        }
+        self.next_probe = self.get_time() + PROBE_PERIOD;
+        self.holder_expiries.keys().copied().filter(|it| self.is_holder_alive(*it)).collect()
     }
 
     /// Returns for how long the shard has read its clients since its start.
     pub fn get_serving_time(&self) -> Duration {
-        self.now - self.start_time
+        self.clock.get_time() - self.start_time
     }
 
     pub fn get_holder_expiry(&self, holder: ClientId) -> Option<MonotonicTime> {
@@ -64,12 +83,12 @@ impl OpenFileLeases {
     }
 
     pub(crate) fn get_time(&self) -> MonotonicTime {
-        self.now
+        self.clock.get_time()
     }
 
     /// Extends the locks and exclusive leases of `holder`, and the open leases on `inodes`, by one term.
     pub fn renew_open_leases(&mut self, holder: ClientId, inodes: &[InodeId]) {
-        let (now, expiry) = (self.now, self.now + self.term);
+        let (now, expiry) = (self.clock.get_confirmed_time(), self.clock.get_time() + self.term);
         if now >= self.next_purge {
             self.next_purge = expiry;
             self.file_expiries.retain(|_, expiry| now < *expiry);
@@ -84,12 +103,12 @@ impl OpenFileLeases {
     /// renews this, because a live client also abandons appends, as on a full disk.
     pub(crate) fn renew_appends(&mut self, inode: InodeId, holder: ClientId) {
         self.renew_open_leases(holder, &[]);
-        self.append_expiries.insert((inode, holder), self.now + self.term);
+        self.append_expiries.insert((inode, holder), self.clock.get_time() + self.term);
     }
 
     /// Like [`Self::renew_appends`], but returns false if readers may have stopped waiting.
     pub(crate) fn try_extend_append(&mut self, inode: InodeId, holder: ClientId) -> bool {
-        let is_valid = self.is_valid(self.append_expiries.get(&(inode, holder)));
+        let is_valid = self.is_append_valid(self.append_expiries.get(&(inode, holder)));
         if is_valid {
             self.renew_appends(inode, holder);
         }
@@ -97,19 +116,29 @@ impl OpenFileLeases {
     }
 
     pub(crate) fn remove_expired_appends(&self, inode: InodeId, appends: &mut Vec<PendingAppend>) {
-        appends.retain(|append| self.is_valid(self.append_expiries.get(&(inode, append.holder))));
+        appends.retain(|append| {
+            self.is_append_valid(self.append_expiries.get(&(inode, append.holder)))
+        });
     }
 
     pub(crate) fn is_file_held(&self, inode: InodeId) -> bool {
-        self.is_valid(self.file_expiries.get(&inode))
+        // A shard that has had no client since its start must still free space.
+        let time = self.clock.get_confirmed_time();
+        self.get_time() < self.grace_end
+            || self.file_expiries.get(&inode).is_some_and(|it| time < *it)
     }
 
     pub fn is_holder_alive(&self, holder: ClientId) -> bool {
-        self.is_valid(self.holder_expiries.get(&holder))
+        self.is_valid(self.holder_expiries.get(&holder), self.clock.get_confirmed_time())
     }
 
-    fn is_valid(&self, expiry: Option<&MonotonicTime>) -> bool {
-        self.now < self.grace_end || expiry.is_some_and(|&expiry| self.now < expiry)
+    /// An append has not returned, so its expiry loses nothing, and the worker's repair waits for it.
+    fn is_append_valid(&self, expiry: Option<&MonotonicTime>) -> bool {
+        self.is_valid(expiry, self.get_time())
+    }
+
+    fn is_valid(&self, expiry: Option<&MonotonicTime>, time: MonotonicTime) -> bool {
+        time < self.grace_end || expiry.is_some_and(|&expiry| time < expiry)
     }
 }
 
@@ -122,8 +151,13 @@ mod tests {
         let mut now = MonotonicTime(0);
         let mut leases = OpenFileLeases::new(Duration::from_secs(2), Duration::from_secs(60), now);
         while leases.is_holder_alive(ClientId(1)) {
-            now = now + MAX_TIME_STEP;
-            leases.set_time(now, MonotonicTime::NEVER);
+            now = now + crate::serving_clock::MAX_TIME_STEP;
+            let leader_lease_end = MonotonicTime::NEVER;
+            leases.set_time(
+                now,
+                ServingState { leader_lease_end, waiting_position: None, is_isolated: false },
+            );
+            leases.record_contact(|| Some(ClientId(2)));
         }
         assert_eq!(leases.get_serving_time(), Duration::from_millis(69_500));
     }

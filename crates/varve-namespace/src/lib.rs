@@ -20,6 +20,7 @@ mod rank;
 mod reclaim;
 mod repair;
 mod schema;
+mod serving_clock;
 mod store;
 mod truncation_deferral;
 mod validate;
@@ -42,6 +43,7 @@ pub use rank::{RankProgress, RankRepair, RankRequest, RankResponse};
 pub use reclaim::ReclaimPlan;
 pub use repair::{Repair, StripeCounts};
 pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, Stripe, Times};
+pub use serving_clock::ServingState;
 pub use store::{
     ScanVisitor, StoreReader, WriteBatch, create_decode_error, scan_files, scan_queue,
 };

@@ -16,6 +16,7 @@ mod listener;
 mod scrape;
 mod server_table;
 mod stream;
+mod tcp_info;
 
 pub use admin::*;
 pub use bulk::*;
@@ -28,3 +29,4 @@ pub use listener::*;
 pub use scrape::*;
 pub use server_table::*;
 pub use stream::*;
+pub use tcp_info::read_tcp_info;

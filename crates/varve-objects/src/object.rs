@@ -115,7 +115,16 @@ impl<'a, D: Disk> LockedObject<'a, D> {
     /// See [`ObjectReference::foreign_epochs`].
     fn is_foreign(&self, reference: &ObjectReference) -> bool {
         let is_used = self.row.epoch > DataEpoch(0) || self.row.length > 0;
-        is_used && reference.foreign_epochs.iter().any(|it| it.contains(&self.row.epoch))
+        // Only its epoch was raised, if it has no other write and every byte that the file keeps.
+        let is_unchanged = || {
+            let size = get_size_after_truncations(&reference.truncations, self.row.epoch);
+            reference.version.is_some()
+                && self.row.status.version == reference.version
+                && size.is_some_and(|size| size <= self.row.status.size)
+        };
+        is_used
+            && !is_unchanged()
+            && reference.foreign_epochs.iter().any(|it| it.contains(&self.row.epoch))
     }
 
     /// Returns false if the disk or the row is from before `version`.

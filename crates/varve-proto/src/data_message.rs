@@ -79,7 +79,7 @@ pub struct ObjectReference {
     /// That of the latest committed write. With one, a missing object is damage and not a hole.
     pub version: Option<DiskVersion>,
     /// The file has never had these epochs. An object with one is from a discarded history. It is
-    /// emptied, or counts as lost if there is a `version`.
+    /// emptied, or with a `version` counts as lost if it may have changed.
     pub foreign_epochs: Vec<std::ops::Range<DataEpoch>>,
 }
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttributeChanges, ClientId, CopyChange, CopyId, CopyVersions, DataCopy, DataEpoch, DataLayout,
-    DataServerId, DataStripe, DiskVersion, FileGeneration, InlineContents, InodeId, LayoutProposal,
-    LockRequest, ObjectReference, RemovedCopy, Timestamp, Truncation, get_size_after_truncations,
+    DataServerId, DataStripe, FileGeneration, InlineContents, InodeId, LayoutProposal, LockRequest,
+    ObjectReference, RemovedCopy, Timestamp, Truncation, get_size_after_truncations,
 };
 
 /// Truncations that an inode keeps.
@@ -298,10 +298,6 @@ impl DataState {
     pub fn invalidate_objects(&mut self, object_epoch: DataEpoch, committed_size: u64) {
         /// The other objects may be further ahead.
         const EPOCH_GAP: u64 = 1 << 32;
-        let unreachable_version = DiskVersion { position: u64::MAX, incarnation: 0 };
-        for (_, copy) in self.layout.list_copies() {
-            self.copy_versions.raise_version(copy.get_id(), unreachable_version);
-        }
         self.epoch = DataEpoch(object_epoch.0.saturating_add(EPOCH_GAP).min(u64::MAX / 2));
         match self.sharing {
             Sharing::Exclusive(_) => self.abort_lease(committed_size),
@@ -474,8 +470,8 @@ pub enum DataChange {
     /// Discards the bytes that the objects have beyond the size of a file that still has
     /// `generation` and no writer. Requires root.
     TrimObjects { generation: FileGeneration },
-    /// States that an object has `epoch`, which the inode has not reached, so that none can be
-    /// trusted. They then count as lost until the file is truncated to 0. Requires root.
+    /// States that an object has `epoch`, which the inode has not reached. The inode skips it, so
+    /// that changed objects count as lost until the file is truncated to 0. Requires root.
     InvalidateObjects { epoch: DataEpoch },
     /// Precedes the first write under the exclusive lease of `generation` that leaves a hole beyond
     /// the size. It may start an epoch: see [`DataState::skip_epochs`]. The generation stays.

@@ -6,6 +6,7 @@ mod failed_moves;
 mod faults;
 mod hidden_damage;
 mod load;
+mod packet_loss;
 mod redundancy;
 
 use std::fs;

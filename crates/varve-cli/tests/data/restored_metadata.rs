@@ -2,7 +2,7 @@
 
 use varve_client::OpenOptions;
 use varve_cluster::LocalCluster;
-use varve_proto::{Errno, MetadataServerId};
+use varve_proto::{Change, DataChange, Errno, MetadataServerId};
 
 use crate::support::*;
 
@@ -75,4 +75,28 @@ async fn old_files_show_neither_discarded_bytes_nor_zeros_without_a_repair() {
     let file = client.open("/shortened", OpenOptions::READ_WRITE).await.unwrap();
     file.truncate(40_000).await.unwrap();
     assert_eq!(file.read_at(0, MIB).await.map(drop).unwrap_err().to_errno(), Errno::EIO);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_keeps_a_file_whose_epoch_alone_was_discarded_and_lists_a_changed_one() {
+    let cluster = start_cluster(1);
+    let (client, contents) = (connect_client(&cluster).await, generate_bytes(1, 50_000));
+    for path in ["/unchanged", "/shortened"] {
+        write_file(&client, path, &contents).await.unwrap();
+    }
+    drop(client);
+    discard_changes(&cluster, async {
+        let client = connect_client(&cluster).await;
+        let inode = client.stat("/unchanged").await.unwrap().node.get_inode();
+        let epoch = client.get_file_state(inode, 0).await.unwrap().data.unwrap().epoch;
+        let change = DataChange::ChangeCopies { epoch, changes: Vec::new() };
+        client.change(Change::Data { inode, change }).await.unwrap();
+        client.open("/shortened", OpenOptions::WRITE).await.unwrap().truncate(1).await.unwrap();
+        for path in ["/unchanged", "/shortened"] {
+            read_file(&client, path).await.unwrap();
+        }
+    })
+    .await;
+    assert_eq!(crate::fsck::list_faults(&cluster, &["--repair"]), ["lost_data /shortened"]);
+    assert!(read_file(&connect_client(&cluster).await, "/unchanged").await.unwrap() == contents);
 }

@@ -62,6 +62,8 @@ pub(super) struct Link {
     /// Since when the server has reported a stall. It outlasts a disconnection, because a new
     /// connection waits for the old one's hung requests.
     pub(super) stall_time: Option<MonotonicTime>,
+    /// Until then, each status counts as a report of a stall.
+    pub(super) blocked_output_end: MonotonicTime,
     /// When a part of a long reply last arrived.
     pub(super) progress_time: Option<MonotonicTime>,
     /// No payload is staged before this time.
@@ -92,6 +94,7 @@ impl Link {
             reply_senders: BTreeMap::new(),
             silence: None,
             stall_time: None,
+            blocked_output_end: MonotonicTime::default(),
             progress_time: None,
             staging_resume_time: MonotonicTime::default(),
             ledger: Arc::default(),
@@ -203,7 +206,8 @@ impl Link {
     ) {
         let now = driver.get_time();
         self.silence_deadline = now + self.silence_timeout;
-        if let Ok(DataOutput::Status(status)) = reply {
+        if let Ok(DataOutput::Status(mut status)) = reply {
+            status.is_stalled |= now < self.blocked_output_end;
             self.status = status;
             self.stall_time = status.is_stalled.then(|| self.stall_time.unwrap_or(now));
             if self.phase == Phase::Attaching(tag) {

@@ -15,6 +15,8 @@ const STALLED_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
 const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(750);
 /// The same while it receives such bytes. A second read would add to the load that delays the first.
 const BUSY_READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// A new connection does not end this, because its handshake may pass where large requests do not.
+const BLOCKED_OUTPUT_DURATION: Duration = Duration::from_secs(10);
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A longer gap between checks may be a pause of this client, whose replies are then unread.
 pub(super) const MAX_CHECK_GAP: Duration = Duration::from_secs(1);
@@ -27,6 +29,12 @@ pub(super) struct Silence {
 }
 
 impl DataEngine {
+    /// Reports that the requests on `connection` do not arrive. Its server then counts as stalled.
+    pub(crate) fn handle_blocked_output(&self, connection: super::DataConnectionId) {
+        let end_time = self.get_time() + BLOCKED_OUTPUT_DURATION;
+        self.update_connection(connection, |link| link.blocked_output_end = end_time);
+    }
+
     /// Like [`Self::wait_for_silence`], but waits on while `server` and all in-sync `copies` report
     /// a stall. Their disks then most likely share the cause, and removing a copy would not help.
     pub(super) async fn wait_for_failover(&self, server: DataServerId, copies: &[DataCopy]) {

@@ -85,18 +85,30 @@ impl CopyChecker<'_> {
         let server_view = ServerView::from_active_servers(home.get_engine());
         for (stripe_index, stripe) in data.layout.stripes.iter().enumerate() {
             let copies = stripe.list_in_sync_copies();
+            let list_copy = |copy: &DataCopy| {
+                let object = data.locate_copy(home.inode, stripe_index, copy);
+                list_units(home, copy.server, ObjectReference { incarnation: None, ..object })
+            };
             if copies.clone().all(|copy| data.copy_versions.get_version(copy.get_id()).is_none()) {
+                // A stripe without bytes is unreadable if all its disks are from before a truncation.
+                if data.confirmed_epoch > data.first_epoch
+                    && data.layout.is_mirrored()
+                    && !data.is_inline()
+                    && copies.clone().all(|copy| !self.down_servers.contains(&copy.server))
+                    && try_join_all(copies.clone().map(list_copy))
+                        .await?
+                        .iter()
+                        .all(Option::is_none)
+                {
+                    report.losing_servers.extend(copies.map(|copy| copy.server));
+                }
                 continue;
             }
             let servers = copies.clone().map(|copy| copy.server);
             report.is_degraded |= server_view.lacks_domain(servers, data.layout.get_copy_count());
             let (down_copies, copies): (Vec<&DataCopy>, Vec<_>) =
                 copies.partition(|copy| self.down_servers.contains(&copy.server));
-            let list_copy = |copy: &&DataCopy| {
-                let object = data.locate_copy(home.inode, stripe_index, copy);
-                list_units(home, copy.server, ObjectReference { incarnation: None, ..object })
-            };
-            let listed_copies = try_join_all(copies.iter().map(list_copy)).await?;
+            let listed_copies = try_join_all(copies.iter().map(|it| list_copy(it))).await?;
             let mut listed_copies = Vec::from_iter(listed_copies.into_iter().flatten());
             for copy in &mut listed_copies {
                 copy.units.retain(|unit| data.layout.is_unit_reachable(stripe_index, unit.index));

@@ -82,7 +82,9 @@ async fn wait_for_hold_term(engine: &DataEngine, shard: &impl ShardAccess) {
     let (mut waited_time, mut last_serving_time) = (Duration::ZERO, None);
     loop {
         let mut delay = Duration::ZERO;
-        if let Ok(HoldClock { serving_time, term }) = shard.read_hold_clock().await {
+        if let Ok(HoldClock { serving_time, term }) =
+            shard.read_hold_clock(engine.get_config().holder).await
+        {
             // A restart resets the serving time.
             let last_time = last_serving_time.replace(serving_time).unwrap_or(serving_time);
             waited_time += serving_time.saturating_sub(last_time);

@@ -24,8 +24,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
-    DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId, QueueReason,
-    ReclaimBatch, ReclaimStep, ShardId,
+    ClientId, DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId,
+    QueueReason, ReclaimBatch, ReclaimStep, ShardId,
 };
 
 use self::additions::RecentAdditions;
@@ -48,7 +48,7 @@ pub trait ShardAccess {
     fn write_checkpoint(&self) -> impl Future<Output = io::Result<()>>;
     /// Lets the appends that wait for `servers` keep their ranges.
     fn publish_down_servers(&self, servers: Vec<DataServerId>);
-    fn read_hold_clock(&self) -> impl Future<Output = io::Result<HoldClock>>;
+    fn read_hold_clock(&self, worker: ClientId) -> impl Future<Output = io::Result<HoldClock>>;
     /// Returns the fewest failure domains of a stripe that has got two copies in one of them since
     /// the last call, or 0 if one has got a copy on a draining server.
     fn take_min_domain_count(&self) -> impl Future<Output = io::Result<Option<usize>>>;

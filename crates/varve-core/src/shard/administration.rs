@@ -166,8 +166,10 @@ impl ShardStateMachine {
         self.context.database.namespace.down_data_servers = servers;
     }
 
-    pub fn read_hold_clock(&self) -> HoldClock {
-        let holds = &self.context.database.namespace.holds;
+    /// The messages of `worker` do not show that other clients reach this shard.
+    pub fn read_hold_clock(&mut self, worker: varve_proto::ClientId) -> HoldClock {
+        let holds = &mut self.context.database.namespace.holds;
+        holds.local_client = Some(worker);
         HoldClock { serving_time: holds.get_serving_time(), term: holds.get_term() }
     }
 

@@ -77,6 +77,7 @@ impl ClientInput {
         ClientRequest { message, change_body }: ClientRequest<'_>,
     ) -> Result<Option<StatusRequest>, ProtocolError> {
         context.counters.client_request_count += 1;
+        context.database.namespace.holds.record_contact(|| context.leases.find_client(connection));
         match message {
             ClientMessage::Change { tag, id, body: encoded_body, lease } => {
                 executor.reads.recalls.record_change(context, connection);

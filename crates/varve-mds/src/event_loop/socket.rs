@@ -40,20 +40,7 @@ impl TlsSocket {
 
     /// Returns the kernel's smoothed round trip time, or zero if it reports none.
     pub(super) fn read_round_trip(&self) -> Duration {
-        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
-        // SAFETY: `tcp_info` consists of integers, and the call writes at most `size` bytes of it.
-        let info = unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            let value = (&raw mut info).cast();
-            libc::getsockopt(
-                self.stream.as_raw_fd(),
-                libc::IPPROTO_TCP,
-                libc::TCP_INFO,
-                value,
-                &raw mut size,
-            );
-            info
-        };
+        let info = varve_net::read_tcp_info(self.stream.as_raw_fd());
         Duration::from_micros(info.tcpi_rtt.into())
     }
 

@@ -157,7 +157,7 @@ impl Planner<'_> {
         let output = update.apply_change(change)?;
         let time_epoch = DataEpoch::from_time(self.context.time);
         let start_epoch = *self.namespace.start_epoch.get_or_insert(time_epoch);
-        if old_epoch < start_epoch
+        if (old_epoch < start_epoch || matches!(change, DataChange::InvalidateObjects { .. }))
             && (data.epoch > old_epoch
                 || (data.sharing.is_shared() && !was_shared)
                 || matches!(change, DataChange::PrepareHole { .. }))

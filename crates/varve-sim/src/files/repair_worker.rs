@@ -7,8 +7,8 @@ use futures::channel::oneshot;
 use varve_client::ShardAccess;
 use varve_core::{ShardStateMachine, scan_files, scan_queue};
 use varve_proto::{
-    DataRepairStatus, DataServerId, DataSettings, FilePage, FileState, HoldClock, InodeId,
-    QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+    ClientId, DataRepairStatus, DataServerId, DataSettings, FilePage, FileState, HoldClock,
+    InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
 };
 
 use crate::cluster::Cluster;
@@ -83,8 +83,8 @@ impl ShardAccess for SimulatedShardAccess {
         self.calls.borrow_mut().push(Box::new(move |shard| shard.set_down_data_servers(servers)));
     }
 
-    async fn read_hold_clock(&self) -> io::Result<HoldClock> {
-        Ok(self.call_shard(|shard| shard.read_hold_clock()).await)
+    async fn read_hold_clock(&self, worker: ClientId) -> io::Result<HoldClock> {
+        Ok(self.call_shard(move |shard| shard.read_hold_clock(worker)).await)
     }
 
     async fn take_min_domain_count(&self) -> io::Result<Option<usize>> {

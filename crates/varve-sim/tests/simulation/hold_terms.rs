@@ -4,13 +4,25 @@ use std::rc::Rc;
 
 use varve_client::{File, OpenOptions, run_reclaim_worker, run_repair_worker};
 use varve_proto::limits::{DEFAULT_HOLD_TERM, add_drift_margin};
-use varve_proto::{DataServerId, LockClass, LockMode, LockRequest};
+use varve_proto::{
+    DataChange, DataServerId, Errno, LockClass, LockMode, LockRequest, MetadataServerId,
+};
 use varve_sim::{Cluster, ClusterConfig, DataFault, Fault, Machine, SimulatedShardAccess};
 
 use crate::file_support::{
-    HOLD_TERM, create_config, open_on_both_clients, open_shared_file, read_bytes, run_with_workers,
+    HOLD_TERM, change_data, create_config, open_on_both_clients, open_shared_file, read_bytes,
+    run_with_workers,
 };
 use crate::support::{MILLISECOND, SECOND};
+
+const EXCLUSIVE_LOCK: LockRequest = LockRequest {
+    class: LockClass::Flock,
+    owner: 1,
+    mode: Some(LockMode::Exclusive),
+    start: 0,
+    end: u64::MAX,
+    pid: 1,
+};
 
 /// Returns a cluster with the default term, after its grace period, in which `/file` exists.
 fn start_default_cluster() -> Cluster {
@@ -86,14 +98,7 @@ fn open_file_survives_a_pause_of_one_term_that_starts_at_any_time() {
 
 #[test]
 fn lock_survives_a_pause_of_one_term_that_starts_at_any_time() {
-    let request = LockRequest {
-        class: LockClass::Flock,
-        owner: 1,
-        mode: Some(LockMode::Exclusive),
-        start: 0,
-        end: u64::MAX,
-        pid: 1,
-    };
+    let request = EXCLUSIVE_LOCK;
     for delay_seconds in [0, 2, 10, 19] {
         let mut cluster = start_default_cluster();
         let [holder, waiter] = open_on_both_clients(&mut cluster);
@@ -133,4 +138,65 @@ fn shared_append_outlasts_a_long_outage_of_its_only_data_server() {
     assert_eq!(cluster.finish_task(&append), Ok(9));
     cluster.finish_task(&truncation).unwrap();
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first++++!");
+}
+
+#[test]
+fn home_that_no_client_reaches_keeps_open_files() {
+    for is_peer_cut_off in [false, true] {
+        let (mut cluster, files, shard) = open_unlinked_file();
+        let home = files[0].get_handle().inode.get_home();
+        run_with_workers(&mut cluster, &shard, 5 * SECOND);
+        let destination = Machine::Server(home.to_unreplicated_server());
+        let peer = Machine::Server(MetadataServerId(1 - home.0));
+        let block_links = |cluster: &mut Cluster, is_blocked| {
+            for source in [Machine::Client(0)].into_iter().chain(is_peer_cut_off.then_some(peer)) {
+                cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked });
+            }
+        };
+        block_links(&mut cluster, true);
+        let term_count = if is_peer_cut_off { 16 } else { 5 };
+        run_with_workers(&mut cluster, &shard, term_count * DEFAULT_HOLD_TERM);
+        block_links(&mut cluster, false);
+        assert_eq!(read_bytes(&mut cluster, &files, 0), b"first");
+    }
+}
+
+#[test]
+fn waiter_that_reconnects_first_does_not_take_a_lock() {
+    let mut cluster = start_default_cluster();
+    let [holder, waiter] = open_on_both_clients(&mut cluster);
+    let destination =
+        Machine::Server(holder.get_handle().inode.get_home().to_unreplicated_server());
+    let block_client = |index, is_blocked| Fault::SetLinkBlocked {
+        source: Machine::Client(index),
+        destination,
+        is_blocked,
+    };
+    let file = holder.clone();
+    cluster.run_task(0, async move |_| file.set_lock(EXCLUSIVE_LOCK).await.unwrap());
+    (0..2).for_each(|index| cluster.apply_fault(block_client(index, true)));
+    cluster.run_for(3 * DEFAULT_HOLD_TERM);
+    cluster.apply_fault(block_client(1, false));
+    let result = cluster.run_task(1, async move |_| waiter.set_lock(EXCLUSIVE_LOCK).await);
+    assert_eq!(result, Err(Errno::EAGAIN.into()));
+}
+
+#[test]
+fn shared_append_outlasts_a_long_hang_of_the_homes_log() {
+    let (mut cluster, files) = open_shared_file();
+    for index in [0, 1, 0, 1] {
+        let file = files[index].clone();
+        cluster.run_task(index, async move |_| file.append(b"+").await.unwrap());
+    }
+    let home = files[0].get_handle().inode.get_home().to_unreplicated_server();
+    cluster.apply_fault(Fault::SetDiskLatency(home, 4 * HOLD_TERM));
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetDiskLatency(SECOND / 10)));
+    let file = files[0].clone();
+    let append = cluster.spawn_task(0, async move |_| file.append(b"!").await);
+    cluster.run_for(SECOND);
+    cluster.apply_fault(Fault::SetDiskLatency(home, MILLISECOND));
+    cluster.run_for(2 * HOLD_TERM);
+    // This raises the generation, in which an expired reservation is void.
+    change_data(&mut cluster, &files[1], DataChange::RaiseEpoch);
+    assert_eq!(cluster.finish_task(&append), Ok(9));
 }

@@ -6,9 +6,9 @@ use std::rc::Rc;
 
 use varve_client::{File, ShardAccess, run_repair_worker};
 use varve_proto::{
-    AttributeChanges, CopyChange, DataChange, DataRepairStatus, DataServerId, DataSettings,
-    DataState, Errno, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
-    STRIPE_UNIT_BYTES, ShardId, Sharing, TimeChange,
+    AttributeChanges, ClientId, CopyChange, DataChange, DataRepairStatus, DataServerId,
+    DataSettings, DataState, Errno, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch,
+    ReclaimStep, STRIPE_UNIT_BYTES, ShardId, Sharing, TimeChange,
 };
 use varve_sim::{Cluster, DataFault, Fault, Machine, Task};
 
@@ -152,7 +152,7 @@ impl ShardAccess for SingleFileShard {
 
     fn publish_down_servers(&self, _: Vec<DataServerId>) {}
 
-    async fn read_hold_clock(&self) -> io::Result<HoldClock> {
+    async fn read_hold_clock(&self, _: ClientId) -> io::Result<HoldClock> {
         Ok(HoldClock::default())
     }
 

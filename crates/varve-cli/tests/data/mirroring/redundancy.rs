@@ -123,6 +123,7 @@ async fn copies_on_a_hung_disk_are_rebuilt() {
         wait_for_servers(&client, path, |servers| servers.len() == 2 && !servers.contains(&0))
             .await;
     }
+    cluster.run_successfully(["fsck"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -267,4 +268,28 @@ async fn fsck_counts_a_file_whose_copies_share_a_failure_domain() {
     write_file(&create_client(&cluster), "/file", &generate_bytes(1, MIB)).await.unwrap();
     let output = cluster.run_command(["fsck", "--config", fsck_config_path.to_str().unwrap()]);
     assert!(output.stdout.contains("1 files lack a copy"), "{}{}", output.stdout, output.stderr);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fsck_lists_a_file_whose_copies_are_all_from_before_its_truncation_to_zero() {
+    let cluster = start_cluster(2);
+    cluster.run_successfully(["set-data-replicas", "2"]);
+    let (client, servers) = (connect_client(&cluster).await, [0, 1].map(get_data_server));
+    write_file(&client, "/file", &generate_bytes(1, MIB)).await.unwrap();
+    cluster.kill_servers(&servers).unwrap();
+    servers.iter().for_each(|server| cluster.save_disk(*server).unwrap());
+    cluster.start_all().unwrap();
+    wait_for_repair(&cluster).await;
+    let client = connect_client(&cluster).await;
+    let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+    file.truncate(0).await.unwrap();
+    file.truncate(100_000).await.unwrap();
+    file.close().await.unwrap();
+    let is_confirmed =
+        async || read_data_state(&client, "/file").await.get_queue_reason().is_none();
+    wait_until("the truncation is confirmed", is_confirmed).await;
+    cluster.kill_servers(&servers).unwrap();
+    servers.iter().for_each(|server| cluster.restore_disk(*server).unwrap());
+    cluster.start_all().unwrap();
+    assert_eq!(crate::fsck::list_faults(&cluster, &[]), ["lost_data /file"; 2]);
 }

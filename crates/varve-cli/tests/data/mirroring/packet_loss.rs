@@ -1,0 +1,58 @@
+//! A data server that sends heartbeats, but receives no large packets.
+
+use std::os::fd::AsRawFd;
+
+use tokio::net::{TcpListener, TcpStream};
+use varve_client::{ClientOptions, Connector};
+
+use super::*;
+
+const MAX_PACKET_BYTES: u32 = 4000;
+
+/// Makes the kernel drop the packets above `MAX_PACKET_BYTES` that arrive for `socket`.
+fn drop_large_packets(socket: &TcpStream) {
+    let create_instruction =
+        |code: u32, jt, k| libc::sock_filter { code: code as u16, jt, jf: 0, k };
+    let mut instructions = [
+        create_instruction(libc::BPF_LD | libc::BPF_LEN, 0, 0),
+        create_instruction(libc::BPF_JMP | libc::BPF_JGT, 1, MAX_PACKET_BYTES),
+        create_instruction(libc::BPF_RET, 0, u32::MAX),
+        create_instruction(libc::BPF_RET, 0, 0),
+    ];
+    let program =
+        libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+    let (value, size) = ((&raw const program).cast(), size_of_val(&program) as u32);
+    // SAFETY: `program` and `instructions` outlive the call, which copies them.
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, size)
+    };
+    assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_continues_on_the_other_copy_if_a_server_receives_no_large_packets() {
+    let cluster = start_mirrored_cluster(2, 600);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = cluster.load_config().unwrap();
+    let proxy_address = listener.local_addr().unwrap().to_string();
+    let address = std::mem::replace(&mut config.data_servers[0].address, proxy_address);
+    config.file_path = None;
+    let (connection_sender, connections) = std::sync::mpsc::channel();
+    tokio::spawn(async move {
+        loop {
+            let (mut client, _) = listener.accept().await.unwrap();
+            drop_large_packets(&client);
+            let _ = connection_sender.send(());
+            let mut server = TcpStream::connect(&address).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut server).await },
+            );
+        }
+    });
+    let writer = Connector::new(config).unwrap().create_client(ClientOptions::default());
+    let contents = generate_bytes(1, 2 * MIB);
+    write_file(&writer, "/file", &contents).await.unwrap();
+    connections.try_recv().expect("the writer has used the proxy");
+    let bytes = read_file(&connect_client(&cluster).await, "/file").await.unwrap();
+    assert_same_bytes(&bytes, &contents, "/file");
+}
