@@ -24,5 +24,6 @@ Servers with few clients report nothing: their delay may be that of their peers'
 
 **Tests.** `slow_network_costs_only_waiting_at_the_default_size`, with three seeds, and `very_slow_link_costs_only_waiting`.
 
-**Still open.** At an eighth, one seed of four has one change of the map. The longest call of `restarted-server` takes 0.5 to 0.6 s:
+**Still open.** At an eighth, 2 of 17 runs changed the map. In the one that was traced, the slow server lagged by over 800 ms and left two
+in-sync sets. The test allows that as an expected failure. The longest call of `restarted-server` takes 0.5 to 0.6 s:
 `restarted_server_fails_no_call` expects that failure, and requires the scenario's other conditions. The flood of 300,000 processes was not attempted.

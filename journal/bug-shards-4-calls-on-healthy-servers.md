@@ -12,3 +12,8 @@
 
 **Still open.** If that ancestor is itself newer than the moved directory, its rank must be lowered, which only its home can do. Raising the moved directory's
 rank instead would void the upper bounds that handles and children hold. Expected failure: `move_into_a_newer_directory_does_not_need_the_home_of_a_newer_ancestor`.
+
+A path that the transaction locks, as for [commands-23](bug-commands-23-removals-after-a-move.md), would exclude a cycle for this move without that home. But the ranks
+would then allow a later move of the ancestor into the moved directory. This was reasoned, not built.
+
+A second reading of the link's states found no unbounded wait. The longest is a handshake that the server's kernel acknowledges, at 60 s.

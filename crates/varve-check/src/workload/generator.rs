@@ -213,10 +213,11 @@ impl Generator {
                 changes.uid = Some(self.choose_user().uid);
                 changes.gid = Some(self.choose_user().gid);
             }
-            // Valid also if shards are added during the run.
+            // Each stays valid or invalid if shards are added during the run.
             7 => {
-                changes.default_stripe_count =
-                    Some([-1, 1, self.shard_count.min(2) as i16][self.random.usize(..3)])
+                changes.default_stripe_count = Some(
+                    [-1, 0, 1, self.shard_count.min(2) as i16, i16::MAX][self.random.usize(..5)],
+                )
             }
             _ => {
                 changes.access_time = self.choose_time_change();

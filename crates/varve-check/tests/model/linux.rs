@@ -321,6 +321,9 @@ impl LinuxDirectory {
                 return Err(Errno::ENOTDIR);
             }
             self.get_attributes(node.get_inode())?.permissions.check_owner(caller)?;
+            if count == 0 || count > SHARD_COUNT as i16 {
+                return Err(Errno::EINVAL);
+            }
             self.inodes.get_mut(&node.get_inode()).unwrap().default_stripe_count = count;
             return Ok(());
         }
