@@ -53,11 +53,13 @@ pub(crate) enum StateKey {
     Probe,
     Replica(GroupId),
     Watermark(GroupId),
+    Removal(GroupId),
 }
 
 impl StateKey {
     const FIRST_REPLICA_KEY: u32 = 1 << 16;
-    const FIRST_WATERMARK_KEY: u32 = 2 << 16;
+    const FIRST_WATERMARK_KEY: u32 = 3 << 16;
+    const FIRST_REMOVAL_KEY: u32 = 4 << 16;
 
     pub(crate) fn to_number(self) -> u32 {
         match self {
@@ -67,13 +69,14 @@ impl StateKey {
             Self::Map => 4,
             Self::Replica(group) => Self::FIRST_REPLICA_KEY + u32::from(group.0),
             Self::Watermark(group) => Self::FIRST_WATERMARK_KEY + u32::from(group.0),
+            Self::Removal(group) => Self::FIRST_REMOVAL_KEY + u32::from(group.0),
         }
     }
 
     /// Returns `None` unless the key belongs to a group.
     pub(crate) fn parse_group_key(number: u32) -> Option<Self> {
         let group = GroupId(number as u16);
-        [Self::Replica(group), Self::Watermark(group)]
+        [Self::Replica(group), Self::Watermark(group), Self::Removal(group)]
             .into_iter()
             .find(|it| it.to_number() == number)
     }

@@ -370,6 +370,10 @@ impl ClusterMap {
                         entry.version += 1;
                         entry.pending_verification = Some(entry.version);
                     }
+                } else if self.replica_count <= 2 {
+                    // These begin to need watermarks, which must cover all commits of a version.
+                    let entries = self.groups.iter_mut().filter(|entry| entry.members.len() == 2);
+                    entries.for_each(|entry| entry.version += 1);
                 }
                 self.replica_count = replica_count;
             }

@@ -15,7 +15,7 @@ use crate::recovery::RejectedCopy;
 use crate::storage::StoreCondition;
 use crate::surplus::SurplusCheck;
 use crate::takeover::{Candidate, LogReport, Takeover};
-use crate::watermark::Watermark;
+use crate::watermark::{MemberRemoval, Watermark, needs_watermark};
 use crate::{
     Batch, Effect, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, Write,
 };
@@ -95,6 +95,10 @@ impl Replica {
         self.log = Some(log);
     }
 
+    pub(crate) fn set_removal(&mut self, removal: MemberRemoval) {
+        self.takeover.set_removal(removal);
+    }
+
     pub(crate) fn get_log(&self) -> Option<&ReplicaLog> {
         self.log.as_ref()
     }
@@ -131,6 +135,13 @@ impl Replica {
             && entry.members.contains(&self.member)
         {
             self.takeover.log_cause(self.group, &self.entry, entry, environment);
+        }
+        if needs_watermark(entry, &environment.map)
+            && entry.has_member(self.member.server)
+            && let Some(removal) = MemberRemoval::from_entries(&self.entry, entry)
+        {
+            environment.write_state(StateKey::Removal(self.group), &removal);
+            self.set_removal(removal);
         }
         self.entry = entry.clone();
         self.surplus_check = SurplusCheck::new(environment.now);

@@ -105,6 +105,10 @@ impl Replicator {
             heartbeat_time: MonotonicTime::default(),
         };
         replicator.add_replicas();
+        for (group, replica) in (0..).map(GroupId).zip(&mut replicator.replicas) {
+            replica
+                .set_removal(decode_state(&states, StateKey::Removal(group))?.unwrap_or_default());
+        }
         Ok(replicator)
     }
 

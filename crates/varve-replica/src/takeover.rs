@@ -8,7 +8,7 @@ use varve_proto::{MetadataServerId, MonotonicTime};
 
 use crate::environment::Environment;
 use crate::message::Body;
-use crate::watermark::{Watermark, list_recorders, needs_watermark};
+use crate::watermark::{MemberRemoval, Watermark, list_recorders, needs_watermark};
 use crate::{GroupEntry, GroupId, LogPoint, Member};
 
 #[derive(Default)]
@@ -19,12 +19,15 @@ pub(crate) struct Takeover {
     epoch_time: MonotonicTime,
     /// The leader has named this replica as its successor.
     is_successor: bool,
-    /// The version of the entry that `reports`, `watermarks` and `is_forced` apply to.
+    /// The version of the entry that the reports, `watermarks` and `is_forced` apply to.
     version: u64,
     /// The responses of restarted members.
     reports: BTreeMap<MetadataServerId, LogReport>,
     /// The sealed watermark of each recorder that has responded.
-    watermarks: BTreeMap<MetadataServerId, Option<LogPoint>>,
+    watermarks: BTreeMap<MetadataServerId, Watermark>,
+    removal: MemberRemoval,
+    /// The responses of the restarted members of `removal`.
+    removed_reports: BTreeMap<MetadataServerId, LogReport>,
     /// An operator has accepted the loss of what this replica lacks.
     is_forced: bool,
 }
@@ -45,6 +48,13 @@ pub(crate) struct LogReport {
     pub(crate) end: Option<LogPoint>,
     /// The disk has recorded that an in-sync set listed it. Otherwise it counts as empty.
     pub(crate) is_listed: bool,
+}
+
+impl LogReport {
+    /// Returns whether this log has all that both disks have acknowledged, if at most one is old.
+    fn reaches_second_disk(&self, other: &Self) -> bool {
+        self.is_listed && other.is_listed && self.end >= other.end
+    }
 }
 
 impl Takeover {
@@ -108,9 +118,18 @@ impl Takeover {
         if version != self.version {
             self.version = version;
             self.reports.clear();
+            self.removed_reports.clear();
             self.watermarks.clear();
             self.is_forced = false;
         }
+    }
+
+    pub(crate) fn set_removal(&mut self, removal: MemberRemoval) {
+        self.removal = removal;
+    }
+
+    fn iterate_removed_members(&self) -> impl Iterator<Item = &Member> {
+        self.removal.members.iter().filter(|_| self.removal.version == self.version)
     }
 
     pub(crate) fn record_comparison(
@@ -125,11 +144,16 @@ impl Takeover {
         if version == self.version && entry.has_member(responder.server) && is_restarted {
             self.reports.insert(responder.server, report);
         }
+        let has_restarted =
+            |member: &Member| member.server == responder.server && *member != responder;
+        if version == self.version && self.iterate_removed_members().any(has_restarted) {
+            self.removed_reports.insert(responder.server, report);
+        }
     }
 
     pub(crate) fn record_watermark(&mut self, recorder: MetadataServerId, watermark: Watermark) {
         if watermark.version == self.version && watermark.is_sealed {
-            self.watermarks.insert(recorder, watermark.point);
+            self.watermarks.insert(recorder, watermark);
         }
     }
 
@@ -143,13 +167,14 @@ impl Takeover {
         {
             return;
         }
-        for member in entry.members.iter().filter(|member| member.server != candidate.member.server)
-        {
+        let members = entry.members.iter().chain(self.iterate_removed_members());
+        for member in members.filter(|member| member.server != candidate.member.server) {
             let request = Body::CompareRequest { group: candidate.group, version: entry.version };
             environment.send_message(member.server, request);
         }
         if needs_watermark(entry, &environment.map) {
-            let watermark = Watermark { version: entry.version, is_sealed: true, point: None };
+            let watermark =
+                Watermark { version: entry.version, is_sealed: true, ..Watermark::default() };
             let recorders = list_recorders(entry, &environment.map);
             for server in recorders.into_iter().filter(|it| !self.watermarks.contains_key(it)) {
                 environment.send_message(
@@ -228,10 +253,13 @@ impl Takeover {
         candidate: &Candidate,
         environment: &Environment,
     ) -> bool {
-        let Some(&highest @ Some(_)) = self.watermarks.values().max() else { return false };
+        let Some(highest) = self.watermarks.values().max() else { return false };
+        let own = candidate.report;
+        let reaches_removed_member = !highest.has_commits
+            && self.removed_reports.values().any(|other| own.reaches_second_disk(other));
         let recorders = list_recorders(entry, &environment.map);
         candidate.is_synced
-            && candidate.report.end >= highest
+            && (reaches_removed_member || (highest.point.is_some() && own.end >= highest.point))
             && recorders.iter().all(|server| self.watermarks.contains_key(server))
     }
 
@@ -249,8 +277,7 @@ impl Takeover {
                 && has_all_reports
                 && self.reports.values().chain([&own]).all(|it| it.is_listed && is_at_least(it));
         }
-        let exceeds_second_disk = own.is_listed
-            && self.reports.values().any(|other| other.is_listed && is_at_least(other));
+        let exceeds_second_disk = self.reports.values().any(|other| own.reaches_second_disk(other));
         // A member that crashed just after it joined is unlisted, but may have the only full log.
         let is_greatest_of_all = has_all_reports
             && self.reports.values().all(is_at_least)

@@ -5,6 +5,8 @@
 //! the set, has stored it as the group's *watermark*. A log that reaches the watermarks of all
 //! recorders then has every durable record.
 //!
+//! Until the first commit of the set, a [`MemberRemoval`] lets the removed member's log take that role.
+//!
 //! Such a set cannot commit without a recorder. Once it has depended on a single one for some time,
 //! it stores an *unbounded* watermark there, which covers all later positions and which no log reaches.
 
@@ -17,7 +19,7 @@ use crate::disk_monitor::WriteNumber;
 use crate::effect::StateKey;
 use crate::environment::Environment;
 use crate::message::Body;
-use crate::{ClusterMap, GroupEntry, GroupId, LogPoint};
+use crate::{ClusterMap, GroupEntry, GroupId, LogPoint, Member};
 
 const UNBOUNDED_POSITION: LogPosition = LogPosition(u64::MAX);
 
@@ -28,6 +30,8 @@ pub(crate) struct Watermark {
     pub(crate) version: u64,
     /// A restarted member has read it, so it no longer rises in this version.
     pub(crate) is_sealed: bool,
+    /// Positions may have become durable in this version. The leader's first watermark permits none.
+    pub(crate) has_commits: bool,
     /// Nothing after this point is durable.
     pub(crate) point: Option<LogPoint>,
 }
@@ -39,6 +43,27 @@ pub(crate) fn needs_watermark(entry: &GroupEntry, map: &ClusterMap) -> bool {
 
 pub(crate) fn list_recorders(entry: &GroupEntry, map: &ClusterMap) -> Vec<MetadataServerId> {
     map.iterate_used_servers().filter(|&server| !entry.has_member(server)).collect()
+}
+
+/// The members that left when an entry began to need watermarks. They had acknowledged all that
+/// became durable before `version`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct MemberRemoval {
+    pub(crate) version: u64,
+    pub(crate) members: Vec<Member>,
+}
+
+impl MemberRemoval {
+    /// Returns `None` unless the last change up to `entry` is known to have removed members.
+    pub(crate) fn from_entries(previous: &GroupEntry, entry: &GroupEntry) -> Option<Self> {
+        // A leader is removed only after a takeover, which keeps the servers of the set.
+        let change_count = if entry.has_member(previous.leader) { 1 } else { 2 };
+        let members = previous.members.iter().filter(|member| !entry.has_member(member.server));
+        let members = Vec::from_iter(members.copied());
+        let is_known = entry.version == previous.version + change_count
+            && entry.recovery_epoch == previous.recovery_epoch;
+        (is_known && !members.is_empty()).then_some(Self { version: entry.version, members })
+    }
 }
 
 /// The watermarks on this server's disk.
@@ -65,7 +90,7 @@ impl WatermarkRecorder {
     ) {
         let stored = self.watermarks.entry(group).or_default();
         if request.is_sealed && request.version == stored.version {
-            request.point = stored.point;
+            request = Watermark { is_sealed: true, ..*stored };
         }
         if request > *stored {
             *stored = request;
@@ -91,7 +116,7 @@ pub(crate) struct WatermarkSender {
     latest: Watermark,
     epoch: LeaderEpoch,
     /// What each recorder has stored.
-    recorded_points: BTreeMap<MetadataServerId, Option<LogPoint>>,
+    recorded_watermarks: BTreeMap<MetadataServerId, Option<Watermark>>,
     recorded_position: LogPosition,
     /// It gets each watermark at once, and the others get one with each heartbeat.
     fastest_recorder: Option<MetadataServerId>,
@@ -109,9 +134,13 @@ impl WatermarkSender {
         let recorders = list_recorders(entry, &environment.map);
         let sender = Self {
             group,
-            latest: Watermark { version: entry.version, is_sealed: false, point: Some(log_end) },
+            latest: Watermark {
+                version: entry.version,
+                point: Some(log_end),
+                ..Watermark::default()
+            },
             epoch: entry.epoch,
-            recorded_points: recorders.into_iter().map(|server| (server, None)).collect(),
+            recorded_watermarks: recorders.into_iter().map(|server| (server, None)).collect(),
             recorded_position: LogPosition::default(),
             fastest_recorder: None,
         };
@@ -135,7 +164,7 @@ impl WatermarkSender {
     /// Makes the watermark unbounded if the failure of one more recorder would stop a set that
     /// could otherwise serve. A power loss that reaches the servers one by one is over by then.
     pub(crate) fn check_recorders(&mut self, entry: &GroupEntry, environment: &mut Environment) {
-        let recent_recorders = self.recorded_points.keys().filter(|&&server| {
+        let recent_recorders = self.recorded_watermarks.keys().filter(|&&server| {
             environment.measure_wait(environment.health.get_receive_time(server))
                 < environment.settings.recorder_timeout
         });
@@ -149,21 +178,22 @@ impl WatermarkSender {
 
     /// Reports that both members have synced the log through `point`.
     pub(crate) fn raise_watermark(&mut self, point: LogPoint, environment: &mut Environment) {
-        if Some(point) <= self.latest.point {
+        let watermark = Watermark { has_commits: true, point: Some(point), ..self.latest };
+        if watermark.point < self.latest.point || watermark == self.latest {
             return;
         }
-        let previous = self.latest.point.replace(point);
+        let previous = std::mem::replace(&mut self.latest, watermark);
         match self.fastest_recorder {
             Some(server) => self.send_request(server, environment),
-            None if previous.is_some_and(|it| it.epoch < self.epoch) => {
-                self.send_to_outdated_recorders(environment)
-            }
+            None if !previous.has_commits => self.send_to_outdated_recorders(environment),
             None => {}
         }
     }
 
     pub(crate) fn send_to_outdated_recorders(&self, environment: &mut Environment) {
-        for (&server, _) in self.recorded_points.iter().filter(|(_, it)| **it < self.latest.point) {
+        for (&server, _) in
+            self.recorded_watermarks.iter().filter(|(_, it)| **it < Some(self.latest))
+        {
             self.send_request(server, environment);
         }
     }
@@ -175,7 +205,7 @@ impl WatermarkSender {
 
     /// `peer` may have returned with another disk.
     pub(crate) fn handle_connection(&mut self, peer: MetadataServerId) {
-        self.recorded_points.entry(peer).and_modify(|point| *point = None);
+        self.recorded_watermarks.entry(peer).and_modify(|watermark| *watermark = None);
     }
 
     pub(crate) fn handle_response(
@@ -184,13 +214,13 @@ impl WatermarkSender {
         watermark: Watermark,
         environment: &mut Environment,
     ) {
-        let Some(recorded_point) = self.recorded_points.get_mut(&sender) else { return };
+        let Some(recorded) = self.recorded_watermarks.get_mut(&sender) else { return };
         let Some(point) = watermark.point.filter(|_| watermark.version == self.latest.version)
         else {
             return;
         };
-        *recorded_point = Some(point);
-        if point.epoch == self.epoch && point.position > self.recorded_position {
+        *recorded = Some(watermark);
+        if watermark.has_commits && point.position > self.recorded_position {
             self.recorded_position = point.position;
             if self.fastest_recorder.replace(sender) != Some(sender) && watermark < self.latest {
                 self.send_request(sender, environment);

@@ -276,3 +276,48 @@ fn set_of_two_commits_after_a_later_failure_of_its_last_recorder() {
     cluster.start_all();
     cluster.run_until("all have rejoined", Cluster::is_balanced);
 }
+
+/// Stops the member with `first_rank`, then the one with `second_rank` after `delays[0]`, and all
+/// servers after `delays[1]`. Restarts all but the third member, and returns the set's size.
+fn run_staggered_power_loss(
+    cluster: &mut Cluster,
+    [first_rank, second_rank]: [usize; 2],
+    delays: [u64; 2],
+    has_old_disk: bool,
+) -> usize {
+    let targets = get_targets(cluster);
+    let old_disk = cluster.get_server(targets[second_rank]).disk.clone();
+    cluster.run_for(Duration::from_millis(50));
+    for (rank, delay) in [(first_rank, delays[0]), (second_rank, delays[1] - delays[0])] {
+        cluster.crash_server(targets[rank]);
+        cluster.run_for(Duration::from_millis(delay));
+    }
+    cluster.crash_all();
+    if has_old_disk {
+        cluster.get_server(targets[second_rank]).disk = old_disk;
+    }
+    start_all_except(cluster, &[targets[3 - first_rank - second_rank]]);
+    count_members(cluster)
+}
+
+#[test]
+fn power_loss_at_any_moment_of_a_removal_needs_one_current_member() {
+    for ranks in [[0, 1], [0, 2], [2, 0], [2, 1]] {
+        for delay in (480..=640).step_by(5) {
+            for (delays, has_old_disk) in
+                [[400, delay], [delay, delay]].into_iter().flat_map(|it| [(it, false), (it, true)])
+            {
+                println!("ranks {ranks:?}, delays {delays:?}, old disk {has_old_disk}");
+                let mut cluster = start_cluster(6);
+                assert!(run_staggered_power_loss(&mut cluster, ranks, delays, has_old_disk) > 1);
+                // The oracle checks that an old disk does not serve.
+                cluster.run_for(4 * SECOND);
+                assert!(
+                    has_old_disk || cluster.is_served(GroupId(0)),
+                    "{}",
+                    cluster.format_state()
+                );
+            }
+        }
+    }
+}
