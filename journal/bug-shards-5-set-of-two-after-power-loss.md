@@ -19,7 +19,12 @@ between a change of the entry and its first watermark still needs `varve recover
 `member_of_a_set_of_two_does_not_take_over_alone_on_an_old_disk`. `recovery_prefers_the_complete_copy_and_saves_the_longer_one` now stops
 one more server, because its shard would recover by itself.
 
-**Still open.** A second tester, a model, showed a longer window: the first watermark waited for a follower that had failed unnoticed. It is
-now the leader's log end, and is sent at once (`leader_takes_over_after_a_power_loss_although_its_last_follower_had_failed_unnoticed`). The
-short window remains, and so does a longer one if the member that failed second is the only one to return, and lacks the leader's last records.
-Expected to fail at times: `power_loss_during_the_removal_of_a_member_needs_no_recovery` (`failover`).
+**During the removal.** A second tester, a model, showed a longer window: the first watermark waited for a follower that had failed unnoticed. It is
+now the leader's log end, and is sent at once (`leader_takes_over_after_a_power_loss_although_its_last_follower_had_failed_unnoticed`). That did not help
+before it was stored, or if only that follower returned. The first watermark therefore permits no commit. If no recorder has a later one, all durable
+records predate the removal, and the member compares its log with the removed member's, as in a set of three. Each member stores who was removed.
+Test: `power_loss_at_any_moment_of_a_removal_needs_one_current_member` (`varve-replica`). A set of two from before the upgrade to format 4 has
+commits without watermarks, so this rule does not protect it from an old disk until it has served once.
+
+**Still open.** The shard needs `varve recover` if the removed member's log is longer, or if the power fails between another change of a set of two and
+its first watermark. Expected to fail at times: `power_loss_during_the_removal_of_a_member_needs_no_recovery` (`failover`).
