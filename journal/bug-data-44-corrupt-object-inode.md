@@ -9,4 +9,6 @@
 **Fix.** Such a name can be neither removed nor renamed. Its object counts as missing, and is created again under the name with `~` appended.
 `EIO` from `open` is not treated so: it may be transient, and the blocks would then be split between two files.
 
+**Failed attempt.** The first fix tried the second name only after `EUCLEAN`. A tester of that fix, a model, ran `e2fsck`, which removed the corrupt name and so hid the new object.
+
 **Test.** `hidden_damage::object_with_a_damaged_inode_is_rebuilt`.

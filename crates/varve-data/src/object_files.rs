@@ -1,7 +1,7 @@
 //! The directory of object files, each named `BUCKET/OBJECT_ID`.
 //!
 //! A name whose inode is corrupt can be neither opened nor removed. Its object counts as missing, and
-//! uses the name with one more [`REPLACEMENT_SUFFIX`].
+//! uses the name with [`REPLACEMENT_SUFFIX`].
 
 use std::fs::{self, File};
 use std::io;
@@ -15,8 +15,6 @@ use varve_objects::get_bucket_index;
 use varve_proto::{InodeId, OBJECT_BUCKET_COUNT, ObjectId};
 
 const REPLACEMENT_SUFFIX: char = '~';
-/// A corrupt bucket directory gives the same error for every name.
-const MAX_REPLACEMENT_COUNT: usize = 3;
 
 pub(crate) struct ObjectFiles {
     directory: PathBuf,
@@ -51,29 +49,43 @@ impl ObjectFiles {
     }
 
     pub(crate) fn open_object(&self, id: ObjectId) -> io::Result<Option<File>> {
-        match self.open_with_flags(id, OFlags::empty()) {
-            Err(Errno::NOENT) => Ok(None),
-            result => Ok(Some(result?)),
+        // A repair of the file system removes a corrupt name, and keeps its replacement.
+        for name in list_file_names(id) {
+            match self.open_file(id, &name, OFlags::empty()) {
+                Err(Errno::NOENT | Errno::UCLEAN | Errno::BADMSG) => {}
+                result => return Ok(Some(result?)),
+            }
         }
+        Ok(None)
     }
 
     pub(crate) fn open_or_create_object(&self, id: ObjectId) -> io::Result<File> {
-        Ok(self.open_with_flags(id, OFlags::CREATE)?)
+        if let Some(file) = self.open_object(id)? {
+            return Ok(file);
+        }
+        let [name, replacement_name] = list_file_names(id);
+        match self.open_file(id, &name, OFlags::CREATE) {
+            Err(Errno::UCLEAN | Errno::BADMSG) => {
+                Ok(self.open_file(id, &replacement_name, OFlags::CREATE)?)
+            }
+            result => Ok(result?),
+        }
     }
 
-    fn open_with_flags(&self, id: ObjectId, flags: OFlags) -> Result<File, Errno> {
+    fn open_file(&self, id: ObjectId, name: &str, flags: OFlags) -> Result<File, Errno> {
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
         let mode = Mode::from_raw_mode(0o600);
-        access_file(id, |name| rustix::fs::openat(self.get_bucket_directory(id), name, flags, mode))
-            .map(File::from)
+        rustix::fs::openat(self.get_bucket_directory(id), name, flags, mode).map(File::from)
     }
 
     pub(crate) fn remove_object(&self, id: ObjectId) -> io::Result<()> {
-        let directory = self.get_bucket_directory(id);
-        match access_file(id, |name| rustix::fs::unlinkat(directory, name, AtFlags::empty())) {
-            Err(Errno::NOENT) => Ok(()),
-            result => Ok(result?),
+        for name in list_file_names(id) {
+            match rustix::fs::unlinkat(self.get_bucket_directory(id), name, AtFlags::empty()) {
+                Err(Errno::NOENT | Errno::UCLEAN | Errno::BADMSG) => {}
+                result => result?,
+            }
         }
+        Ok(())
     }
 
     pub(crate) fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<ObjectId>> {
@@ -86,16 +98,8 @@ impl ObjectFiles {
     }
 }
 
-/// Calls `operation` with the first name of `id` that is not corrupt.
-fn access_file<T>(id: ObjectId, operation: impl Fn(&str) -> Result<T, Errno>) -> Result<T, Errno> {
-    let mut name = id.to_string();
-    for _ in 0..MAX_REPLACEMENT_COUNT {
-        match operation(&name) {
-            Err(Errno::UCLEAN | Errno::BADMSG) => name.push(REPLACEMENT_SUFFIX),
-            result => return result,
-        }
-    }
-    operation(&name)
+fn list_file_names(id: ObjectId) -> [String; 2] {
+    [id.to_string(), format!("{id}{REPLACEMENT_SUFFIX}")]
 }
 
 fn parse_file_name(name: &str) -> Option<ObjectId> {

@@ -110,6 +110,15 @@ impl LoopDisk {
         self.mount_image();
     }
 
+    /// Runs `e2fsck`, which must find and correct errors. No process may be using the disk.
+    pub(crate) fn repair_file_system(&self) {
+        drop(self.freeze_disk());
+        self.detach_image();
+        CommandOutput::capture(Command::new("e2fsck").arg("-fy").arg(&self.image))
+            .expect_failure(1, &[]);
+        self.mount_image();
+    }
+
     fn detach_image(&self) {
         let path = &self.mount.0;
         varve_cluster::faults::cut_disk_power(path).unwrap();

@@ -59,6 +59,10 @@ async fn object_with_a_damaged_inode_is_rebuilt() {
     cluster.kill_server(get_data_server(0)).unwrap();
     cluster.start_all().unwrap();
     check_copy_of_server_0(&cluster, &contents).await;
+    cluster.stop_server(get_data_server(0)).unwrap();
+    disk.repair_file_system();
+    cluster.start_server(get_data_server(0)).unwrap();
+    check_copy_of_server_0(&cluster, &contents).await;
 }
 
 /// Returns a block that ends with its own CRC-32C. All such blocks have the same CRC-32C.
