@@ -65,10 +65,10 @@ pub(super) async fn visit_files(
 /// Scans all inodes at the start, and after each change of a data server or of the settings.
 pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> Infallible {
     let (mut retry_delay, mut is_repetition) = (MIN_RETRY_DELAY, false);
-    let mut previous_move_count = u64::MAX;
     loop {
         let servers = worker.get_servers();
         worker.has_failed_move.store(false, Relaxed);
+        let repaired_file_count = worker.counts.lock().repaired_file_count;
         // The scan finds the layouts from before these settings, and the shard refuses later ones.
         shard.publish_settings(servers.settings.clone());
         shard.publish_down_servers(servers.list_down_servers());
@@ -105,12 +105,10 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
             current.has_changed_since(&servers)
                 || (!counts.is_settled() && current.has_gained_space_since(&servers))
         };
-        // Moves that all fail again are repeated only after `retry_delay`.
-        let are_moves_progressing = (1..previous_move_count).contains(&counts.queued_move_count);
         let has_misplaced_file = tokio::select! {
             biased;
             () = worker.wait_until(delay, has_changed) => false,
-            () = wait_for_transfers(worker), if are_moves_progressing => false,
+            () = wait_for_transfers(worker, repaired_file_count), if !counts.is_settled() => false,
             () = wait_for_misplaced_file(worker, shard, counts.is_settled()) => true,
         };
         if has_misplaced_file {
@@ -119,15 +117,20 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
             worker.count_requests.notify_one();
         }
         is_repetition = !has_changed() && !has_misplaced_file;
-        previous_move_count = if is_repetition { counts.queued_move_count } else { u64::MAX };
         retry_delay =
             if is_repetition { MAX_RETRY_DELAY.min(2 * retry_delay) } else { MIN_RETRY_DELAY };
     }
 }
 
-async fn wait_for_transfers(worker: &Worker<'_>) {
+/// Returns once no transfer is queued, and over `repaired_file_count` have succeeded. Moves that all
+/// fail are thus repeated only after the retry delay.
+async fn wait_for_transfers(worker: &Worker<'_>, repaired_file_count: u64) {
+    let has_finished = || {
+        let counts = worker.counts.lock();
+        !counts.queue.has_transfers() && counts.repaired_file_count > repaired_file_count
+    };
     worker.service.engine.sleep(POLL_PERIOD).await;
-    worker.wait_until(Duration::MAX, || !worker.counts.lock().queue.has_transfers()).await;
+    worker.wait_until(Duration::MAX, has_finished).await;
 }
 
 /// Returns once a file has become [misplaced](is_misplaced). Unless `is_first`, the status reports a
