@@ -27,7 +27,7 @@ use crate::caller::Caller;
 use crate::convert::{convert_changes, convert_name, convert_new_file};
 use crate::dispatch::{Dispatcher, wait_until_killed};
 use crate::errno::RequestKind::{DataChange, DataRead, Lock, MetadataChange, MetadataRead};
-use crate::file::{OpenRequest, WriteMode};
+use crate::file::WriteMode;
 use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
@@ -442,10 +442,9 @@ impl Filesystem for Adapter {
         // The kernel repeats a path walk only once, so a file that is replaced again and again
         // has to be opened as the lookup found it.
         let link_time = namespace.end_lookups(caller, number);
-        let open_request = OpenRequest { flags, thread_id: caller.thread_id };
         self.dispatcher.run_operation(request, MetadataRead, reply, async move {
             let file = namespace.get_file(number)?;
-            let open_file = |client| files.open_file(client, file, open_request, link_time);
+            let open_file = |client| files.open_file(client, file, flags, link_time);
             if flags.acc_mode() == OpenAccMode::O_RDONLY {
                 namespace.run_checked_read(caller, open_file).await
             } else {
@@ -462,13 +461,12 @@ impl Filesystem for Adapter {
         let FileSystem { client, namespace, files, .. } = self.file_system;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
-        let open_request = OpenRequest { flags, thread_id: caller.thread_id };
         self.run_change(request, parent, reply, async move {
             let key = key?;
             let start_time = BootClock.get_time();
             let client = caller.create_client(client)?;
             let parent = namespace.get_directory(parent)?;
-            let create = files.create_file(client, parent, key.name.clone(), mode.bits(), open_request);
+            let create = files.create_file(client, parent, key.name.clone(), mode.bits(), flags);
             let (attributes, opened) = create.await?;
             let attributes = namespace.register_creation(caller, key, attributes, start_time);
             let open_file = files.handles.get_handle(opened.handle)?;

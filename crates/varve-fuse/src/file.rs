@@ -94,12 +94,6 @@ impl WriteMode {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct OpenRequest {
-    pub(crate) flags: OpenFlags,
-    pub(crate) thread_id: u32,
-}
-
 fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
     OpenOptions {
         read: flags.acc_mode() != OpenAccMode::O_WRONLY,
@@ -132,14 +126,13 @@ impl OpenFiles {
         &self,
         client: &Client,
         file: Arc<File>,
-        request: OpenRequest,
+        flags: OpenFlags,
         is_create: bool,
     ) -> Result<Opened, Error> {
-        let OpenRequest { flags, thread_id } = request;
         let options = convert_open_flags(flags);
         let number = convert_inode(file.get_handle().inode);
         let access = self.page_cache.get_access(&file, options.read, options.write);
-        let reference = self.page_cache.add_reference(number, access, thread_id);
+        let reference = self.page_cache.add_reference(number, access);
         let subscription = client.subscribe_to_file(file.get_handle().inode).await?;
         let mut open_flags = FopenFlags::FOPEN_DIRECT_IO;
         let keeps_pages = reference.file.prepare_open(&file, is_create).await?;
@@ -156,25 +149,16 @@ impl OpenFiles {
         Ok(Opened { handle, flags: open_flags })
     }
 
-    async fn refresh_copy_source(&self, request: OpenRequest) {
-        if request.flags.acc_mode() != OpenAccMode::O_RDONLY {
-            self.page_cache.refresh_latest_input(request.thread_id).await;
-        }
-    }
-
     /// Opens `file` as `client`. `link_time` is the start of the caller's lookup of it.
     pub(crate) async fn open_file(
         &self,
         client: Client,
         file: FileHandle,
-        request: OpenRequest,
+        flags: OpenFlags,
         link_time: Option<MonotonicTime>,
     ) -> Result<Opened, Error> {
-        self.refresh_copy_source(request).await;
-        let result =
-            client.open_linked_file(file, convert_open_flags(request.flags), link_time).await;
-        self.register_file(&client, result.map_err(report_stale_inode)?.into(), request, false)
-            .await
+        let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
+        self.register_file(&client, result.map_err(report_stale_inode)?.into(), flags, false).await
     }
 
     /// Creates and opens a file that the kernel has just found absent.
@@ -184,10 +168,8 @@ impl OpenFiles {
         parent: DirectoryHandle,
         name: Name,
         mode: u16,
-        request: OpenRequest,
+        flags: OpenFlags,
     ) -> Result<(Attributes, Opened), Error> {
-        self.refresh_copy_source(request).await;
-        let flags = request.flags;
         let options = convert_open_flags(flags);
         let (file, attributes) = loop {
             match client.create_open_file(parent, name.clone(), mode, options).await {
@@ -223,7 +205,7 @@ impl OpenFiles {
         };
         // The file exists by now, so an error must not be `EAGAIN`.
         let file = Arc::new(file);
-        let result = self.register_file(&client, file.clone(), request, true).await;
+        let result = self.register_file(&client, file.clone(), flags, true).await;
         let opened = result.map_err(|error| error.to_data_errno())?;
         // Without the lease of the create, another node may have written before the subscription.
         if file.needs_publication()

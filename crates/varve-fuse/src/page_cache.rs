@@ -60,8 +60,6 @@ struct FileTable {
     open_files: FxHashMap<INodeNo, (Arc<CachedFile>, usize)>,
     /// For all other files.
     recent_sizes: RecentSizes,
-    /// By thread ID, the file that the thread has last opened for reading, while that is open.
-    latest_inputs: FxHashMap<u32, INodeNo>,
 }
 
 /// What all files share.
@@ -94,7 +92,6 @@ pub(crate) struct FileReference {
     cache: Arc<PageCache>,
     pub(crate) file: Arc<CachedFile>,
     access: PageAccess,
-    thread_id: u32,
 }
 
 impl Drop for FileReference {
@@ -102,9 +99,6 @@ impl Drop for FileReference {
         let number = self.file.number;
         let table = &mut *self.cache.table.lock();
         self.file.remove_handle(&self.access);
-        if self.access.is_readable() && table.latest_inputs.get(&self.thread_id) == Some(&number) {
-            table.latest_inputs.remove(&self.thread_id);
-        }
         let (_, reference_count) = table.open_files.get_mut(&number).expect("the file is open");
         *reference_count -= 1;
         if *reference_count == 0 {
@@ -131,12 +125,11 @@ impl PageCache {
         }
     }
 
-    /// Registers a handle that `thread_id` opens, or a change that it makes.
+    /// Registers a handle or a change of the file `number`.
     pub(crate) fn add_reference(
         self: &Arc<Self>,
         number: INodeNo,
         access: PageAccess,
-        thread_id: u32,
     ) -> FileReference {
         let table = &mut *self.table.lock();
         let (file, reference_count) = table.open_files.entry(number).or_insert_with(|| {
@@ -145,11 +138,8 @@ impl PageCache {
         });
         *reference_count += 1;
         file.add_handle(&access);
-        if access.is_readable() {
-            table.latest_inputs.insert(thread_id, number);
-        }
         self.open_signal.notify_one();
-        FileReference { cache: self.clone(), file: file.clone(), access, thread_id }
+        FileReference { cache: self.clone(), file: file.clone(), access }
     }
 
     pub(crate) fn find_open_file(&self, number: INodeNo) -> Option<Arc<CachedFile>> {
@@ -206,7 +196,7 @@ impl PageCache {
             }
             return Ok(Box::pin(std::future::ready(Ok(()))));
         }
-        let reference = self.add_reference(number, PageAccess::None, 0);
+        let reference = self.add_reference(number, PageAccess::None);
         let append_order = reference.file.append_order.clone().lock_owned().await;
         let barrier = reference.file.raise_barrier().await;
         reference.file.state.lock().sized_contents = None;
@@ -224,16 +214,6 @@ impl PageCache {
     /// Gives the kernel another node's change of the file `number`, if that is open.
     pub(crate) async fn apply_foreign_change(self: Arc<Self>, number: INodeNo) {
         OptionFuture::from(self.find_open_file(number).map(CachedFile::apply_foreign_change)).await;
-    }
-
-    /// Precedes an open for writing. `copy_file_range` limits a copy to the kernel's size of its
-    /// source without a request, so the open of its destination is the last chance to correct that.
-    pub(crate) async fn refresh_latest_input(&self, thread_id: u32) {
-        let number = self.table.lock().latest_inputs.get(&thread_id).copied();
-        if let Some(file) = number.and_then(|number| self.find_open_file(number)) {
-            let refresh = Box::pin(file.refresh_pages());
-            _ = tokio::time::timeout(OPTIONAL_REFRESH_TIMEOUT, refresh).await;
-        }
     }
 
     /// Refreshes the open files, forever. Leases answer for unchanged ones.

@@ -11,7 +11,7 @@ use varve_check::coherence::{FileCall, FileOperation, check_file_history};
 use varve_proto::{LockClass, LockMode, LockRequest, MAX_FILE_BYTES, STRIPE_UNIT_BYTES};
 
 use self::CallKind::*;
-use crate::fixture::{MountedCluster, get_errno};
+use crate::fixture::{MountedCluster, get_errno, require_shared_mappings};
 use crate::locks::control_lock;
 use crate::raw_io::{AioContext, SharedMapping};
 
@@ -349,7 +349,10 @@ fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileC
 }
 
 fn check_random_calls(kinds: &[CallKind]) {
-    let Some(mounts) = MountedCluster::start_with_options(&[]) else { return };
+    if kinds.contains(&Store) && !require_shared_mappings() {
+        return;
+    }
+    let Some(mounts) = MountedCluster::start() else { return };
     let third = mounts.cluster.get_scratch_path("third");
     std::fs::create_dir(&third).unwrap();
     mounts.cluster.run_successfully(["mount", third.to_str().unwrap()]);

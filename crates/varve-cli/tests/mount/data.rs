@@ -235,7 +235,7 @@ fn local_writes_and_stats_cause_no_false_end_of_file() {
 
 #[test]
 fn a_mapping_keeps_another_mounts_stores_and_writes() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let script = r#"python3 - <<'END'
 import mmap, os
 open("file", "wb").write(b"." * 8)

@@ -36,6 +36,9 @@ assert read_file(f"{SECOND}/file") == b"x" * (index + 1) * PAGE_BYTES
 /// The write holds the inode's lock for seconds without a request, in a page fault on its buffer.
 #[test]
 fn slow_write_after_another_mounts_truncation_stores_no_zeros() {
+    if !crate::fixture::require_shared_mappings() {
+        return;
+    }
     let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
         return;
     };
@@ -81,7 +84,7 @@ with repeat_calls(*[follow_log] * 3, lambda: os.chmod("log", 0o644)):
 
 #[test]
 fn bytes_of_a_refused_write_are_not_readable() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(
         r#"
 descriptor = os.open("file", os.O_RDWR | os.O_CREAT)

@@ -1,6 +1,7 @@
 //! A mount that is paused for longer than the hold term loses its locks, and cannot write any more.
 
 use std::fs::{self, File};
+use std::os::fd::IntoRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
@@ -148,7 +149,7 @@ fn reading_the_output_of_a_paused_mount_loses_none_of_it() {
 
 #[test]
 fn paused_mount_does_not_write_pages_back_over_the_next_writer() {
-    if !require_fuse() {
+    if !require_fuse() || !crate::fixture::require_shared_mappings() {
         return;
     }
     let (_cluster, paused_mount, roots) = start_mounts();
@@ -172,7 +173,7 @@ fn paused_mount_does_not_write_pages_back_over_the_next_writer() {
 
 #[test]
 fn stores_before_an_unlock_outlast_their_mounts_silence() {
-    if !require_fuse() {
+    if !require_fuse() || !crate::fixture::require_shared_mappings() {
         return;
     }
     let (_cluster, paused_mount, roots) = start_mounts();
@@ -182,12 +183,42 @@ fn stores_before_an_unlock_outlast_their_mounts_silence() {
     run_with_private_descriptors(|| {
         let file = File::options().read(true).write(true).open(&paused_path).unwrap();
         let mapping = SharedMapping::new(&file, 2);
-        file.lock().unwrap();
+        for (data, release_lock) in
+            [(b"m.", File::unlock as fn(_) -> _), (b"d.", File::lock_shared)]
+        {
+            file.lock().unwrap();
+            mapping.store_bytes(0, &data[..1]);
+            release_lock(&file).unwrap();
+            paused_mount.send_signal(libc::SIGSTOP);
+            let contents = fs::read(&running_path);
+            paused_mount.send_signal(libc::SIGCONT);
+            assert_eq!(contents.unwrap(), data);
+        }
+    });
+}
+
+#[test]
+fn close_reports_lost_stores_after_a_read_has_taken_the_kernels_error() {
+    if !require_fuse() || !crate::fixture::require_shared_mappings() {
+        return;
+    }
+    let (_cluster, paused_mount, roots) = start_mounts();
+    let [paused_path, running_path] = roots.map(|root| root.join("file"));
+    fs::write(&running_path, b"..").unwrap();
+    wait_until("the mount is ready", || paused_path.exists());
+    run_with_private_descriptors(|| {
+        let open_file = |path| File::options().read(true).write(true).open(path);
+        let file = open_file(&paused_path).unwrap();
+        let mapping = SharedMapping::new(&file, 2);
         mapping.store_bytes(0, b"m");
-        file.unlock().unwrap();
         paused_mount.send_signal(libc::SIGSTOP);
-        let contents = fs::read(&running_path);
+        let result = open_file(&running_path).and_then(|file| file.write_all_at(b"w", 1));
         paused_mount.send_signal(libc::SIGCONT);
-        assert_eq!(contents.unwrap(), b"m.");
+        result.unwrap();
+        wait_until("a read succeeds", || fs::read(&paused_path).is_ok());
+        // SAFETY: the descriptor has no other owner.
+        let is_confirmed = unsafe { libc::close(file.into_raw_fd()) } == 0;
+        // The kernel may have written the page back before the pause.
+        assert!(!is_confirmed || fs::read(&running_path).unwrap() == b"mw");
     });
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse};
+use varve_cluster::testing::{CommandOutput, TestCluster, report_skip, require_fuse};
 
 pub(crate) const METADATA_SERVER_COUNT: usize = 4;
 pub(crate) const DATA_SERVER_COUNT: usize = 2;
@@ -18,8 +18,12 @@ pub(crate) struct MountedCluster {
 impl MountedCluster {
     /// Returns `None` where FUSE is unavailable.
     pub(crate) fn start() -> Option<Self> {
-        // A loaded test machine must not look like a dead server.
-        Self::start_with_timeout("120")
+        Self::start_with_options(&[])
+    }
+
+    /// Also returns `None` where a mount permits no shared mapping.
+    pub(crate) fn start_for_mappings() -> Option<Self> {
+        require_shared_mappings().then(Self::start).flatten()
     }
 
     pub(crate) fn start_with_timeout(timeout: &str) -> Option<Self> {
@@ -114,6 +118,15 @@ pub(crate) fn get_kernel_version() -> [u32; 2] {
     let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     let mut numbers = release.split('.');
     std::array::from_fn(|_| numbers.next().unwrap().parse().unwrap())
+}
+
+/// Returns whether a mount permits shared mappings, and reports a skip otherwise.
+pub(crate) fn require_shared_mappings() -> bool {
+    let is_supported = get_kernel_version() >= [6, 6];
+    if !is_supported {
+        report_skip("shared mappings need Linux 6.6");
+    }
+    is_supported
 }
 
 pub(crate) fn list_names(directory: &Path) -> Vec<String> {

@@ -4,7 +4,7 @@ use crate::fixture::MountedCluster;
 
 #[test]
 fn mapping_reaches_the_size_that_stat_gave_for_a_growing_file() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 def read_last_byte(name):

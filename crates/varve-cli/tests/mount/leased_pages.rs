@@ -4,9 +4,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use varve_cluster::ClusterSpecification;
-use varve_cluster::testing::{
-    CommandOutput, TestCluster, expect_intermittent_failure, require_fuse, require_root,
-};
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, require_root};
 use varve_net::ServerAddress;
 
 use crate::fixture::MountedCluster;
@@ -45,6 +43,9 @@ fn run_on_small_disk(script: &str) -> Option<String> {
 
 #[test]
 fn stores_survive_the_refused_write_back_of_another_page() {
+    if !crate::fixture::require_shared_mappings() {
+        return;
+    }
     let output = run_on_small_disk(
         r#"
 write_file("file", b"." * (1 << 20))
@@ -62,15 +63,15 @@ print(os.pread(os.open(f"{SECOND}/file", os.O_RDONLY), 1, 0))
 "#,
     );
     let Some(output) = output else { return };
-    expect_intermittent_failure("bytes-16", || {
-        anyhow::ensure!(output == "b'm'\n", "expected b'm', got {output}");
-        Ok(())
-    });
+    assert_eq!(output, "b'm'\n");
 }
 
 /// The refusal of a write ends the exclusive lease.
 #[test]
 fn stores_survive_a_write_that_finds_the_disk_full() {
+    if !crate::fixture::require_shared_mappings() {
+        return;
+    }
     let output = run_on_small_disk(
         r#"
 block = b"." * (1 << 20)
@@ -90,7 +91,7 @@ print(result, os.pread(os.open(f"{SECOND}/file", os.O_RDONLY), 1, 0)[0] == value
 
 #[test]
 fn stat_beside_a_growing_mapping_changes_no_byte() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
@@ -122,7 +123,7 @@ for index in iterate_for(4):
 
 #[test]
 fn write_back_keeps_another_mounts_write_to_a_page_that_was_cached_before_the_open() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(
         r#"
 write_file(f"{SECOND}/file", b"." * 8)
@@ -140,7 +141,7 @@ print(read_file(f"{SECOND}/file").decode(), reader[:].decode())
 
 #[test]
 fn store_of_an_earlier_value_replaces_another_mounts_write() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(
         r#"
 write_file(f"{SECOND}/file", b"0000")
@@ -157,7 +158,7 @@ print(read_file(f"{SECOND}/file").decode())
 
 #[test]
 fn another_mounts_truncation_removes_earlier_stores() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(
         r#"
 write_file(f"{SECOND}/file", b"." * 65536)
@@ -173,7 +174,7 @@ print(read_file(f"{SECOND}/file")[:20])
 /// More truncations than may be unconfirmed, so that the metadata server refuses some at first.
 #[test]
 fn stores_survive_local_truncations_beside_another_mounts_reads() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
@@ -192,7 +193,7 @@ assert read_file(f"{SECOND}/file") == b"m" * 100 + bytes(100)
 
 #[test]
 fn appends_to_a_mapped_last_page_keep_their_bytes() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 for name, root in [("local", FIRST), ("remote", SECOND)]:
@@ -213,7 +214,7 @@ for name, root in [("local", FIRST), ("remote", SECOND)]:
 
 #[test]
 fn read_into_a_mapping_survives_stat_unlock_chmod_and_utime() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 from concurrent.futures import ThreadPoolExecutor
@@ -239,7 +240,7 @@ assert read_file(f"{SECOND}/output")[:PAGE_BYTES] == b"i" * PAGE_BYTES
 
 #[test]
 fn read_write_opener_can_map_beside_another_mounts_writer() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(
         r#"
 writer = os.open(f"{SECOND}/file", os.O_WRONLY | os.O_CREAT)
@@ -253,7 +254,7 @@ print(mmap.mmap(os.open("file", os.O_RDWR), 0)[:])
 /// Each mount stores to its own byte, and waits for the other's, without any system call.
 #[test]
 fn mappings_on_two_mounts_are_one_shared_memory() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(
         r#"
 write_file("file", bytes(2))
@@ -275,7 +276,7 @@ print(list(read_file("file")))
 
 #[test]
 fn sqlite_keeps_all_commits_of_two_mounts() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(
         r#"
 import sqlite3
@@ -303,7 +304,7 @@ for mode in ("wal", "delete"):
 /// Every second byte changes, in a file that another mount keeps writing.
 #[test]
 fn write_back_of_scattered_stores_finishes_beside_another_mounts_writes() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 FILE_BYTES = 2 << 20
@@ -323,6 +324,9 @@ assert read_file(f"{SECOND}/file")[:FILE_BYTES] == b"m\0" * (FILE_BYTES // 2)
 /// The invalidation waits for a page whose READ waits for a paused server.
 #[test]
 fn mount_that_is_killed_during_an_invalidation_exits() {
+    if !crate::fixture::require_shared_mappings() {
+        return;
+    }
     let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
         return;
     };
@@ -352,6 +356,9 @@ os._exit(0)
 
 #[test]
 fn stores_survive_a_truncation_that_times_out() {
+    if !crate::fixture::require_shared_mappings() {
+        return;
+    }
     let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
     let output = mounts.run_contents_script(
         r#"
@@ -370,7 +377,9 @@ print(mapping[:], read_file(f"{SECOND}/file")[:3])
 
 #[test]
 fn only_a_store_clears_the_setuid_bit() {
-    let Some(mounts) = MountedCluster::start().filter(|_| require_root()) else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings().filter(|_| require_root()) else {
+        return;
+    };
     let output = mounts.run_contents_script(
         r#"
 write_file("file", b"old")
@@ -389,7 +398,7 @@ print(read_file("file"), oct(os.stat("file").st_mode))
 /// Before it raises its size, Linux 7.3 waits for the READ of the page that has the old one.
 #[test]
 fn faults_and_copies_in_the_last_page_do_not_stop_a_local_appender() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 write_file("log", b"x")
@@ -438,7 +447,7 @@ assert read_file("file") == b"x" * SLOT_BYTES * slot_count.value
 
 #[test]
 fn detached_mount_keeps_another_mounts_append_to_a_mapped_page() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(
         r#"
 MNT_DETACH = 2

@@ -2,11 +2,10 @@
 
 use crate::fixture::MountedCluster;
 
-#[test]
-fn read_into_a_mapping_survives_another_mapping_of_that_file() {
-    let Some(mounts) = MountedCluster::start() else { return };
-    let output = mounts.run_contents_script(
-        r#"
+/// Returns a script that maps a file again during the Python function `read`, and prints whether the
+/// first mapping has the bytes.
+pub(crate) fn create_remapping_script(read: &str) -> String {
+    r#"
 from concurrent.futures import ThreadPoolExecutor
 write_file(f"{SECOND}/input", b"i" * (1 << 20))
 source, target = os.open("input", os.O_RDONLY), os.open("output", os.O_RDWR | os.O_CREAT)
@@ -14,20 +13,27 @@ os.ftruncate(target, PAGE_BYTES)
 mapping = mmap.mmap(target, 0)
 mapping[0] = 0
 with pause_servers("data-0", "data-1"):
-    read = ThreadPoolExecutor().submit(os.preadv, source, [mapping], 0)
+    read = ThreadPoolExecutor().submit(READ_FUNCTION)
     time.sleep(0.3)
     second_mapping = Call(mmap.mmap, target, 0)
     time.sleep(0.3)
 assert read.result() == PAGE_BYTES and second_mapping.wait_for_result() == "ok"
 print(set(mapping[:]) == set(b"i"))
-"#,
-    );
+"#
+    .replace("READ_FUNCTION", read)
+}
+
+#[test]
+fn read_into_a_mapping_survives_another_mapping_of_that_file() {
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    let output = mounts
+        .run_contents_script(&create_remapping_script("lambda: os.preadv(source, [mapping], 0)"));
     assert_eq!(output, "True\n");
 }
 
 #[test]
 fn reads_into_a_mapping_survive_truncations_and_another_mounts_reads() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 BYTE_COUNT = (1 << 20) + 5000

@@ -42,7 +42,7 @@ for root in (FIRST, SECOND):
 
 #[test]
 fn write_back_keeps_a_time_that_was_set_after_the_store() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_python(
         r#"
 local = os.open("file", os.O_RDWR | os.O_CREAT)
@@ -61,7 +61,10 @@ print(os.stat(f"{SECOND}/file").st_mtime, open(f"{SECOND}/file").read())
 
 #[test]
 fn lookup_without_an_exact_size_keeps_mapped_pages() {
-    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "3"]) else {
+    if !crate::fixture::require_shared_mappings() {
+        return;
+    }
+    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else {
         return;
     };
     for (shard, path) in [("3", "/staging"), ("2", "/final")] {
@@ -69,6 +72,7 @@ fn lookup_without_an_exact_size_keeps_mapped_pages() {
     }
     let output = mounts.run_python(
         r#"
+import concurrent.futures
 for servers in (["data-0", "data-1"], ["mds-3"]):
     name = f"final/{servers[0]}"
     local = os.open("staging/file", os.O_RDWR | os.O_CREAT)
@@ -79,10 +83,12 @@ for servers in (["data-0", "data-1"], ["mds-3"]):
     shared, private = (mmap.mmap(local, 0, flags) for flags in (mmap.MAP_SHARED, mmap.MAP_PRIVATE))
     private[-7:] = b"private"
     shared[-7:] = b"shared."
-    # The lookup fails if it cannot read the inode at all.
-    with pause_servers(*servers), contextlib.suppress(*[BlockingIOError] * (servers == ["mds-3"])):
-        os.close(os.open(name, os.O_PATH))
-    wait_until(lambda: os.path.exists(name) and os.path.exists(f"{SECOND}/{name}"))
+    with pause_servers(*servers):
+        lookup = concurrent.futures.ThreadPoolExecutor().submit(os.open, name, os.O_PATH)
+        # The lookup waits for the inode's server, but not for the exact size.
+        concurrent.futures.wait([lookup], 3 if servers == ["mds-3"] else 60)
+        assert lookup.done() or servers == ["mds-3"]
+    os.close(lookup.result())
     shared.flush()
     print(private[-7:].decode(), open(f"{SECOND}/{name}").read()[-7:])
 "#,
@@ -92,6 +98,9 @@ for servers in (["data-0", "data-1"], ["mds-3"]):
 
 #[test]
 fn stores_outlive_a_write_back_that_times_out() {
+    if !crate::fixture::require_shared_mappings() {
+        return;
+    }
     let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
     let output = mounts.run_python(
         r#"
@@ -204,7 +213,7 @@ fn size_during_a_local_extension_includes_earlier_writes() {
 
 #[test]
 fn read_only_mapping_follows_another_mounts_msync() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 write_file("file", b"0")
@@ -256,4 +265,17 @@ for value in (1, 2, 3):
     assert list(ThreadPoolExecutor().map(load_under_lock, descriptors)) == [value] * 4
 "#,
     );
+}
+
+#[test]
+fn read_through_the_socket_follows_a_store_on_the_same_mount() {
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    let file = std::fs::File::create_new(mounts.first.join("file")).unwrap();
+    file.set_len(6).unwrap();
+    let mapping = crate::raw_io::SharedMapping::new(&file, 6);
+    mapping.store_bytes(0, b"stored");
+    crate::local_access::run_with_client(&mounts.first, async |client| {
+        let file = client.open("/file", varve_client::OpenOptions::READ).await.unwrap();
+        assert_eq!(file.read_at(0, 6).await.unwrap(), b"stored"[..]);
+    });
 }

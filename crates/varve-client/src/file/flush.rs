@@ -120,7 +120,7 @@ impl<'a> Batch<'a> {
                 self.require_write_through();
                 return Err(error);
             } else if self.get_buffer().is_some() {
-                file.state.lock().discard_writes(error);
+                Box::pin(file.discard_batch(error, self.is_write_through)).await;
             } else {
                 // The home refuses the release. A recall ends the lease, if it still exists.
                 file.state.lock().lose_lease();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use varve_proto::Errno;
+use varve_proto::{ChangeOutput, DataChange, Errno};
 
 use super::open_file::{LeasePurpose, OpenFile};
 use super::sharing::end_writing;
@@ -12,6 +12,8 @@ use crate::{Client, Error};
 
 /// The delay before a failed attempt to end write-sharing or to hold the lease is repeated.
 const RETRY_DELAY: Duration = Duration::from_millis(2);
+/// A truncation holds `lease_order` while it waits for the flush, which therefore only tries to lock it.
+const MAX_LOCK_ATTEMPT_COUNT: usize = 100;
 
 /// Keeps this client's exclusive lease of a file. Until it is dropped, other clients' reads, writes
 /// and truncations wait, unless this client is silent.
@@ -129,6 +131,38 @@ impl OpenFile {
             }
             self.get_home(client).check_deadline(deadline)?;
         }
+    }
+
+    /// Discards the buffered writes after `error`, which aborts the exclusive lease. If they are one
+    /// write whose caller is waiting, the dirty pages of a [`PageLease`] get the next lease.
+    pub(super) async fn discard_batch(&self, error: Error, is_write_through: bool) {
+        let generation = {
+            let mut state = self.state.lock();
+            let keeps_pages = is_write_through && state.is_page_hold_valid();
+            state.discard_writes(error);
+            let Some(hold) = state.page_hold.as_mut().filter(|_| keeps_pages) else { return };
+            hold.is_truncating = true;
+            hold.generation
+        };
+        for _ in 0..MAX_LOCK_ATTEMPT_COUNT {
+            let Ok(_order) = self.lease_order.try_write() else {
+                self.service.engine.sleep(RETRY_DELAY).await;
+                continue;
+            };
+            let change = DataChange::AcquirePageLease { holder: self.service.holder, generation };
+            if let Ok(ChangeOutput::Leased { generation }) =
+                self.change_data(&self.client, change).await
+            {
+                let mut state = self.state.lock();
+                state.remove_lease();
+                state.cache.expire_state();
+                state.accept_lease(generation);
+                state.record_set_id_bits();
+                state.page_hold.iter_mut().for_each(|hold| hold.generation = generation);
+            }
+            break;
+        }
+        self.state.lock().page_hold.iter_mut().for_each(|hold| hold.is_truncating = false);
     }
 
     /// Starts the release of the exclusive lease, once no [`PageLease`] holds it.

@@ -52,7 +52,7 @@ pub(super) struct PageHold {
     pub(super) generation: FileGeneration,
     pub(super) lease_count: usize,
     pub(super) is_recalled: bool,
-    /// A truncation is replacing the exclusive lease with that of the next generation.
+    /// A truncation or an abort is replacing the exclusive lease with that of a later generation.
     pub(super) is_truncating: bool,
 }
 

@@ -33,12 +33,6 @@ pub(crate) enum PageAccess {
     ReadWrite(Weak<File>),
 }
 
-impl PageAccess {
-    pub(super) fn is_readable(&self) -> bool {
-        !matches!(self, Self::None)
-    }
-}
-
 pub(super) struct FileState {
     pub(super) pages: PageTable,
     pub(super) size: KernelSize,
