@@ -88,3 +88,26 @@ fn mount_without_stack_hints_gives_exact_answers() {
         assert_eq!(output, expected_output);
     }
 }
+
+#[test]
+fn unmounted_file_system_keeps_buffered_writes_beyond_its_timeout() {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "3"]) else {
+        return;
+    };
+    mounts.run_contents_script(
+        r#"
+MNT_DETACH = 2
+descriptor = os.open("file", os.O_WRONLY | os.O_CREAT)
+os.write(descriptor, b"old")
+os.fsync(descriptor)
+os.chdir("/")
+with pause_servers("data-0", "data-1"):
+    # A write without granted space times out, and is kept too.
+    get_errno_name(os.pwrite, descriptor, b" new", 3)
+    assert get_errno_name(os.close, descriptor) == "EIO"
+    assert LIBC.umount2(FIRST.encode(), MNT_DETACH) == 0
+    time.sleep(3)
+wait_until(lambda: get_errno_name(read_file, f"{SECOND}/file") == "ok" and read_file(f"{SECOND}/file") == b"old new")
+"#,
+    );
+}

@@ -35,6 +35,7 @@ mod shared_files;
 mod silent_nodes;
 mod storage;
 mod store_repair;
+mod subscriptions;
 mod support;
 mod truncations;
 mod verification;
