@@ -10,9 +10,11 @@ old size after a failed `statx`.
 **Fix.** All handles [are refreshed](direct-io.md#the-kernels-size): at each lock, and twice a second. If the refresh of an `lseek` or lock
 fails, so does that call.
 
-**Still open.** The kernel computes both values from its cached size before any request. The reply to a WRITE has only a count, and a lock
-request has no `l_whence`. So they are wrong between another node's write and the next refresh. The appended bytes are in the right place.
+**Second fix.** With [subscriptions](subscriptions.md), both values follow every write that has returned.
+
+**Still open.** The kernel computes an append's offset before its request, and the reply has only a count. No error makes it repeat the call. So the offset
+is wrong if another node's write overlaps the append. Refusing such appends would break shared logs, whose bytes are right.
 
 **Tests.** `kernel_size::append_under_a_lock_gives_the_offset_of_its_record`,
-`kernel_size::asynchronous_reads_and_locks_from_the_end_follow_another_mount`. Expected to fail:
-`fuse_limits::append_offset_and_lock_range_follow_another_mounts_write_at_once`.
+`kernel_size::asynchronous_reads_and_locks_from_the_end_follow_another_mount`. `kernel_size::append_offset_and_lock_range_follow_another_mounts_write_at_once`.
+Expected to fail: `fuse_limits::concurrent_appends_leave_the_offsets_of_their_records`.

@@ -9,9 +9,14 @@ mixed. A write was lost after `syncfs`.
 
 **Fix.** With [direct I/O](direct-io.md), `F_SETFL` appends and unaligned overwrites are one request. `RWF_APPEND` is right under a lock.
 
-**Still open.** A WRITE has the descriptor's flags and not the call's, so `RWF_APPEND` equals a `pwrite` at the cached size, and
-`RWF_NOAPPEND` an append. A request has at most 256 pages, and does not say whether another follows. Before FUSE 7.47, `syncfs` sends no
-request, so only a sync in every `write` would cover it.
+**Second fix.** A WRITE has neither the call's flags nor its length, so the mount reads them from `/proc/TID/syscall`. An append that may have another
+request keeps the exclusive lease. The mount sees the call's end by an `lseek` of its own, which waits for the file's kernel lock.
 
-**Tests.** `direct_io::appends_after_f_setfl_and_unaligned_overwrites_are_atomic_between_mounts`. Expected to fail, in `fuse_limits`:
-`flags_of_one_write_decide_whether_it_appends`, `appends_of_1_mib_from_unaligned_buffers_do_not_interleave`, `syncfs_makes_writes_durable`.
+**Failed attempts.** Omitting the read from `/proc` whenever the kernel's size was right lost records twice: the first request of a long `RWF_APPEND` took no
+lease, and a later one used the offset from an earlier size.
+
+**Still open.** The flags of `io_uring` are not in `/proc`, and those of `io_submit` are not read. Before FUSE 7.47, `fuse_sync_fs` returns without a request, so a
+history with `syncfs` equals one without. Only a sync in every `write` would cover it.
+
+**Tests.** `direct_io::appends_after_f_setfl_and_unaligned_overwrites_are_atomic_between_mounts`, and `appends`. Expected to fail:
+`fuse_limits::syncfs_makes_writes_durable`.

@@ -10,8 +10,8 @@ mapping also cleared the setuid bit.
 **Fix.** A write that cannot be buffered first drops the pages. A truncation under a page lease continues after its timeout until its outcome is known.
 `AcquirePageLease` keeps the bits, and the first write-back clears them.
 
-**Still open.** If a full disk refuses the write-back of a store to a hole, the file's other unsynced stores are lost too, and `msync` reports an error. The
-abort could grant the next lease in the same change, but a recall can overtake that grant; this has not been built.
+**Second fix.** A full disk that refused the write-back of one page still ended the lease. The abort now grants the next lease in the same change, under
+`lease_order`, so that no recall overtakes it. If a truncation holds that lock, the lease ends as before, with an error.
 
 **Tests.** In `leased_pages`: `stores_survive_a_write_that_finds_the_disk_full`, `stores_survive_a_truncation_that_times_out`,
-`only_a_store_clears_the_setuid_bit`. Expected to fail: `stores_survive_the_refused_write_back_of_another_page`.
+`only_a_store_clears_the_setuid_bit`, `stores_survive_the_refused_write_back_of_another_page`.

@@ -12,8 +12,9 @@ a size that the kernel may have had since, the mount does not apply it. It succe
 
 **Failed attempt.** Refusing only sizes from the refreshed one upwards failed the model in 2 of 6 runs: other nodes also shrink the file.
 
-**Still open.** A write that fails before its request, as with `EFAULT`, still truncates to a size that is up to 2 s old. Only the SETATTR
-arrives. Refusing every truncation to the kernel's size would also refuse a plain `ftruncate(fd, 0)` after another node's write.
+**Second fix.** That missed a write that fails before its request, as with `EFAULT`, and a tester saw it refuse a real `ftruncate` after `ENOSPC`.
+The mount now reads the caller's system call, or for `io_uring` looks for `fuse_direct_IO` in its kernel stack. The first fix remains for a mount that
+can read neither.
 
-**Tests.** `direct_io::failed_asynchronous_write_keeps_another_mounts_bytes`, and `FailedWrite` in `byte_model`. Expected to fail:
-`fuse_limits::asynchronous_write_from_a_bad_address_keeps_another_mounts_bytes`.
+**Tests.** In `direct_io`: `failed_asynchronous_write_keeps_another_mounts_bytes`, `asynchronous_write_from_a_bad_address_keeps_another_mounts_bytes`,
+`asynchronous_writes_from_a_bad_address_keep_concurrent_appends`. `FailedWrite` in `byte_model`.

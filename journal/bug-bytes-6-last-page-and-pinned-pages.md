@@ -10,10 +10,17 @@ made the kernel drop pages that the read had pinned.
 **Fix.** A leased page is read only once [the kernel has the file's size](direct-io.md#the-kernels-size), and a local write first drops the
 last page. With `FUSE_EXPLICIT_INVAL_DATA`, attributes drop no page.
 
-**Still open, and wider than before.** A direct read pins its buffer before it sends its request, and `invalidate_inode_pages2` removes
-pinned pages. Every `read` from a mount is now direct. So a read into a shared mapping is lost if the mapped file's pages are dropped during
-the call: by a recall, by a truncation, or by the kernel itself at each `mmap` of that file. A READ does not name its buffer, and no reply
-makes the kernel repeat it. Failing all reads that overlap a write-back would fail ordinary programs.
+**Regression.** A direct read pins its buffer before its request, and `invalidate_inode_pages2` removes pinned pages: at a recall, at a truncation, and
+at each `mmap` of the file. Since every `read` from a mount is direct, plain reads into a shared mapping were lost.
 
-**Tests.** `leased_pages::appends_to_a_mapped_last_page_keep_their_bytes`. `leased_pages::read_into_a_mapping_survives_stat_unlock_chmod_and_utime`.
-Expected to fail: `fuse_limits::read_into_a_mapping_survives_another_mapping_of_that_file`.
+**Second fix.** While the mount has a mapped file, it finds the buffer of each direct READ from `/proc/TID/syscall`. If that is in a shared mapping of
+this mount, it stores the bytes there with `process_vm_writev`, and verifies them, before it replies. The kernel's copy then repeats them, or goes to dropped pages.
+
+**Failed attempts.** With `FUSE_ASYNC_DIO`, which fuser requests by default, the caller of `io_submit` had already returned, and 5 of 6 runs lost bytes.
+Delaying a recall during READs was not built: the pin precedes the request, and `mmap` drops pages by itself.
+
+**Still open.** The buffers of `io_uring` are not in `/proc`. A direct read from another file system (a tester used `O_DIRECT` on a local disk) sends this
+mount nothing: it sees a page fault and a write-back, exactly as for a store. Only never dropping a page would cover it, and then no other node could use the file.
+
+**Tests.** `leased_pages::appends_to_a_mapped_last_page_keep_their_bytes`, `leased_pages::read_into_a_mapping_survives_stat_unlock_chmod_and_utime`,
+and `mapped_buffers`. Expected to fail: `fuse_limits::io_uring_read_into_a_mapping_survives_another_mapping_of_that_file`.

@@ -10,11 +10,14 @@ applied it. Direct handles were never given a new size.
 **Fix.** `read` uses [direct I/O](direct-io.md). Before a reply changes the size, the mount drops unleased pages. A `stat` of an open file
 returns once the kernel has its size. All open files are refreshed twice a second.
 
-**Still open.** `fuse_direct_IO` returns 0 for a read at or beyond the cached size, without a request. Until the next refresh, `stat` or
-lock, an asynchronous read therefore misses another node's extension. That now also concerns descriptors without `O_DIRECT`. A size that is
-too large would be no cure, because appends and `lseek` use it.
+**Regression.** `fuse_direct_IO` returns 0 for a read at or beyond the cached size, without a request, and with direct I/O that concerned every
+descriptor. A size that is too large would be no cure, because appends and `lseek` use it.
+
+**Second fix.** A write returns only after the other mounts' kernels have it: see [subscriptions](subscriptions.md).
+
+**Still open.** A kernel whose mount is silent keeps its size, and no FUSE size has an expiry for these calls. That entry lists three short windows too.
 
 **Tests.** `direct_io::readers_of_a_growing_log_get_no_zeros_beside_chmod`,
 `kernel_size::mapping_reaches_the_size_that_stat_gave_for_a_growing_file`,
-`kernel_size::asynchronous_reads_and_locks_from_the_end_follow_another_mount`. Expected to fail:
-`fuse_limits::asynchronous_read_follows_another_mounts_write_at_once`.
+`kernel_size::asynchronous_reads_and_locks_from_the_end_follow_another_mount`. `kernel_size::asynchronous_read_follows_another_mounts_write_at_once`.
+Expected to fail: `fuse_limits::asynchronous_read_on_a_silent_mount_follows_another_mounts_write`.

@@ -33,7 +33,7 @@ fails with `ESTALE`. This is reasoned: shared mappings were tested only on Linux
 
 ## The kernel's size
 
-No notification sets the size, and the kernel discards a reply that another has overtaken. So the mount calls `statx` on itself, through a directory that only its own
+[Subscriptions](subscriptions.md) later added a notification that raises the size. None lowers it, and the kernel discards a reply that another has overtaken. So the mount calls `statx` on itself, through a directory that only its own
 threads can look up, and reads back what the kernel has kept. If local writes keep overtaking that reply, they pause for the next attempt.
 A clone of the mount keeps that path usable after a detach.
 

@@ -1,0 +1,11 @@
+# bytes-17: a `link` or `chmod` discarded synced stores
+
+**Found by.** A tester of the clients, a model.
+
+**Symptom.** 61 of 224 pages that `msync` had confirmed were zeros, while another node extended the file and a process of low priority linked it.
+
+**Cause.** The kernel applies the size in a LINK or SETATTR reply whenever its caller next runs, also after a later size, and drops the dirty pages beyond it.
+
+**Fix.** Such a reply has the size that the kernel already has. The mount changes that size only after the caller's kernel stack, or its next request, shows the reply as applied. A mount that cannot read stacks does not wait.
+
+**Test.** The tester's script lost 0 of 224 pages. `leased_pages::stores_survive_extending_truncations_on_two_mounts_beside_chmod` has this race, but fails without the fix mainly through bytes-22.
