@@ -11,9 +11,11 @@ their checks.
 **First attempt.** At most 1,024 removals were in progress, each after a fresh check. Those that had passed their check still
 applied.
 
-**Fix.** `Change::RemoveEntry` carries the entries from the operand to its directory. `Action::RequirePath` checks them in the
+**Fix.** `Change::RemoveEntry` carries the entries from the root to its directory. `Action::RequirePath` checks them in the
 removal's transaction, under locks that removals share and lookups ignore. A waiting rename keeps new removals out, as it does for a
 busy stripe. Leases on the ancestors were rejected, because a removal that a slow participant delays outlives any lease.
+
+At first the path began at the operand's own entry. A tester then emptied an archived run with `find . --delete` and `rm -r RUN/output`.
 
 `cp -a` had the same mistake: it replaced files in a directory that had left its target. `Change::ReplaceWithLink` now carries the path too.
 The test is `import_replaces_no_file_in_a_directory_that_has_left_its_target`.

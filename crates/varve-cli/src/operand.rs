@@ -16,6 +16,7 @@ use varve_client::{Client, Error, Symlinks};
 use varve_cluster::{MountTableEntry, read_mount_table, read_visible_mounts};
 use varve_proto::{Errno, FileKind, Node};
 
+pub(crate) use self::walk::list_entries_from_root;
 use self::walk::{ARE_SYMLINKS_PROTECTED, Level, Walk};
 use crate::client::find_client_error;
 use crate::default_cluster::{find_containing_mount, is_same_cluster};

@@ -23,7 +23,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 use varve_client::{Client, Error, ListingSpool, Symlinks};
-use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Name, Node};
+use varve_proto::{DirectoryEntry, Errno, Node};
 
 pub(crate) use self::directory::Directory;
 use self::removal::RELOCATION_DEPTH;
@@ -32,7 +32,6 @@ pub(crate) use self::visitor::{Entry, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
 use crate::entry_access::is_searchable;
 use crate::operand::{Access, Operand, OperandResolver};
-use crate::text::VarvePath;
 
 const MAX_WORKER_COUNT: usize = 8;
 /// Directories that are read at the same time.
@@ -82,21 +81,6 @@ pub(crate) fn walk_paths<V: Visitor>(
         }
         Ok(walker.failures.get_exit_code())
     })
-}
-
-/// Returns what `path` leads to, and its entry if the last component names it directly.
-async fn resolve_with_entry(
-    client: &Client,
-    path: &VarvePath,
-    symlinks: Symlinks,
-) -> Result<(Node, Option<(DirectoryHandle, Name)>), Error> {
-    if !matches!(path.split_last().1, b"" | b"." | b"..") {
-        let (parent, name) = client.resolve_parent(path).await?;
-        if let node @ Node::Directory(_) = client.lookup_at(parent, name.clone()).await? {
-            return Ok((node, Some((parent, name))));
-        }
-    }
-    Ok((client.resolve_path(path, symlinks).await?, None))
 }
 
 /// Shows the count of entries and their rate on stderr, if that is a terminal.
@@ -152,12 +136,13 @@ impl<V: Visitor> TreeWalker<V> {
         let client = &self.workers[0].client;
         let resolve_node = async {
             let resolved = resolver.resolve_inode(client, operand, symlinks).await?;
-            let (node, entry) = resolve_with_entry(client, &resolved.path, symlinks).await?;
+            let node = client.resolve_path(&resolved.path, symlinks).await?;
             let mut directory = None;
             if let (Node::Directory(handle), 1..) = (node, self.visitor.get_max_depth()) {
                 let mount_paths = resolver.list_inner_mount_points(&resolved);
                 directory = Some(
-                    Directory::from_operand(client, operand, handle, entry, &mount_paths).await?,
+                    Directory::from_operand(client, operand, handle, &resolved.path, &mount_paths)
+                        .await?,
                 );
             }
             anyhow::Ok((node, resolved.path, directory))

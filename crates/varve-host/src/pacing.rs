@@ -35,9 +35,13 @@ const PERIODS_PER_EXCESS: u32 = 8;
 const MAX_CONGESTED_PERIOD: Duration = Duration::from_millis(32);
 /// At a lower rate of socket calls, this server's packets do not cause a long round trip.
 const MIN_CONGESTED_CALLS_PER_SECOND: f64 = 1000.0;
+/// With fewer connected peers, the round trip may be that of their links.
+const MIN_PEER_COUNT: usize = 3;
 
 #[derive(Default)]
 pub struct Pacer {
+    /// Of the previous iteration.
+    peer_count: usize,
     min_round_trip: Option<Duration>,
     link_delay: Duration,
     /// To the median peer. Zero while the server is not under load.
@@ -75,9 +79,10 @@ impl Pacer {
             .saturating_sub(self.min_round_trip.unwrap_or_default());
     }
 
-    /// Returns the excess of the round trip over its minimum, or zero while the server is idle.
+    /// Returns the excess of the round trip over its minimum, or zero while the server is idle or has
+    /// fewer than `MIN_PEER_COUNT` peers.
     pub fn get_link_delay(&self) -> Duration {
-        self.link_delay
+        if self.peer_count >= MIN_PEER_COUNT { self.link_delay } else { Duration::ZERO }
     }
 
     /// Ends an iteration, and returns the minimum time from its start to the start of the next.
@@ -103,11 +108,9 @@ impl Pacer {
         let period = max_period.min(PERIOD_PER_SYSTEM_CALL * paced_count);
         self.period =
             period.mul_f64(factor.clamp(1.0, MAX_ROUND_TRIP_FACTOR)).max(stretched_period);
-        // The delay to a sole peer may be that of its link.
-        if peer_count > 1 {
-            let excess = self.link_delay.saturating_sub(MAX_IDLE_LINK_DELAY);
-            self.period = self.period.max(MAX_CONGESTED_PERIOD.min(excess / PERIODS_PER_EXCESS));
-        }
+        self.peer_count = peer_count;
+        let excess = self.get_link_delay().saturating_sub(MAX_IDLE_LINK_DELAY);
+        self.period = self.period.max(MAX_CONGESTED_PERIOD.min(excess / PERIODS_PER_EXCESS));
         self.period
     }
 }
@@ -167,6 +170,19 @@ mod tests {
             pacer.end_iteration(Duration::ZERO, 1, 15).as_millis()
         };
         assert_eq!([(50, 1), (130, 1), (900, 1), (900, 3)].map(measure_period), [0, 10, 32, 0]);
+    }
+
+    #[test]
+    fn round_trip_to_few_peers_is_no_link_delay() {
+        let measure_delay = |peer_count| {
+            let mut pacer = Pacer::default();
+            for round_trip in [1, 231] {
+                pacer.end_iteration(Duration::ZERO, 2000, peer_count);
+                pacer.set_round_trip(Duration::from_millis(round_trip), Duration::from_secs(1));
+            }
+            pacer.get_link_delay().as_millis()
+        };
+        assert_eq!([1, 2, 3].map(measure_delay), [0, 0, 230]);
     }
 
     #[test]

@@ -184,8 +184,8 @@ async fn copy_operand(
     let source = Source::read_attributes(source_path, None).await?;
     let (is_directory, root) = (source.metadata.is_dir(), client.get_root());
     ensure!(is_directory || !path.0.ends_with(b"/"), Errno::ENOTDIR);
-    let create_top = async |path, handle| {
-        Directory::from_operand(client, &Operand(path), handle, None, &[]).await
+    let create_top = async |path: VarvePath, handle| {
+        Directory::from_operand(client, &Operand(path.clone()), handle, &path, &[]).await
     };
     if is_directory && is_target_operand && client.resolve_directory(path).await == Ok(root) {
         importer.copy_entries(&source, create_top(path.clone(), root).await?, true).await?;

@@ -78,18 +78,20 @@ async fn plan_removal(
         // This ignores trailing slashes, so a link to a directory is never followed.
         let (parent, name) = client.resolve_parent(&path).await?;
         if let node @ Node::Directory(handle) = client.lookup_at(parent, name.clone()).await? {
+            let mut expected_path = Vec::new();
             if args.recursive {
-                let (entry, mount_paths) =
-                    (Some((parent, name.clone())), resolver.list_inner_mount_points(&resolved));
+                let mount_paths = resolver.list_inner_mount_points(&resolved);
                 let top =
-                    Directory::from_operand(client, operand, handle, entry, &mount_paths).await?;
+                    Directory::from_operand(client, operand, handle, &path, &mount_paths).await?;
+                expected_path = top.list_path_entries();
+                expected_path.pop();
                 walker.walk_directory(top).await?;
             }
             return Ok(Some(Change::RemoveEntry {
                 parent,
                 name,
                 expected_node: Some(node),
-                expected_path: Vec::new(),
+                expected_path,
             }));
         }
     }

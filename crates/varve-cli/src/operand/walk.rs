@@ -10,7 +10,9 @@ use anyhow::{bail, ensure};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::limits::MAX_SYMLINK_DEPTH;
-use varve_proto::{Errno, FileKind, MODE_STICKY, Name, Node, Permissions};
+use varve_proto::{
+    DirectoryHandle, Errno, FileKind, MODE_STICKY, Name, Node, PathEntry, Permissions,
+};
 
 use super::Mount;
 use crate::text::VarvePath;
@@ -211,6 +213,26 @@ impl<'a> Walk<'a> {
         );
         Ok(())
     }
+}
+
+/// Returns the entries from the cluster's root to `directory`, without the links and `..` of its
+/// `path`. Gives `ENOENT` if `path` no longer leads to it.
+pub(crate) async fn list_entries_from_root(
+    client: &Client,
+    path: &VarvePath,
+    directory: DirectoryHandle,
+) -> anyhow::Result<Vec<PathEntry>> {
+    let mut walk = Walk::from_cluster_root(client);
+    walk.follow_path(&path.join_name(b".").0, Symlinks::Follow).await?;
+    ensure!(walk.get_level().node == Some(Node::Directory(directory)), Error::from(Errno::ENOENT));
+    let mut entries = Vec::new();
+    for (level, name) in walk.levels.iter().zip(walk.local_path.iter().skip(1)) {
+        let Some(Node::Directory(parent)) = level.node else {
+            unreachable!("the ancestors of a level with a node are directories")
+        };
+        entries.push((parent, Name::new(name.as_bytes()).map_err(Error::from)?));
+    }
+    Ok(entries)
 }
 
 /// With `fs.protected_symlinks`, nobody follows a link that a third user has put into a shared directory.

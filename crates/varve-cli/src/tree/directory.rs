@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use varve_client::{Client, Error};
 use varve_proto::{DirectoryHandle, Errno, Name, Node, PathEntry};
 
-use crate::operand::Operand;
+use crate::operand::{Operand, list_entries_from_root};
 use crate::text::VarvePath;
 
 /// A check covers this many levels from the top of the tree, and as many up from the directory.
@@ -17,8 +17,8 @@ const CHECKED_LEVEL_COUNT: usize = 16;
 /// What the directories below one operand share.
 pub(super) struct Tree {
     operand: Operand,
-    /// `None` if the operand names no entry, as `.` does.
-    entry: Option<PathEntry>,
+    /// From the cluster's root to the operand.
+    path_entries: Vec<PathEntry>,
     /// Entries that another mount covers.
     pub mount_points: Vec<PathEntry>,
     /// Set by an error that ends the walk.
@@ -41,14 +41,15 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    /// `entry` names `handle`, and `mount_paths` are the mount points below it.
+    /// `path` leads to `handle` in the cluster, and `mount_paths` are the mount points below it.
     pub(crate) async fn from_operand(
         client: &Client,
         operand: &Operand,
         handle: DirectoryHandle,
-        entry: Option<PathEntry>,
+        path: &VarvePath,
         mount_paths: &[VarvePath],
-    ) -> Result<Arc<Self>, Error> {
+    ) -> anyhow::Result<Arc<Self>> {
+        let path_entries = list_entries_from_root(client, path, handle).await?;
         let mut mount_points = Vec::new();
         for path in mount_paths {
             match client.resolve_parent(path).await {
@@ -57,7 +58,8 @@ impl Directory {
                 result => mount_points.push(result?),
             }
         }
-        let tree = Tree { operand: operand.clone(), entry, mount_points, is_stopped: false.into() };
+        let tree =
+            Tree { operand: operand.clone(), path_entries, mount_points, is_stopped: false.into() };
         Ok(Arc::new(Self::new(handle, tree.into())))
     }
 
@@ -86,10 +88,7 @@ impl Directory {
     }
 
     fn get_entry(&self) -> Option<(DirectoryHandle, &Name)> {
-        match &self.parent {
-            Some((parent, name)) => Some((parent.handle, name)),
-            None => self.tree.entry.as_ref().map(|(parent, name)| (*parent, name)),
-        }
+        self.parent.as_ref().map(|(parent, name)| (parent.handle, name))
     }
 
     /// Starts with this directory.
@@ -103,21 +102,28 @@ impl Directory {
         let top_levels = self.top_ancestor.iter().flat_map(|top| top.iterate_ancestors());
         let mut checks = Vec::new();
         for directory in lower_levels.chain(top_levels) {
-            checks.push(directory.check_entry(client));
+            if let Some((parent, name)) = directory.get_entry() {
+                checks.push(check_entry(client, parent, name, directory.handle));
+                continue;
+            }
+            let mut child = directory.handle;
+            for (parent, name) in self.tree.path_entries.iter().rev() {
+                checks.push(check_entry(
+                    client,
+                    *parent,
+                    name,
+                    std::mem::replace(&mut child, *parent),
+                ));
+            }
         }
         try_join_all(checks).await.map(drop)
     }
 
-    async fn check_entry(&self, client: &Client) -> Result<(), Error> {
-        let Some((parent, name)) = self.get_entry() else { return Ok(()) };
-        let node = client.lookup_at(parent, name.clone()).await?;
-        if node == Node::Directory(self.handle) { Ok(()) } else { Err(Errno::ENOENT.into()) }
-    }
-
-    /// Returns the entries by which the walk reached this directory, from the operand's own.
+    /// Returns the entries by which the walk reached this directory, from the cluster's root.
     pub(crate) fn list_path_entries(&self) -> Vec<PathEntry> {
         let entries = self.iterate_ancestors().filter_map(Self::get_entry);
         let mut path: Vec<_> = entries.map(|(parent, name)| (parent, name.clone())).collect();
+        path.extend(self.tree.path_entries.iter().rev().cloned());
         path.reverse();
         path
     }
@@ -130,6 +136,16 @@ impl Directory {
         let Operand(path) = &self.tree.operand;
         if names.is_empty() { path.clone() } else { path.join_name(&names.join(&b'/')) }
     }
+}
+
+async fn check_entry(
+    client: &Client,
+    parent: DirectoryHandle,
+    name: &Name,
+    child: DirectoryHandle,
+) -> Result<(), Error> {
+    let node = client.lookup_at(parent, name.clone()).await?;
+    if node == Node::Directory(child) { Ok(()) } else { Err(Errno::ENOENT.into()) }
 }
 
 impl Drop for Directory {

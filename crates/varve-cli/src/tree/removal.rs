@@ -1,4 +1,4 @@
-//! The removals of a walk. Each applies only while its whole path from the operand is in place.
+//! The removals of a walk. Each applies only while its whole path is in place.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

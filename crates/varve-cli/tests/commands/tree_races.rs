@@ -252,23 +252,32 @@ fn no_removal_follows_the_move_of_a_higher_ancestor() {
 #[test]
 fn removal_in_progress_spares_a_file_whose_higher_ancestor_moves() {
     let cluster = start_cluster();
-    run_lines(
-        &cluster,
-        &[
-            "mkdir --servers 0 /scratch /scratch/run /scratch/run/output",
-            "touch varve:/scratch/run/output/first",
-            "ln /remote/file varve:/scratch/run/output",
-        ],
-    );
-    cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
-    let command = BackgroundCommand::spawn_line(&cluster, "rm -r varve:/scratch --timeout 300");
-    wait_until("the command removes its first file", || {
-        run_line(&cluster, "stat /scratch/run/output/first").exit_code == Some(1)
-    });
-    run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
-    cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
-    command.wait_for_output().expect_success();
-    assert_eq!(run_line(&cluster, "ls /archive/output").expect_success(), "file\n");
+    for line in [
+        "rm -r varve:/scratch",
+        "rm -rf varve:/scratch/run/output",
+        "find --delete varve:/scratch/run/.",
+        "find --delete varve:/latest/",
+    ] {
+        run_lines(
+            &cluster,
+            &[
+                "mkdir --servers 0 /scratch /scratch/run /scratch/run/output",
+                "touch varve:/scratch/run/output/first",
+                "ln /remote/file varve:/scratch/run/output",
+                "ln -s scratch/run varve:/latest",
+            ],
+        );
+        cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
+        let command = BackgroundCommand::spawn_line(&cluster, &format!("{line} --timeout 300"));
+        wait_until("the command removes its first file", || {
+            run_line(&cluster, "stat /scratch/run/output/first").exit_code == Some(1)
+        });
+        run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
+        cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
+        command.wait_for_output().expect_success();
+        assert_eq!(run_line(&cluster, "ls /archive/output").expect_success(), "file\n", "{line}");
+        run_lines(&cluster, &["rm -rf varve:/scratch varve:/archive varve:/latest"]);
+    }
 }
 
 #[test]
