@@ -7,6 +7,7 @@
 **Fix.** In a single directory, each change raises the times by at least 1 ns. A striped directory's times are the maximum over its stripes, and the root's
 copies apply changes in different orders, so that does not work there. Each stripe now counts its changes in 16 bits, and the sum of the counts is added as nanoseconds.
 The sum wraps, because no order-independent time can rise with every change and also stay near the clock. So once in 65,536 changes, the times may fall by up to 66 µs.
+The change time adds a second sum for the other changes, because a tester noticed that it could otherwise wrap to before the modification time.
 
 **Rejected.** Refusing an overtaken change would starve renames into a busy directory. Raising a file's ctime by 1 ns for an overtaken `link` made the inode depend on
 the order of commits; the link count shows that change.

@@ -22,7 +22,10 @@ impl Stripe {
             default_stripe_count: self.default_stripe_count,
             access_time: self.times.access,
             modify_time: self.times.modify.add_nanoseconds(self.time_offsets.modify.into()),
-            change_time: self.times.change.add_nanoseconds(self.time_offsets.change.into()),
+            change_time: self
+                .times
+                .change
+                .add_nanoseconds(self.time_offsets.get_change_nanoseconds()),
             contents: Default::default(),
         }
     }

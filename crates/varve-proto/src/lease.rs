@@ -56,11 +56,19 @@ pub struct StripeHeader {
 /// Wrapping counts of a stripe's changes, which add as many nanoseconds to its directory's times.
 ///
 /// Those are the maximum over the stripes, which a change with an earlier time does not raise. The
-/// sum of the counts makes each change visible, in any order, and adds at most 66 µs.
+/// sum of the counts makes each change visible, in any order, and adds at most 132 µs.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeOffsets {
     pub modify: u16,
     pub change: u16,
+}
+
+impl TimeOffsets {
+    /// Counts the changes of entries and the others separately, so that the change time never wraps
+    /// to before the modification time.
+    pub fn get_change_nanoseconds(self) -> i64 {
+        i64::from(self.modify) + i64::from(self.change.wrapping_sub(self.modify))
+    }
 }
 
 /// Returns the attributes of the directory that consists of `stripes`, which must not be empty.
@@ -74,7 +82,8 @@ pub fn merge_stripes(stripes: &[StripeHeader]) -> Attributes {
         merged.link_count =
             merged.link_count.saturating_add(attributes.link_count.saturating_sub(2));
         let modify_time = attributes.modify_time.add_nanoseconds(-i64::from(time_offsets.modify));
-        let change_time = attributes.change_time.add_nanoseconds(-i64::from(time_offsets.change));
+        let change_time =
+            attributes.change_time.add_nanoseconds(-time_offsets.get_change_nanoseconds());
         // An entry change overrides an earlier utimens, even one that set a later time.
         latest_modification = latest_modification.max((!is_modify_time_explicit, modify_time));
         latest_change = latest_change.max(change_time);
@@ -82,7 +91,7 @@ pub fn merge_stripes(stripes: &[StripeHeader]) -> Attributes {
         offsets.change = offsets.change.wrapping_add(time_offsets.change);
     }
     merged.modify_time = latest_modification.1.add_nanoseconds(offsets.modify.into());
-    merged.change_time = latest_change.add_nanoseconds(offsets.change.into());
+    merged.change_time = latest_change.add_nanoseconds(offsets.get_change_nanoseconds());
     merged
 }
 
@@ -241,5 +250,16 @@ mod fixed_width_incarnation {
         deserializer: D,
     ) -> Result<ShardIncarnation, D::Error> {
         postcard::fixint::le::deserialize(deserializer).map(ShardIncarnation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn change_offset_stays_ahead_of_the_modify_offset_when_it_wraps() {
+        let offsets = TimeOffsets { modify: u16::MAX, change: 1 };
+        assert_eq!(offsets.get_change_nanoseconds(), i64::from(offsets.modify) + 2);
     }
 }

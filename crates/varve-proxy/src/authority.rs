@@ -44,6 +44,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn expected_path_needs_proofs() {
+        let root = DirectoryHandle::create_root(2);
+        let authority = HandleAuthority::new(root);
+        let [parent, ancestor] =
+            [1, 2].map(|it| DirectoryHandle { inode: InodeId(it << 20), ..root });
+        let proofs = [parent, ancestor].map(|it| authority.create_proof(&Node::Directory(it)));
+        let name = varve_proto::Name::new("name").unwrap();
+        let expected_path = vec![(ancestor, name.clone())];
+        let call = ProxyCall::Change(varve_proto::Change::RemoveEntry {
+            parent,
+            name,
+            expected_node: None,
+            expected_path,
+        });
+        assert!(authority.is_authorized(&call, &proofs));
+        assert!(!authority.is_authorized(&call, &proofs[..1]));
+    }
+
+    #[test]
     fn proof_is_valid_for_one_handle_on_one_connection() {
         let root = DirectoryHandle::create_root(2);
         let [authority, other_authority] = [root; 2].map(HandleAuthority::new);

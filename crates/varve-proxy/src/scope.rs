@@ -29,7 +29,8 @@ impl Scope {
     /// Returns whether `call` must go through [`Self::run_ancestor_call`].
     pub(crate) fn uses_ancestor(&self, call: &ProxyCall) -> bool {
         let is_ancestor = |node: Node| self.ancestors.contains(&node.get_inode());
-        !self.ancestors.is_empty() && call.list_nodes().into_iter().flatten().any(is_ancestor)
+        !self.ancestors.is_empty()
+            && call.list_operand_nodes().into_iter().flatten().any(is_ancestor)
     }
 
     /// Gives `EACCES` unless `call` is a step toward the scope's directory.

@@ -236,6 +236,15 @@ impl ProxyCall {
     /// Returns the handles that need a proof, or `None` if users may not make this call. Servers
     /// trust a client to have checked the calls on file data and leases.
     pub fn list_nodes(&self) -> Option<NodeList> {
+        let mut nodes = self.list_operand_nodes()?;
+        if let Self::Change(change) | Self::Prepare(change) = self {
+            nodes.extend(change.get_expected_path().iter().map(|entry| Node::Directory(entry.0)));
+        }
+        Some(nodes)
+    }
+
+    /// Like [`Self::list_nodes`], without the directories of an expected path.
+    pub fn list_operand_nodes(&self) -> Option<NodeList> {
         match self {
             Self::Change(change) | Self::Prepare(change) => list_change_nodes(change),
             Self::Query(query) => list_query_nodes(query),
