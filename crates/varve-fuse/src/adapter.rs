@@ -502,11 +502,10 @@ impl Filesystem for Adapter {
         };
         let Err(reply) = self.dispatcher.try_reply(request, DataChange, reply, try_write) else { return };
         let write = match unpublished_file {
-            Some(file) => async move { file.publish_change().await }.left_future(),
+            Some(file) => async move { file.publish_change().await.map(|()| byte_count) }.left_future(),
             None => files.write_file(handle, offset, data.to_vec().into(), mode).right_future(),
         };
-        let operation = write.map_ok(move |()| byte_count);
-        self.dispatcher.run_operation(request, DataChange, reply, operation);
+        self.dispatcher.run_operation(request, DataChange, reply, write);
     }
 
     fn fsync(

@@ -324,11 +324,14 @@ impl OpenFiles {
         offset: u64,
         data: Bytes,
         mut mode: WriteMode,
-    ) -> Result<(), Error> {
+    ) -> Result<u32, Error> {
         let open_file = self.handles.get_handle(handle)?;
         let (file, cached_file) = (&open_file.file, &open_file.reference.file);
         if mode.is_writeback {
-            return cached_file.write_back_pages(file, offset, &data).await;
+            return cached_file
+                .write_back_pages(file, offset, &data)
+                .await
+                .map(|()| data.len() as u32);
         }
         let range = offset..offset + data.len() as u64;
         let _change = cached_file.begin_change();
@@ -339,21 +342,25 @@ impl OpenFiles {
             || call.is_some_and(|call| call.is_last_write(data.len() as u64));
         let write = async {
             open_file.record_unprivileged_write(mode.unprivileged_writer);
-            match mode.is_append {
-                true => file.append(&data).await.map(drop)?,
-                false => file.write_at(offset, &data).await?,
-            }
+            let byte_count = match mode.is_append {
+                true => file.append_prefix(&data).await?,
+                false => file.write_prefix_at(offset, &data).await?,
+            };
             open_file.record_unprivileged_write(mode.unprivileged_writer);
-            if mode.is_synchronous { file.sync().await } else { Ok(()) }
+            if mode.is_synchronous {
+                file.sync().await?;
+            }
+            Ok(byte_count as u64)
         };
         let try_buffer = || open_file.try_buffer_write(offset, &data, mode);
         let write = async {
             if mode.is_append && !is_last_request {
                 Box::pin(cached_file.acquire_append_lease(file)).await?;
             }
-            cached_file
+            let byte_count = cached_file
                 .run_write((range, mode.is_append), mode.thread_id, try_buffer, write)
                 .await?;
+            let is_last_request = is_last_request || byte_count < data.len() as u64;
             cached_file.record_written_contents(file, is_last_request || !mode.is_append);
             if is_last_request {
                 cached_file.release_append_lease();
@@ -361,7 +368,7 @@ impl OpenFiles {
             if mode.is_append {
                 cached_file.correct_size_after_append(file).await;
             }
-            cached_file.publish_change().await
+            cached_file.publish_change().await.map(|()| byte_count as u32)
         };
         cached_file.guard_against_rollback(mode.thread_id, write).await
     }

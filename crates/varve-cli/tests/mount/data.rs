@@ -269,3 +269,21 @@ fn read_only_open_truncates_a_program_only_after_it_has_ended() {
     open_file().unwrap();
     assert_eq!(path.metadata().unwrap().len(), 0);
 }
+
+#[test]
+fn write_that_fills_the_disk_counts_exactly_the_bytes_that_it_has_changed() {
+    let output = crate::leased_pages::run_on_small_disk(
+        r#"
+descriptor, filler = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ("file", "filler"))
+os.write(descriptor, b"a" * (1 << 20))
+os.fsync(descriptor)
+for length in 1 << 20, 1 << 16:
+    while get_errno_name(os.write, filler, b"." * length) == "ok":
+        pass
+byte_count = os.pwrite(descriptor, b"b" * 900_000, (1 << 20) - 100)
+print(byte_count == open(f"{SECOND}/file", "rb").read().count(b"b"))
+"#,
+    );
+    let Some(output) = output else { return };
+    assert_eq!(output, "True\n");
+}

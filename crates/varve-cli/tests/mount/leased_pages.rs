@@ -19,7 +19,7 @@ impl Drop for SmallVolume {
 }
 
 /// Runs `script` with one small data server, and returns its output.
-fn run_on_small_disk(script: &str) -> Option<String> {
+pub(crate) fn run_on_small_disk(script: &str) -> Option<String> {
     if !require_fuse() || !require_root() {
         return None;
     }

@@ -345,8 +345,8 @@ impl CachedFile {
         (range, is_append): (Range<u64>, bool),
         thread_id: u32,
         try_buffer: impl FnOnce() -> Result<bool, Error>,
-        write: impl Future<Output = Result<(), Error>>,
-    ) -> Result<(), Error> {
+        write: impl Future<Output = Result<u64, Error>>,
+    ) -> Result<u64, Error> {
         self.state.lock().has_had_write = true;
         drop(self.write_gate.read().await);
         let barrier = self.raise_barrier().await;
@@ -356,13 +356,14 @@ impl CachedFile {
             let pages = if is_append { size..u64::MAX } else { range.start.min(size)..range.end };
             barrier.drop_pages(pages).await?;
         }
+        let mut byte_count = range.end - range.start;
         // The failure of a write that is not buffered ends the lease, which dirty pages need.
         if leased_size.is_none() || !try_buffer()? {
             barrier.drop_all_pages().await?;
-            write.await?;
+            byte_count = write.await?;
         }
-        self.state.lock().size.record_write(range.end, thread_id);
-        Ok(())
+        self.state.lock().size.record_write(range.start + byte_count, thread_id);
+        Ok(byte_count)
     }
 
     pub(crate) fn get_change_start_time(&self) -> Option<Instant> {

@@ -42,12 +42,13 @@ impl CachedFile {
     pub(crate) async fn guard_against_rollback(
         self: &Arc<Self>,
         thread_id: u32,
-        write: impl Future<Output = Result<(), Error>>,
-    ) -> Result<(), Error> {
+        write: impl Future<Output = Result<u32, Error>>,
+    ) -> Result<u32, Error> {
         self.state.lock().failed_write = Some(FailedWrite { thread_id, refresh: None });
-        let Err(error) = write.await else {
+        let result = write.await;
+        let Err(error) = result else {
             self.state.lock().failed_write = None;
-            return Ok(());
+            return result;
         };
         let logged_count = self.state.lock().size.get_logged_count();
         let size = Box::pin(self.try_refresh_pages()).await;
