@@ -146,7 +146,7 @@ impl File {
     /// Like `pwrite`: returns the count of bytes that were written, which is short if the rest was
     /// refused. A refusal such as `ENOSPC` is returned only if it has left the file unchanged.
     pub async fn write_prefix_at(&self, offset: u64, data: &[u8]) -> Result<usize, Error> {
-        crate::file::check_range(offset, 0)?;
+        crate::file::check_range(offset, data.len())?;
         let mut byte_count = 0;
         for (start, length) in split_into_units(offset, offset + data.len() as u64) {
             match self.write_at(start, &data[byte_count..][..length]).await {

@@ -227,8 +227,8 @@ impl Reads {
             };
         }
         let result = match step {
-            Ok(_) if let Query::ProbeHolder { holder, .. } = task.query => {
-                return self.recalls.probe_holder(context, task.origin, holder);
+            Ok(_) if let Query::ProbeHolder { inode, holder, .. } = task.query => {
+                return self.recalls.probe_holder(context, task.origin, inode, holder);
             }
             Ok(QueryStep::Done(QueryOutput::FileUse(file_use))) => {
                 let policy = context.get_read_policy(&locks);

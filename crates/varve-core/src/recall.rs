@@ -47,6 +47,8 @@ struct WaitingQuery {
     is_acknowledged: bool,
     /// A request of the holder has arrived since this query, so a timeout starts no `Silence`.
     has_holder_contact: bool,
+    /// The holder has reported that it has no buffered writes.
+    is_flushed: bool,
 }
 
 /// A holder has not answered a notice in time. That lasts until `record_contact` or a reconnection.
@@ -115,12 +117,18 @@ impl Recalls {
     }
 
     /// Answers `Query::ProbeHolder`.
-    pub(crate) fn probe_holder(&mut self, context: &mut Context, origin: Origin, holder: ClientId) {
+    pub(crate) fn probe_holder(
+        &mut self,
+        context: &mut Context,
+        origin: Origin,
+        inode: InodeId,
+        holder: ClientId,
+    ) {
         let policy = SendPolicy::Immediate;
         if context.leases.find_connection(holder).is_none() || self.is_silent(context, holder) {
             return origin.send_response(context, Err(ReadFailure::Errno(Errno::ESTALE)), policy);
         }
-        self.start_wait(context, origin, holder, (InodeId::ROOT, None, None), policy);
+        self.start_wait(context, origin, holder, (inode, None, None), policy);
     }
 
     fn start_wait(
@@ -148,6 +156,7 @@ impl Recalls {
             timer: None,
             is_acknowledged: false,
             has_holder_contact: false,
+            is_flushed: false,
         };
         query.send_notices(context, key);
         self.suspend_query(context, key, query);
@@ -218,6 +227,7 @@ impl Recalls {
         }
         let mut query = self.queries.remove(&key).expect("the query was found above");
         query.file_use.iter_mut().for_each(|it| it.report = report);
+        query.is_flushed = !report.is_some_and(|it| it.has_buffered_writes);
         self.answer_before_timeout(context, query);
     }
 
@@ -286,7 +296,7 @@ impl WaitingQuery {
     fn send_answer(self, context: &mut Context) {
         let result = match self.file_use {
             Some(file_use) => Ok(QueryOutput::FileUse(file_use)),
-            None if self.has_holder_contact => Ok(QueryOutput::Done),
+            None if self.has_holder_contact && !self.is_flushed => Ok(QueryOutput::Done),
             None => Err(ReadFailure::Errno(Errno::ESTALE)),
         };
         self.origin.send_response(context, result, self.policy);

@@ -115,16 +115,18 @@ impl<'a, D: Disk> LockedObject<'a, D> {
     /// See [`ObjectReference::foreign_epochs`].
     fn is_foreign(&self, reference: &ObjectReference) -> bool {
         let is_used = self.row.epoch > DataEpoch(0) || self.row.length > 0;
-        // Only its epoch was raised, if it has no other write and every byte that the file keeps.
-        let is_unchanged = || {
-            let size = get_size_after_truncations(&reference.truncations, self.row.epoch);
-            reference.version.is_some()
-                && self.row.status.version == reference.version
-                && size.is_some_and(|size| size <= self.row.status.size)
-        };
-        is_used
-            && !is_unchanged()
-            && reference.foreign_epochs.iter().any(|it| it.contains(&self.row.epoch))
+        let epochs = reference.foreign_epochs.iter().find(|it| it.contains(&self.row.epoch));
+        let Some(epochs) = epochs.filter(|_| is_used) else { return false };
+        if reference.version.is_none() || epochs.start == DataEpoch(0) {
+            return true;
+        }
+        let was_reduced =
+            !(self.row.epoch.0 - (epochs.start.0 - 1)).is_multiple_of(DataEpoch::STEP);
+        let was_written = self.row.status.version != reference.version;
+        let size = get_size_after_truncations(&reference.truncations, self.row.epoch);
+        let is_short = size.map_or(was_reduced, |size| self.row.status.size < size);
+        // A reduction may have spared this object, and a sparse file's objects can be short.
+        (was_reduced && (was_written || is_short)) || (was_written && is_short)
     }
 
     /// Returns false if the disk or the row is from before `version`.

@@ -48,6 +48,10 @@ impl DataServerId {
 }
 
 impl DataEpoch {
+    /// The distance between epochs. Each reduction of the file's size adds 1, so an object's epoch
+    /// shows whether a discarded history has had one.
+    pub const STEP: u64 = 1 << 12;
+
     /// Returns an epoch above all that a file can have reached before `time`.
     pub fn from_time(time: crate::Timestamp) -> Self {
         Self(time.0.max(0) as u64)
@@ -55,7 +59,13 @@ impl DataEpoch {
 
     #[must_use]
     pub const fn get_next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0 + Self::STEP)
+    }
+
+    /// Returns the first epoch from `minimum` on that `self` reaches without a size reduction.
+    #[must_use]
+    pub const fn advance_to(self, minimum: Self) -> Self {
+        Self(self.0 + minimum.0.saturating_sub(self.0).next_multiple_of(Self::STEP))
     }
 }
 

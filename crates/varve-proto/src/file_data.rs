@@ -250,12 +250,12 @@ impl DataState {
         min_epoch: DataEpoch,
         size: Option<u64>,
     ) {
-        self.epoch = self.epoch.max(min_epoch);
+        self.epoch = self.epoch.advance_to(min_epoch);
         if self.layout.is_empty() {
             self.confirmed_epoch = self.epoch;
         }
         self.skipped_epochs.retain(|epochs| epochs.end > self.confirmed_epoch);
-        self.skipped_epochs.push(published_epoch.get_next()..self.epoch);
+        self.skipped_epochs.push(DataEpoch(published_epoch.0 + 1)..self.epoch);
         match (self.truncations.last_mut().filter(|it| it.epoch > published_epoch), size) {
             (Some(truncation), _) => truncation.epoch = self.epoch,
             (None, Some(size)) => self.record_truncation(size),
@@ -298,7 +298,8 @@ impl DataState {
     pub fn invalidate_objects(&mut self, object_epoch: DataEpoch, committed_size: u64) {
         /// The other objects may be further ahead.
         const EPOCH_GAP: u64 = 1 << 32;
-        self.epoch = DataEpoch(object_epoch.0.saturating_add(EPOCH_GAP).min(u64::MAX / 2));
+        let minimum = DataEpoch(object_epoch.0.saturating_add(EPOCH_GAP).min(u64::MAX / 2));
+        self.epoch = self.epoch.advance_to(minimum);
         match self.sharing {
             Sharing::Exclusive(_) => self.abort_lease(committed_size),
             _ => self.truncate_objects(committed_size),
@@ -517,6 +518,7 @@ pub struct WriteReport {
     pub generation: FileGeneration,
     pub size: u64,
     pub time: Timestamp,
+    pub has_buffered_writes: bool,
 }
 
 /// Why a file is in its home server's queue of background work.

@@ -117,9 +117,10 @@ pub enum Query {
         tag: u64,
         report: Option<WriteReport>,
     },
-    /// Returns `Done` if `holder` answers a notice of `shard`, and gives `ESTALE` if it is silent
-    /// or not connected.
+    /// Returns `Done` if `holder` tells `shard` that it has buffered writes to `inode`. Gives
+    /// `ESTALE` if it has none, or is silent or not connected.
     ProbeHolder {
+        inode: InodeId,
         shard: ShardId,
         holder: ClientId,
     },

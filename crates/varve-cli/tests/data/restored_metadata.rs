@@ -81,12 +81,15 @@ async fn old_files_show_neither_discarded_bytes_nor_zeros_without_a_repair() {
 async fn repair_keeps_a_file_whose_epoch_alone_was_discarded_and_lists_a_changed_one() {
     let cluster = start_cluster(1);
     let (client, contents) = (connect_client(&cluster).await, generate_bytes(1, 50_000));
-    for path in ["/unchanged", "/shortened"] {
+    for path in ["/unchanged", "/shortened", "/sparse"] {
         write_file(&client, path, &contents).await.unwrap();
     }
     drop(client);
     discard_changes(&cluster, async {
         let client = connect_client(&cluster).await;
+        let file = client.open("/sparse", OpenOptions::WRITE).await.unwrap();
+        file.write_at(60_000, b"x").await.unwrap();
+        file.close().await.unwrap();
         let inode = client.stat("/unchanged").await.unwrap().node.get_inode();
         let epoch = client.get_file_state(inode, 0).await.unwrap().data.unwrap().epoch;
         let change = DataChange::ChangeCopies { epoch, changes: Vec::new() };
@@ -98,5 +101,10 @@ async fn repair_keeps_a_file_whose_epoch_alone_was_discarded_and_lists_a_changed
     })
     .await;
     assert_eq!(crate::fsck::list_faults(&cluster, &["--repair"]), ["lost_data /shortened"]);
-    assert!(read_file(&connect_client(&cluster).await, "/unchanged").await.unwrap() == contents);
+    for path in ["/unchanged", "/sparse"] {
+        assert!(
+            read_file(&connect_client(&cluster).await, path).await.unwrap() == contents,
+            "{path}"
+        );
+    }
 }

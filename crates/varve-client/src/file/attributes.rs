@@ -95,7 +95,11 @@ pub(crate) async fn fetch_uncommitted_writes(
             let FileState { size, modify_time, change_time, .. } = state;
             return Ok(Attributes { size, modify_time, change_time, contents, ..attributes });
         } else if data.sharing.is_shared() {
-            return Ok(Attributes { contents, ..later_attributes });
+            // If the sharing has ended meanwhile, `later_attributes` may lack buffered writes.
+            let later_data = home.get_state().await?.data;
+            if later_data.is_some_and(|it| it.generation == data.generation) {
+                return Ok(Attributes { contents, ..later_attributes });
+            }
         }
         home.check_deadline(deadline)?;
         (attributes, is_repetition) = (later_attributes, true);

@@ -16,7 +16,7 @@ use super::home::FileHome;
 use crate::Error;
 
 /// Like [`FileHome::query_use`], but repeats a read or stat while another shard reaches a holder
-/// that the home reports as silent.
+/// that the home reports as silent, and that has buffered writes.
 pub(super) async fn query_confirmed_use(
     home: FileHome<'_>,
     intent: FileIntent,
@@ -31,7 +31,7 @@ pub(super) async fn query_confirmed_use(
         };
         let is_probed = file_use.is_holder_silent && intent != FileIntent::Write;
         match find_foreign_holder(home, &file_use.state).filter(|_| is_probed) {
-            Some(holder) if Box::pin(is_holder_running(home, holder)).await => {}
+            Some(holder) if Box::pin(has_reachable_writes(home, holder)).await => {}
             _ => return Ok(file_use),
         }
         home.check_deadline(deadline)?;
@@ -45,7 +45,7 @@ async fn start_early_probe(home: FileHome<'_>) {
     if let Ok(state) = Box::pin(home.get_state()).await
         && let Some(holder) = find_foreign_holder(home, &state)
     {
-        Box::pin(is_holder_running(home, holder)).await;
+        Box::pin(has_reachable_writes(home, holder)).await;
     }
 }
 
@@ -57,12 +57,15 @@ fn find_foreign_holder(home: FileHome<'_>, state: &FileState) -> Option<ClientId
 }
 
 /// Asks the reachable shards. A file does not depend on the others.
-async fn is_holder_running(home: FileHome<'_>, holder: ClientId) -> bool {
+async fn has_reachable_writes(home: FileHome<'_>, holder: ClientId) -> bool {
     let deadline = home.get_engine().get_time() + home.service.lease_term * 3 / 2;
     let unreachable_shards = home.client.get_unreachable_shards();
     let shards = (0..home.client.get_engine().get_shard_count()).map(|index| ShardId(index as u8));
+    let inode = home.inode;
     let probes = shards
         .filter(|shard| *shard != home.inode.get_home() && !unreachable_shards.contains(*shard))
-        .map(|shard| home.client.query_until(Query::ProbeHolder { shard, holder }, deadline));
+        .map(|shard| {
+            home.client.query_until(Query::ProbeHolder { inode, shard, holder }, deadline)
+        });
     FuturesUnordered::from_iter(probes).any(|result| std::future::ready(result.is_ok())).await
 }

@@ -16,6 +16,8 @@ use crate::{Cause, Error};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bound on the wait for a connected server's current status. A slower one is reported as it was.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
+/// How often a choice waits for reconnections before it accepts a single copy.
+const RECONNECTION_WAIT_COUNT: usize = 3;
 /// How often [`wait_for_layout`] checks whether a connected server has free space again.
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -157,9 +159,12 @@ async fn select_servers(engine: &DataEngine) -> Result<LayoutProposal, Error> {
         statuses.iter().flatten().filter(|it| !it.is_draining && !it.is_stalled).count()
     };
     let mut statuses = get_statuses(engine).await;
-    if count_usable(&statuses) == 1 && get_default_copy_count(engine, &statuses) > 1 {
-        Box::pin(wait_for_reconnections(engine)).await;
-        statuses = get_statuses(engine).await;
+    // A pause of this client during the wait ends the connections that it had before.
+    for _ in 0..RECONNECTION_WAIT_COUNT {
+        if count_usable(&statuses) == 1 && get_default_copy_count(engine, &statuses) > 1 {
+            Box::pin(wait_for_reconnections(engine)).await;
+            statuses = get_statuses(engine).await;
+        }
     }
     let copy_count = get_default_copy_count(engine, &statuses);
     let required_count = count_usable(&statuses).clamp(1, copy_count.into());

@@ -214,7 +214,8 @@ impl State {
         let generation = self.get_data().generation;
         let lease = self.lease.as_ref().filter(|lease| lease.get_generation() == generation)?;
         let time = lease.get_write_time().unwrap_or_default();
-        Some(WriteReport { generation, size: self.get_size(), time })
+        let has_buffered_writes = self.get_buffered_bytes() > 0;
+        Some(WriteReport { generation, size: self.get_size(), time, has_buffered_writes })
     }
 
     /// Merges a reply of the home.

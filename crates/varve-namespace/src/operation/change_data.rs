@@ -513,6 +513,7 @@ impl FileUpdate<'_> {
         self.data.time_floor = None;
         self.clear_privilege_bits();
         let is_shared = self.data.sharing.is_shared();
+        self.data.epoch.0 += u64::from(size < old_size);
         // A failed exclusive writer may have left bytes beyond `old_size`, which must not appear.
         self.data.truncate_objects(if is_shared { size } else { size.min(old_size) });
         self.data.contents.bytes.truncate(size as usize);

@@ -48,7 +48,7 @@ impl Fixture {
     }
 
     fn get_epoch(&mut self, index: u64) -> DataEpoch {
-        DataEpoch(self.read_state().0.first_epoch.0 + index)
+        DataEpoch(self.read_state().0.first_epoch.0 + index * DataEpoch::STEP)
     }
 
     fn change_copies(&mut self, epoch: u64, change: CopyChange) -> Result<ChangeOutput, PlanError> {
@@ -120,7 +120,7 @@ fn changes_of_copies_compare_and_raise_the_epoch_and_keep_the_lease() {
     let mut versions = CopyVersions::default();
     versions.raise_version(primary.get_id(), DiskVersion { position: 9, incarnation: 5 });
     let finish_repair = |index| DataChange::FinishRepair {
-        epoch: DataEpoch(data.first_epoch.0 + index),
+        epoch: DataEpoch(data.first_epoch.0 + index * DataEpoch::STEP),
         versions: versions.clone(),
     };
     assert_eq!(fixture.change_data(finish_repair(1)), Err(Errno::ESTALE.into()));

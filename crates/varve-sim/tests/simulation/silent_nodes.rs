@@ -294,3 +294,16 @@ fn change_that_reaches_the_home_ends_a_silence() {
         assert_eq!(cluster.finish_task(&stat), 7, "delay {delay:?}");
     }
 }
+
+#[test]
+fn read_does_not_wait_for_a_partitioned_client_without_buffered_writes() {
+    let (mut cluster, files) = buffer_append();
+    let file = files[0].clone();
+    cluster.run_task(0, async move |_| file.sync().await.unwrap());
+    let home = files[0].get_handle().inode.get_home().to_unreplicated_server();
+    let (source, destination) = (Machine::Client(0), Machine::Server(home));
+    cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
+    let start_time = cluster.get_time();
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
+    assert!(cluster.get_time() - start_time < 1500 * MILLISECOND);
+}
