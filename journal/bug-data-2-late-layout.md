@@ -15,8 +15,7 @@ and a shard that has not scanned is a problem for `status`.
 **Considered.** Comparing only versions of the settings is not enough: a client takes the copy count from its newest status, and each server's
 mode from that server's own, which may be older. The version only lets a client that is ahead of the shard pass.
 
-**Still open.** The settings are not logged, so a restarted shard accepts any layout until its worker has reached a data server. I expected the first scan to repair such files.
-A tester of the fix, a model, showed that it cannot once the removed server is stopped: `fsync` gives `EIO`. That takes a partition, a restart and paused data servers at once.
-Expected failure: `shard_that_has_reached_no_data_server_refuses_a_removed_one`. Untried: refuse all layouts until the settings are known, or log them.
+**Second fix.** A tester of the fix, a model, showed that a restarted shard accepted any layout until its worker had reached a data server. The shard now logs the settings, and the worker starts from them.
+Refusing all layouts until most data servers answer would have stopped writes after the loss of one of two.
 
-**Test.** `layouts_from_before_a_removal_or_a_new_copy_count_are_refused` (`data` suite).
+**Test.** `layouts_from_before_a_removal_or_a_new_copy_count_are_refused` and `shard_that_has_reached_no_data_server_refuses_a_removed_one` (`data` suite).

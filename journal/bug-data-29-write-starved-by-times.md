@@ -6,6 +6,6 @@
 
 **Cause.** Each new modification time raises the generation, and the request for the lease must name the current one.
 
-**Open.** Truncations now accept an unchanged digest of the contents instead. The same was not built for leases, which must also learn the new time.
+**Fix.** Like a truncation, the request may name an unchanged digest of the contents. The holder then reads the inode, and so the new time, before it writes.
 
-**Test.** `open_file_bugs::write_of_a_distant_client_ends_beside_a_loop_that_sets_the_time` (simulator), an expected failure.
+**Test.** `file_attributes::write_of_a_distant_client_ends_beside_a_loop_that_sets_the_time` (simulator).

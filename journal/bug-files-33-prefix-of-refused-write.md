@@ -6,6 +6,6 @@
 
 **Cause.** Each unit is written and becomes visible by itself, and the call returns an error instead of a short count.
 
-**Open.** No fix was built. It needs a count in the results of the library, the socket and the mount.
+**Fix.** `File::write_prefix_at` and `append_prefix` return the count, and the mount uses them. `write_at` keeps the meaning of `write_all_at`. A shared write across a unit boundary takes two commits on a mount.
 
-**Test.** `open_file_bugs::refused_write_leaves_no_prefix` (simulator), an expected failure.
+**Test.** `write_that_is_refused_after_its_first_unit_returns_a_short_count` (simulator), and `write_that_fills_the_disk_counts_exactly_the_bytes_that_it_has_changed` (`mount` suite).

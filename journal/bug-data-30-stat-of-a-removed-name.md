@@ -1,4 +1,4 @@
-# The library's `stat_at` gave a link count of 0
+# data-30: the library's `stat_at` gave a link count of 0
 
 - **Found by** the audit, three times in 50 s without a fault, in a run by the developer of the mount's names (a model).
 - **Symptom.** `stat_at` of a name that a rename replaced returned the old file with no links, which was never true of that name.
