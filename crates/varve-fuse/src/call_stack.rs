@@ -296,7 +296,11 @@ pub(crate) enum ReplyProgress {
     Pending,
     /// It has applied the size, and waits for a page.
     DroppingPages,
-    /// That includes a thread that has exited or is hidden.
+    /// It sleeps in such a request. A reply would have woken it, so that may be its next one.
+    Sleeping,
+    /// Its stack is hidden. It is runnable, and has used this much CPU time.
+    Runnable(Duration),
+    /// That includes a thread that has exited, and a hidden one that sleeps.
     Finished,
 }
 
@@ -308,11 +312,20 @@ pub(crate) fn read_reply_progress(thread_id: u32) -> Option<ReplyProgress> {
             classify_stack(stack).map(|_| ReplyProgress::Finished)
         } else if stack.contains("folio_wait") || stack.contains("_page") {
             Some(ReplyProgress::DroppingPages)
+        } else if stack.contains("request_wait_answer") && !is_runnable(thread_id) {
+            Some(ReplyProgress::Sleeping)
         } else {
             Some(ReplyProgress::Pending)
         }
     };
-    read_stack(thread_id, classify).unwrap_or(Some(ReplyProgress::Finished))
+    let read_cpu_time = || {
+        let text = std::fs::read_to_string(format!("/proc/{thread_id}/schedstat")).ok()?;
+        text.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    };
+    read_stack(thread_id, classify).unwrap_or_else(|_| match is_runnable(thread_id) {
+        true => read_cpu_time().filter(|time| !time.is_zero()).map(ReplyProgress::Runnable),
+        false => Some(ReplyProgress::Finished),
+    })
 }
 
 /// The kernel truncates the stack of a thread that runs, which gives `None`.

@@ -335,9 +335,11 @@ impl OpenFiles {
         }
         let range = offset..offset + data.len() as u64;
         let _change = cached_file.begin_change();
+        let _request = cached_file.begin_write_request()?;
         let call = SystemCall::read_call(mode.thread_id).await;
-        mode.is_append =
-            call.as_ref().and_then(SystemCall::find_append_flag).unwrap_or(mode.is_append);
+        if let Some(call) = &call {
+            mode.is_append = call.find_append_flag().await?.unwrap_or(mode.is_append);
+        }
         let is_last_request = (data.len() as u64) < MAX_REQUEST_PAGE_COUNT
             || call.is_some_and(|call| call.is_last_write(data.len() as u64));
         let write = async {

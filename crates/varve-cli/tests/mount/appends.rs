@@ -62,3 +62,45 @@ assert records == [b"A" * BUFFER_COUNT] * RECORD_COUNT + [b"B" * BUFFER_COUNT] *
 "#,
     );
 }
+
+#[test]
+fn concurrent_asynchronous_appends_by_flag_keep_all_records() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+def append_records(root):
+    descriptor, buffer = os.open(f"{root}/log", os.O_WRONLY), mmap.mmap(-1, 1)
+    for _ in range(40):
+        assert submit_io(True, descriptor, get_address(buffer), 1, 0, os.RWF_APPEND) == 1
+write_file("log", b"")
+remote = os.open(f"{SECOND}/log", os.O_WRONLY | os.O_APPEND)
+count = __import__("multiprocessing").Value("i", 0)
+def append_remotely():
+    count.value += os.write(remote, b"x")
+with repeat_calls(append_remotely):
+    append_records(FIRST)
+assert len(read_file("log")) == 40 + count.value
+"#,
+    );
+}
+
+#[test]
+fn appends_from_mappings_of_each_others_file_end() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+BYTE_COUNT = 2 << 20
+barrier = __import__("multiprocessing").Barrier(2)
+def append_file(root, source, target):
+    mapping = mmap.mmap(os.open(f"{root}/{source}", os.O_RDONLY), BYTE_COUNT, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    mapping.madvise(mmap.MADV_RANDOM)
+    descriptor = os.open(f"{root}/{target}", os.O_WRONLY | os.O_APPEND)
+    barrier.wait()
+    assert os.writev(descriptor, [bytes(BYTE_COUNT), mapping]) >= 1 << 20
+for name in "ab":
+    write_file(name, bytes(BYTE_COUNT))
+calls = [Call(append_file, FIRST, "a", "b"), Call(append_file, SECOND, "b", "a")]
+assert [call.wait_for_result() for call in calls] == ["ok"] * 2
+"#,
+    );
+}

@@ -80,12 +80,12 @@ def get_address(buffer):
     return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
 
 
-def submit_io(is_write, descriptor, address, length, offset):
+def submit_io(is_write, descriptor, address, length, offset, flags=0):
     """Makes one read or write with Linux AIO. Returns its count of bytes or its negated errno."""
     setup, destroy, submit, get_events = {"x86_64": (206, 207, 209, 208), "aarch64": (0, 1, 2, 4)}[os.uname().machine]
     context, event = ctypes.c_ulong(0), ctypes.create_string_buffer(32)
     assert LIBC.syscall(setup, 1, ctypes.byref(context)) == 0
-    fields = 0, 0, 0, is_write, 0, descriptor, address, length, offset, 0, 0, 0
+    fields = 0, 0, flags, is_write, 0, descriptor, address, length, offset, 0, 0, 0
     block = ctypes.create_string_buffer(struct.pack("QIIHhIQQqQII", *fields))
     assert LIBC.syscall(submit, context, 1, (ctypes.c_void_p * 1)(ctypes.addressof(block))) == 1
     assert LIBC.syscall(get_events, context, 1, 1, event, None) == 1

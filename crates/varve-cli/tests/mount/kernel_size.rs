@@ -184,3 +184,17 @@ with repeat_calls(lambda: os.fchmod(reader, 0o644), lambda: os.stat("file")):
 "#,
     );
 }
+
+#[test]
+fn one_thread_truncates_a_file_through_both_mounts() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+descriptors = [os.open(f"{root}/file", os.O_WRONLY | os.O_CREAT) for root in (FIRST, SECOND)]
+def truncate_file():
+    for size, descriptor in enumerate(descriptors * 2, 1):
+        os.ftruncate(descriptor, size)
+assert Call(truncate_file).wait_for_result() == "ok"
+"#,
+    );
+}

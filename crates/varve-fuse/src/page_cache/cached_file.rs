@@ -62,6 +62,7 @@ pub(super) struct FileState {
     pub(super) change_reply_count: u64,
     /// Those of the running calls of `prepare_short_read`.
     pub(super) short_read_ends: Vec<u64>,
+    pub(super) stalled_refresh_count: usize,
     pub(super) append: AppendState,
     /// Those after the latest write, if the kernel then had the file's size.
     pub(super) sized_contents: Option<ContentState>,
@@ -184,6 +185,7 @@ impl CachedFile {
             change_thread_id: None,
             change_reply_count: 0,
             short_read_ends: Vec::new(),
+            stalled_refresh_count: 0,
             append: AppendState::default(),
             sized_contents: None,
         };

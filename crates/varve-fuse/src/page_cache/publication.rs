@@ -12,8 +12,9 @@ use varve_proto::InodeId;
 
 use super::cached_file::{CachedFile, DropGuard};
 
-/// After this long, a node whose refresh waits for a server counts as silent.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(60);
+/// After this long, a node whose refresh waits for a server counts as silent until that refresh ends.
+/// Two of these must end before the writer repeats its request, after 15 s.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(6);
 const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A recall that a truncation has delayed for this long waits for the write-back of dirty pages.
 const BLOCKED_RECALL_DURATION: Duration = Duration::from_millis(100);
@@ -21,22 +22,35 @@ const BLOCKED_RECALL_DURATION: Duration = Duration::from_millis(100);
 impl CachedFile {
     /// Gives the kernel the change for whose confirmation another node waits.
     pub(super) async fn apply_foreign_change(self: Arc<Self>) {
-        let mut truncation = self.is_publishing_truncation.subscribe();
-        let refresh = async {
-            tokio::select! {
-                biased;
-                // The kernel accepts only the size in the truncation's reply, which is read later.
-                _ = truncation.wait_for(|is_publishing| *is_publishing) => {}
-                result = self.refresh_pages() => return result,
-            }
-            // A short READ waits for that reply too.
-            let invalidation = timeout(BLOCKED_RECALL_DURATION, self.drop_unleased_pages());
-            Ok(invalidation.await.unwrap_or(Ok(()))?)
-        };
-        let result = timeout(REFRESH_TIMEOUT, refresh).await;
-        if !matches!(result, Ok(Ok(()))) {
+        if self.state.lock().stalled_refresh_count > 0 {
+            return;
+        }
+        let mut refresh = tokio::spawn(self.clone().refresh_changed_file());
+        let result = timeout(REFRESH_TIMEOUT, &mut refresh).await;
+        if !matches!(result, Ok(Ok(Ok(())))) {
             tracing::warn!(number = self.number.0, ?result, "cannot refresh a changed file");
         }
+        if result.is_err() {
+            self.state.lock().stalled_refresh_count += 1;
+            tokio::spawn(async move {
+                _ = refresh.await;
+                self.state.lock().stalled_refresh_count -= 1;
+                self.start_refresh();
+            });
+        }
+    }
+
+    async fn refresh_changed_file(self: Arc<Self>) -> Result<(), Error> {
+        let mut truncation = self.is_publishing_truncation.subscribe();
+        tokio::select! {
+            biased;
+            // The kernel accepts only the size in the truncation's reply, which is read later.
+            _ = truncation.wait_for(|is_publishing| *is_publishing) => {}
+            result = self.refresh_pages() => return result,
+        }
+        // A short READ waits for that reply too.
+        let invalidation = timeout(BLOCKED_RECALL_DURATION, self.drop_unleased_pages());
+        Ok(invalidation.await.unwrap_or(Ok(()))?)
     }
 
     /// Waits until the other nodes that have the file open have this node's earlier changes.

@@ -18,6 +18,9 @@ const BLOCKED_RAISE_DURATION: Duration = Duration::from_millis(200);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A thread that is on a CPU at this many polls in a row has applied its reply.
 const MAX_RUNNING_POLL_COUNT: usize = 3;
+/// So has one that sleeps at this many, or has used this much CPU time.
+const MAX_SLEEPING_POLL_COUNT: usize = 100;
+const MAX_CPU_TIME: Duration = Duration::from_millis(1);
 
 impl CachedFile {
     pub(super) fn record_change_reply(&self, state: &mut FileState, thread_id: u32) {
@@ -35,11 +38,18 @@ impl CachedFile {
     pub(super) async fn wait_for_change_reply(&self) -> bool {
         let (deadline, mut running_count) = (Instant::now() + REPLY_TIMEOUT, 0);
         let reply_count = self.state.lock().change_reply_count;
+        let (mut sleeping_count, mut first_cpu_time) = (0, None);
         loop {
             let Some(thread_id) = self.state.lock().change_thread_id else { return true };
             match read_reply_progress(thread_id) {
                 Some(ReplyProgress::DroppingPages) => return false,
                 Some(ReplyProgress::Pending) if Instant::now() < deadline => running_count = 0,
+                Some(ReplyProgress::Sleeping) if sleeping_count < MAX_SLEEPING_POLL_COUNT => {
+                    sleeping_count += 1
+                }
+                Some(ReplyProgress::Runnable(time))
+                    if time < *first_cpu_time.get_or_insert(time) + MAX_CPU_TIME
+                        && Instant::now() < deadline => {}
                 None if running_count < MAX_RUNNING_POLL_COUNT => running_count += 1,
                 _ => break,
             }

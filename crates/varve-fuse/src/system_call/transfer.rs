@@ -2,14 +2,19 @@
 
 use std::ops::Range;
 
+use varve_proto::Errno;
+
 use super::SystemCall;
 use crate::caller_memory::CallerMemory;
+use crate::own_thread::run_on_own_thread;
 
 /// The kernel splits a write after this many whole or partial pages.
 pub(crate) const MAX_REQUEST_PAGE_COUNT: u64 = 256;
 const RWF_NOAPPEND: u64 = 0x20;
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_CMD_PREADV: u16 = 7;
+/// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
+const WRITE_OPCODES: [u16; 2] = [1, 8];
 /// Bound on the buffers of a call, and on the control blocks of an `io_submit` that are searched.
 const MAX_ARRAY_LENGTH: u64 = libc::UIO_MAXIOV as u64;
 
@@ -41,12 +46,28 @@ fn list_buffers(
     Some(words.chunks(2).map(|pair| pair[0]..pair[0].saturating_add(pair[1])).collect())
 }
 
-/// Returns `None` unless the `iocb` at `address` is a read.
-fn read_control_block(memory: CallerMemory, address: u64) -> Option<ReadCall> {
-    let mut bytes = [0; size_of::<libc::iocb>()];
-    memory.read_bytes(address, &mut bytes).ok()?;
-    // SAFETY: all fields are integers.
-    let block: libc::iocb = unsafe { std::mem::transmute(bytes) };
+/// Returns those of an `io_submit` with `arguments`.
+fn list_control_blocks(
+    memory: CallerMemory,
+    [_, count, address, ..]: [u64; 6],
+) -> Option<Vec<libc::iocb>> {
+    let read_block = |address| {
+        let mut bytes = [0; size_of::<libc::iocb>()];
+        memory.read_bytes(address, &mut bytes).ok()?;
+        // SAFETY: all fields are integers.
+        Some(unsafe { bytes.as_ptr().cast::<libc::iocb>().read_unaligned() })
+    };
+    let addresses = read_words(memory, address, (count <= MAX_ARRAY_LENGTH).then_some(count)?)?;
+    Some(addresses.into_iter().filter_map(read_block).collect())
+}
+
+fn parse_append_flag(flags: u64) -> Option<bool> {
+    let append_flag = libc::RWF_APPEND as u64;
+    (flags & (append_flag | RWF_NOAPPEND) != 0).then_some(flags & append_flag != 0)
+}
+
+/// Returns `None` unless `block` is a read.
+fn convert_control_block(memory: CallerMemory, block: libc::iocb) -> Option<ReadCall> {
     let is_vector = match block.aio_lio_opcode {
         IOCB_CMD_PREAD => false,
         IOCB_CMD_PREADV => true,
@@ -64,12 +85,8 @@ impl SystemCall {
     pub(crate) fn list_reads(&self) -> Option<Vec<ReadCall>> {
         let memory = CallerMemory { thread_id: self.thread_id };
         if self.number == libc::SYS_io_submit {
-            let [_, count, address, ..] = self.arguments;
-            let addresses =
-                read_words(memory, address, (count <= MAX_ARRAY_LENGTH).then_some(count)?)?;
-            return Some(
-                addresses.into_iter().filter_map(|it| read_control_block(memory, it)).collect(),
-            );
+            let blocks = list_control_blocks(memory, self.arguments)?.into_iter();
+            return Some(blocks.filter_map(|it| convert_control_block(memory, it)).collect());
         }
         let (is_vector, has_offset) = match self.number {
             libc::SYS_read => (false, false),
@@ -86,12 +103,22 @@ impl SystemCall {
         }])
     }
 
-    /// Returns whether this write appends, if its own flags decide that.
-    pub(crate) fn find_append_flag(&self) -> Option<bool> {
-        let (flags, append_flag) = (self.arguments[5], libc::RWF_APPEND as u64);
-        let has_flag =
-            self.number == libc::SYS_pwritev2 && flags & (append_flag | RWF_NOAPPEND) != 0;
-        has_flag.then_some(flags & append_flag != 0)
+    /// Returns whether this write appends, if its own flags decide that. Gives `EOPNOTSUPP` if the
+    /// writes of one `io_submit` differ in those.
+    pub(crate) async fn find_append_flag(&self) -> Result<Option<bool>, Errno> {
+        if self.number != libc::SYS_io_submit {
+            return Ok(
+                parse_append_flag(self.arguments[5]).filter(|_| self.number == libc::SYS_pwritev2)
+            );
+        }
+        let (memory, arguments) = (CallerMemory { thread_id: self.thread_id }, self.arguments);
+        let list_blocks = move || run_on_own_thread(|_| list_control_blocks(memory, arguments));
+        let result = tokio::task::spawn_blocking(list_blocks).await;
+        let blocks = result.ok().and_then(Result::ok).ok_or(Errno::EIO)?.into_iter().flatten();
+        let writes = blocks.filter(|block| WRITE_OPCODES.contains(&block.aio_lio_opcode));
+        let mut flags = writes.map(|block| parse_append_flag(block.aio_rw_flags as u64));
+        let flag = flags.next().flatten();
+        if flags.all(|other| other == flag) { Ok(flag) } else { Err(Errno::EOPNOTSUPP) }
     }
 
     /// Returns whether this call makes no WRITE after one of `byte_count` bytes. False if unknown.
