@@ -15,7 +15,11 @@ request keeps the exclusive lease. The mount sees the call's end by an `lseek` o
 **Failed attempts.** Omitting the read from `/proc` whenever the kernel's size was right lost records twice: the first request of a long `RWF_APPEND` took no
 lease, and a later one used the offset from an earlier size.
 
-**Still open.** The flags of `io_uring` are not in `/proc`, and those of `io_submit` are not read. Before FUSE 7.47, `fuse_sync_fs` returns without a request, so a
+A tester then deadlocked two nodes that appended from mappings of each other's file. An append that sends no request for 4 s now loses a recalled lease, and
+returns a short count.
+
+**Still open.** The flags of `io_uring` are not in `/proc`. Slower writes make that race more frequent: before the mount read the flags of
+`io_submit`, a tester lost 492 of 1,000 such records, against 67 before [subscriptions](subscriptions.md). Before FUSE 7.47, `fuse_sync_fs` returns without a request, so a
 history with `syncfs` equals one without. Only a sync in every `write` would cover it.
 
 **Tests.** `direct_io::appends_after_f_setfl_and_unaligned_overwrites_are_atomic_between_mounts`, and `appends`. Expected to fail:

@@ -6,6 +6,9 @@
 
 **Cause.** The kernel applies the size in a LINK or SETATTR reply whenever its caller next runs, also after a later size, and drops the dirty pages beyond it.
 
-**Fix.** Such a reply has the size that the kernel already has. The mount changes that size only after the caller's kernel stack, or its next request, shows the reply as applied. A mount that cannot read stacks does not wait.
+**Fix.** Such a reply has the size that the kernel already has. The mount changes that size only after the caller's kernel stack, or its next request, shows the reply as applied. Without stacks, it waits until the thread sleeps or has run for 1 ms.
+
+**Failed attempt.** A tester of the first version lost 9 of 169 pages without stacks, where it did not wait. It also waited 30 s for a thread that was in its next truncation, on
+another mount (`kernel_size::one_thread_truncates_a_file_through_both_mounts`).
 
 **Test.** The tester's script lost 0 of 224 pages. `leased_pages::stores_survive_extending_truncations_on_two_mounts_beside_chmod` has this race, but fails without the fix mainly through bytes-22.

@@ -21,7 +21,8 @@ Two nodes may wait for each other's refreshes, so three cases do not wait:
 - A node cannot write dirty pages back during its truncation. If another asks for their lease, the truncation returns after 100 ms, and its notice follows.
 - The same holds, without the delay, for the lease of a long append.
 
-A subscriber whose refresh fails, or takes 60 s, also confirms, and logs a warning.
+A subscriber whose refresh fails, or takes 6 s, also confirms, and logs a warning. With 60 s, a tester's write never returned while another node's page read waited for a
+data server: the writer repeats its request after 15 s, which needs a new refresh. Only that tester's scripts check this.
 
 ## Raising the kernel's size
 
