@@ -8,4 +8,6 @@
 
 **Fix.** A short READ is answered only once the kernel's size is at most its end. A reply with a larger size is discarded until the padded page is dropped.
 
+**Still open.** A mount that cannot reach itself has no way to lower the kernel's size. There, a second tester found zeros in 37 of 1,314 copies.
+
 **Test.** `mappings::copies_of_a_file_that_another_mount_rewrites_have_no_zeros`.

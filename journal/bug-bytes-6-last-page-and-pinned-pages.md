@@ -17,6 +17,7 @@ at each `mmap` of the file. Since every `read` from a mount is direct, plain rea
 this mount, it stores the bytes there with `process_vm_writev`, and verifies them, before it replies. The kernel's copy then repeats them, or goes to dropped pages.
 
 **Failed attempts.** With `FUSE_ASYNC_DIO`, which fuser requests by default, the caller of `io_submit` had already returned, and 5 of 6 runs lost bytes.
+A tester's reads into a mapping without `PROT_READ` gave `EIO` while the mount verified them with `process_vm_readv`.
 Delaying a recall during READs was not built: the pin precedes the request, and `mmap` drops pages by itself.
 
 **Still open.** The buffers of `io_uring` are not in `/proc`. A direct read from another file system (a tester used `O_DIRECT` on a local disk) sends this

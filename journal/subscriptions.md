@@ -13,13 +13,14 @@ The holder of an exclusive lease remembers that its file has no subscriber, unti
 subscribed. A create starts with that knowledge, so a job that writes its own files sends nothing more.
 
 One run on a heavily loaded machine, with differently optimized builds, of six processes on three mounts that write, truncate and read one file: the median
-write took 34 ms instead of 12 ms, and all calls together were 27% fewer.
+write took 34 ms instead of 12 ms, and all calls together were 27% fewer. A tester's writes of 100 bytes fell from 33,000 to 220 per second while another node
+merely had the file open.
 
 Two nodes may wait for each other's refreshes, so three cases do not wait:
 
 - A kernel accepts no size during its own truncation. That node confirms at once, and its truncation's reply has the later size.
 - A node cannot write dirty pages back during its truncation. If another asks for their lease, the truncation returns after 100 ms, and its notice follows.
-- The same holds, without the delay, for the lease of a long append.
+- The same holds, without the delay, for the lease of an append that is long, or whose length is unknown.
 
 A subscriber whose refresh fails, or takes 6 s, also confirms, and logs a warning. With 60 s, a tester's write never returned while another node's page read waited for a
 data server: the writer repeats its request after 15 s, which needs a new refresh. Only that tester's scripts check this.

@@ -6,14 +6,11 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use libc::{c_ulong, iovec, pid_t};
+use libc::iovec;
 
 /// The bits of an entry of `/proc/TID/pagemap`.
 const PAGE_PRESENT: u64 = 1 << 63;
 const PAGE_OF_FILE: u64 = 1 << 61;
-
-type CopyFunction =
-    unsafe extern "C" fn(pid_t, *const iovec, c_ulong, *const iovec, c_ulong, c_ulong) -> isize;
 
 #[derive(Clone, Copy)]
 pub(crate) struct CallerMemory {
@@ -21,36 +18,21 @@ pub(crate) struct CallerMemory {
 }
 
 impl CallerMemory {
+    /// Also reads a mapping without `PROT_READ`.
     pub(crate) fn read_bytes(self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
-        // SAFETY: `buffer` is writable.
-        unsafe {
-            self.copy_bytes(libc::process_vm_readv, address, buffer.as_mut_ptr(), buffer.len())
-        }
+        File::open(format!("/proc/{}/mem", self.thread_id))?.read_exact_at(buffer, address)
     }
 
     /// Fails unless the thread itself may write to `address`.
     pub(crate) fn write_bytes(self, address: u64, data: &[u8]) -> io::Result<()> {
-        // SAFETY: the call only reads `data`.
-        unsafe {
-            self.copy_bytes(libc::process_vm_writev, address, data.as_ptr().cast_mut(), data.len())
-        }
-    }
-
-    /// # Safety
-    /// `copy` must be permitted to access `length` bytes at `buffer`.
-    unsafe fn copy_bytes(
-        self,
-        copy: CopyFunction,
-        address: u64,
-        buffer: *mut u8,
-        length: usize,
-    ) -> io::Result<()> {
-        let local = iovec { iov_base: buffer.cast(), iov_len: length };
-        let remote = iovec { iov_base: address as *mut _, iov_len: length };
-        // SAFETY: the caller guarantees `local`, and `remote` is in another process.
-        match unsafe { copy(self.thread_id.cast_signed(), &local, 1, &remote, 1, 0) } {
+        let local = iovec { iov_base: data.as_ptr().cast_mut().cast(), iov_len: data.len() };
+        let remote = iovec { iov_base: address as *mut _, iov_len: data.len() };
+        // SAFETY: the call only reads `local`, and `remote` is in another process.
+        match unsafe {
+            libc::process_vm_writev(self.thread_id.cast_signed(), &local, 1, &remote, 1, 0)
+        } {
             -1 => Err(io::Error::last_os_error()),
-            count if count.cast_unsigned() < length => Err(io::ErrorKind::UnexpectedEof.into()),
+            count if count.cast_unsigned() < data.len() => Err(io::ErrorKind::WriteZero.into()),
             _ => Ok(()),
         }
     }

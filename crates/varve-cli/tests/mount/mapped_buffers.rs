@@ -64,3 +64,18 @@ with repeat_calls(drop_pages):
 "#,
     );
 }
+
+#[test]
+fn read_fills_a_mapping_that_is_not_readable() {
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file("input", b"input")
+write_file("output", bytes(5))
+mapping = mmap.mmap(os.open("output", os.O_RDWR), 0, prot=mmap.PROT_WRITE)
+os.readv(os.open("input", os.O_RDONLY), [mapping])
+print(read_file(f"{SECOND}/output"))
+"#,
+    );
+    assert_eq!(output, "b'input'\n");
+}
