@@ -16,3 +16,13 @@
 | `AT_STATX_DONT_SYNC` shows a directory's placeholder times | It sends no request, and exact attributes in a lookup would need every stripe |
 | Another node can overwrite a running program | `i_writecount` is local, and the servers have no hold that denies writes. Not attempted |
 | A `link` waits behind a write that waits for a data server | `vfs_link` takes the inode's lock. An alias would avoid it, but would detach mounts on the file for any user |
+
+## Locks on directories
+
+`flock` in `fs/locks.c` calls `security_file_lock`, and then `f_op->flock` or, without one, `locks_lock_file_wait`.
+
+- **No FUSE server can be exact.** Let two nodes have the directory open. If only one calls `flock(LOCK_EX | LOCK_NB)`, it must succeed. No request
+  precedes the result, so each kernel has the same state if both call, and both succeed.
+- **Refusal by a security hook: attempted.** A BPF program on `file_lock` was to give `ENOLCK`. The development machine's kernel gave `EPERM`
+  for its load, also to root. It has never run, and was not kept.
+- **Refusal by a shared lock of the mount's own: rejected.** Blocking requests would wait for ever, and others would get a false `EWOULDBLOCK`.
