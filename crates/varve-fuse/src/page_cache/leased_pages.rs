@@ -250,7 +250,11 @@ impl CachedFile {
             }
             // The kernel discards all attributes until it has dropped the pages after a truncation,
             // and for that it waits for their READs.
-            if discarded_count >= MAX_DISCARDED_REPLY_COUNT && state.pages.has_waiting_read() {
+            // If no raise was possible, the `statx` may wait for a READ before it changes the size.
+            let is_blocked = !request.is_terminated() && poll_interval == MAX_SIZE_POLL_INTERVAL;
+            if (is_blocked || discarded_count >= MAX_DISCARDED_REPLY_COUNT)
+                && state.pages.has_waiting_read()
+            {
                 state.lease_state.iter_mut().for_each(|it| it.has_unsized_pages = true);
                 self.discard_pending_attributes(state);
                 state.pages.admit_reads(&[ALL_PAGES]);
