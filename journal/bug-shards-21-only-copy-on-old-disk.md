@@ -9,9 +9,10 @@ that saw a later state connects.
 
 **Fix.** The contents of a copy prove nothing, but its files have other inodes, birth times or change times. The server records those of its
 log, and a shard without other members waits for all peers if they differ. One peer is not enough, because it may have been down since
-before the copy. A restart on the original files still waits for nobody.
+before the copy. A restart on the original files still waits for nobody. A second tester, a model, restored with `cp -r` over the
+directory, which looks like the server's own writes, so the change time of `identity.toml` now counts too.
 
-**Still open.** A snapshot of the volume, or a restore in place without the modification times, preserves all that. The server's inputs then
+**Still open.** A snapshot of the volume preserves all that, and so does the original directory after the server has run on a copy. The server's inputs then
 equal those of a restart on its current disk while its peers are down, in which it must serve. Clients and data servers cannot close this
 window either: a new client remembers nothing, and a `mkdir` reaches no data server.
 

@@ -2,6 +2,7 @@
 //!
 //! A copied file has another inode or birth time. One that was restored in place with its
 //! modification time has a later change time, which the server's own writes never cause.
+//! Any other restore in place changes the identity file, which the server never writes.
 //! A snapshot of the whole volume preserves all of these.
 
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use varve_log::server_directory::replace_file;
 use varve_proto::codec::{decode_value, encode_value};
 
-use crate::directory::get_log_directory;
+use crate::directory::{IDENTITY_FILE_NAME, get_log_directory};
 
 const FILE_NAME: &str = "log-fingerprint";
 
@@ -23,26 +24,27 @@ const FILE_NAME: &str = "log-fingerprint";
 struct FileFingerprint {
     inode: u64,
     birth_time: Option<SystemTime>,
-    /// `None` if it equals the modification time.
+    /// `None` for a segment if it equals the modification time.
     change_time: Option<(i64, i64)>,
 }
 
-/// By the name of the segment.
+/// By the name of the file.
 type LogFingerprint = BTreeMap<String, FileFingerprint>;
 
 fn compute_fingerprint(directory: &Path) -> std::io::Result<LogFingerprint> {
     let mut fingerprint = LogFingerprint::new();
-    for entry in get_log_directory(directory).read_dir()? {
+    for entry in directory.read_dir()?.chain(get_log_directory(directory).read_dir()?) {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        if name.starts_with(varve_log::SEGMENT_PREFIX) {
+        let is_segment = name.starts_with(varve_log::SEGMENT_PREFIX);
+        if is_segment || name == IDENTITY_FILE_NAME {
             let metadata = entry.metadata()?;
             let modification_time = (metadata.mtime(), metadata.mtime_nsec());
             let change_time = Some((metadata.ctime(), metadata.ctime_nsec()));
             let file = FileFingerprint {
                 inode: metadata.ino(),
                 birth_time: metadata.created().ok(),
-                change_time: change_time.filter(|time| *time != modification_time),
+                change_time: change_time.filter(|time| !is_segment || *time != modification_time),
             };
             fingerprint.insert(name, file);
         }
@@ -98,17 +100,25 @@ mod tests {
         let restore_time = |path: &Path| {
             File::create(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         };
-        let cases: [(fn(&Path), _); 3] =
-            [(replace_segment, 0), (restore_time, 0), (restore_time, 1)];
+        let overwrite_file = |path: &Path| {
+            let old_time = path.metadata().unwrap().modified().unwrap();
+            // The file system's clock is coarse.
+            while path.metadata().unwrap().modified().unwrap() == old_time {
+                fs::write(path, "old").unwrap();
+            }
+        };
+        let cases: [(fn(&Path), _); 4] =
+            [(overwrite_file, 2), (replace_segment, 0), (restore_time, 0), (restore_time, 1)];
         for (restore_segment, index) in cases {
             let directory = tempfile::tempdir().unwrap();
             let (directory, log_directory) =
                 (directory.path(), get_log_directory(directory.path()));
-            let paths = ["segment-0", "segment-1"].map(|name| log_directory.join(name));
+            let paths = ["log/segment-0", "log/segment-1", IDENTITY_FILE_NAME]
+                .map(|name| directory.join(name));
             fs::create_dir(&log_directory).unwrap();
-            fs::write(&paths[0], "old").unwrap();
+            [0, 2].into_iter().for_each(|index| fs::write(&paths[index], "old").unwrap());
             record_fingerprint(directory);
-            paths.iter().for_each(|path| fs::write(path, "new").unwrap());
+            paths[..2].iter().for_each(|path| fs::write(path, "new").unwrap());
             assert!(!detect_copied_log(directory).unwrap());
             restore_segment(&paths[index]);
             assert!(detect_copied_log(directory).unwrap());
