@@ -1,4 +1,4 @@
-# shards-22: a set of two cannot commit while all other servers are down (partly open)
+# shards-22: a set of two cannot commit while all other servers are down (open)
 
 **Found by** design, as a cost of the fix for shards-5, and shown by a tester, a model.
 
@@ -7,14 +7,13 @@ answered reads, and its changes timed out. Before the fix for shards-5, they suc
 
 **Cause.** Such a set counts a position as durable only once a third server has stored a watermark.
 
-**Fix.** With six or more servers, the voter lease needs a third server anyway. In a smaller cluster, a set that has depended on one recorder for
-10 s stores an unbounded watermark there. It then needs no recorder, and after a power loss it needs both members or `varve recover`, as before
-the fix for shards-5.
+**Fix.** None is possible that also keeps the fix for shards-5. Take a snapshot of one member's disk when the last recorder fails. If the set commits on,
+loses power, and that member returns alone on the snapshot, all running servers have the same disks as if the power had failed with the recorder. The
+member must take over in the second history, and would lose commits in the first. So only a recorder can give up the watermark, and only before it fails.
 
-**Still open:** the last recorder fails within those 10 s. No safe rule serves both this case and shards-5. Take a snapshot of one member's disk
-at that failure. If the set commits on, loses power, and that member returns alone on the snapshot, all running servers have the same disks
-as if the power had failed with the recorder. The member must take over in the second history, and would lose commits in the first. So only
-a recorder can give up the watermark, before it fails, and the time decides which case is the likelier.
+**Attempt, undone.** A set that had depended on one recorder for 10 s stored an unbounded watermark there, and then committed without it. A tester, a model,
+showed the price: shards-5 was back for any power loss after those 10 s. That bug is the worse one. It needs an operator while three of four servers run,
+whereas this one needs two of four to be down, when most shards wait anyway. With six or more servers, the voter lease needs a third server in any case.
 
-**Test.** `set_of_two_commits_after_a_later_failure_of_its_last_recorder` (`varve-replica`). Expected to fail:
-`set_of_two_commits_while_all_other_servers_are_down` (`failover`).
+**Test.** Expected to fail: `set_of_two_commits_while_all_other_servers_are_down` (`failover`). Against that attempt:
+`set_of_two_that_has_lasted_a_minute_needs_one_member_after_a_power_loss` (`varve-replica`).

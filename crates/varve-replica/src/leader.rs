@@ -115,13 +115,10 @@ impl Leader {
             let log_end = log.get_end();
             self.watermarks = Some(WatermarkSender::new(self.group, entry, log_end, environment));
         }
-        if let Some(sender) = &mut self.watermarks {
-            sender.check_recorders(entry, environment);
-        }
     }
 
     pub(crate) fn awaits_watermarks(&self) -> bool {
-        self.watermarks.as_ref().is_some_and(|sender| !sender.is_unbounded())
+        self.watermarks.is_some()
     }
 
     pub(crate) fn record_watermark(

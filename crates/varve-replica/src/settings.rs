@@ -51,8 +51,6 @@ pub struct Settings {
     pub rebuild_delay: Duration,
     /// How long a failed server remains a voter.
     pub voter_replacement_delay: Duration,
-    /// Silence after which a set of two no longer expects a server to record its watermarks.
-    pub recorder_timeout: Duration,
     pub forwarding_interval: Duration,
     /// Age at which the map proposer drops forwarded changes that were not repeated.
     pub forwarded_lifetime: Duration,
@@ -97,7 +95,6 @@ impl Settings {
             stabilization_delay: lease_term * 3,
             rebuild_delay: Duration::from_secs(600),
             voter_replacement_delay: lease_term * 5,
-            recorder_timeout: lease_term * 10,
             forwarding_interval: lease_term / 10,
             forwarded_lifetime: lease_term * 3 / 10,
             map_proposer_timeout: lease_term * 4 / 5,

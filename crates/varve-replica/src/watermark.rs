@@ -6,22 +6,17 @@
 //! recorders then has every durable record.
 //!
 //! Until the first commit of the set, a [`MemberRemoval`] lets the removed member's log take that role.
-//!
-//! Such a set cannot commit without a recorder. Once it has depended on a single one for some time,
-//! it stores an *unbounded* watermark there, which covers all later positions and which no log reaches.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId};
+use varve_proto::{LogPosition, MetadataServerId};
 
 use crate::disk_monitor::WriteNumber;
 use crate::effect::StateKey;
 use crate::environment::Environment;
 use crate::message::Body;
 use crate::{ClusterMap, GroupEntry, GroupId, LogPoint, Member};
-
-const UNBOUNDED_POSITION: LogPosition = LogPosition(u64::MAX);
 
 /// Ordered by age.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,7 +109,6 @@ impl WatermarkRecorder {
 pub(crate) struct WatermarkSender {
     group: GroupId,
     latest: Watermark,
-    epoch: LeaderEpoch,
     /// What each recorder has stored.
     recorded_watermarks: BTreeMap<MetadataServerId, Option<Watermark>>,
     recorded_position: LogPosition,
@@ -139,7 +133,6 @@ impl WatermarkSender {
                 point: Some(log_end),
                 ..Watermark::default()
             },
-            epoch: entry.epoch,
             recorded_watermarks: recorders.into_iter().map(|server| (server, None)).collect(),
             recorded_position: LogPosition::default(),
             fastest_recorder: None,
@@ -154,26 +147,6 @@ impl WatermarkSender {
 
     pub(crate) fn get_recorded_position(&self) -> LogPosition {
         self.recorded_position
-    }
-
-    /// Returns whether a recorder has stored the unbounded watermark.
-    pub(crate) fn is_unbounded(&self) -> bool {
-        self.recorded_position == UNBOUNDED_POSITION
-    }
-
-    /// Makes the watermark unbounded if the failure of one more recorder would stop a set that
-    /// could otherwise serve. A power loss that reaches the servers one by one is over by then.
-    pub(crate) fn check_recorders(&mut self, entry: &GroupEntry, environment: &mut Environment) {
-        let recent_recorders = self.recorded_watermarks.keys().filter(|&&server| {
-            environment.measure_wait(environment.health.get_receive_time(server))
-                < environment.settings.recorder_timeout
-        });
-        if recent_recorders.count() <= 1
-            && environment.map.has_half_of_voters(|voter| entry.has_member(voter))
-        {
-            let point = LogPoint { epoch: self.epoch, position: UNBOUNDED_POSITION };
-            self.raise_watermark(point, environment);
-        }
     }
 
     /// Reports that both members have synced the log through `point`.

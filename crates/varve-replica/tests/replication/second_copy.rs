@@ -256,25 +256,12 @@ fn leader_of_a_set_of_two_that_reaches_no_recorder_hands_over() {
 }
 
 #[test]
-fn set_of_two_commits_after_a_later_failure_of_its_last_recorder() {
-    let (mut cluster, members @ [leader, second]) = start_set_of_two(4);
-    cluster.run_for(10 * SECOND);
-    let others = cluster.list_servers().into_iter().filter(|it| !members.contains(it));
-    others.for_each(|server| cluster.crash_server(server));
-    cluster.run_for(5 * SECOND);
-    let old_disk = cluster.get_server(second).disk.clone();
-    let position = cluster.world.oracle.get_durable_state(GroupId(0)).position;
-    cluster.run_for(SECOND);
-    assert!(cluster.world.oracle.get_durable_state(GroupId(0)).position > position);
-
-    // No stored watermark may vouch for a disk that lacks those commits.
+fn set_of_two_that_has_lasted_a_minute_needs_one_member_after_a_power_loss() {
+    let (mut cluster, [leader, _]) = start_set_of_two(4);
+    cluster.run_for(60 * SECOND);
     cluster.crash_all();
-    cluster.get_server(second).disk = old_disk;
     start_all_except(&mut cluster, &[leader]);
-    cluster.run_for(10 * SECOND);
-    assert!(!cluster.is_served(GroupId(0)), "{}", cluster.format_state());
-    cluster.start_all();
-    cluster.run_until("all have rejoined", Cluster::is_balanced);
+    cluster.run_until("the group is served", |it| it.is_served(GroupId(0)));
 }
 
 /// Stops the member with `first_rank`, then the one with `second_rank` after `delays[0]`, and all
