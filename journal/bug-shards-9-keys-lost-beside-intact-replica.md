@@ -17,7 +17,11 @@ answer. Such calls fail with `EIO`, and the outdated store stays on its disk.
 **Test.** `missing_or_truncated_table_is_restored_from_another_replica` and `wrongly_guessed_table_is_not_read` (`varve-mds`);
 `only_a_batch_with_records_gets_a_batch_that_confirms_it` (`varve-host`); `unread_damage_in_the_log_does_not_outlast_the_other_copies` and
 `bad_block_below_the_page_cache_is_found_before_the_other_copies_are_deleted` (`failover`). Expected to fail:
-`key_that_only_an_outdated_replica_can_read_is_repaired` (`varve-sim`).
+`key_that_only_a_replica_beyond_the_retained_log_can_read_is_repaired` (`varve-sim`).
+
+**After a restart,** the leader had lost the log that it retained for the outdated replica, which was only in memory. A damaged store without an intact
+member now writes up to 8 MiB of it to the update log again, below an older `Base` entry. That does not help if the damage is found only after the restart.
+Test: `key_that_only_an_outdated_replica_can_read_is_repaired` (`varve-sim`).
 
 **A second case,** found by a second tester, a model: a store without its newest table started as unusable, fetched no table, and was replaced by a copy
 that lacked keys, although its older tables were intact. Delaying that copy by 10 s did not help, and was undone: an unusable replica gets no log, so it never

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use varve_proto::{LeaderEpoch, LogPosition, MonotonicTime, ShardId};
 use varve_replica::{Batch, GroupId, LogPoint, Replicator};
 
-use crate::log::SharedLog;
+use crate::log::{EarlierLog, SharedLog};
 use crate::shard::LeaderLease;
 use crate::{Leadership, LogEntry, ReplicaBase};
 
@@ -41,6 +41,10 @@ pub(crate) struct ShardLogs {
     unreplicated: BTreeMap<ShardId, UnreplicatedLog>,
     /// Logs whose stores cannot be loaded. They stay on disk, in case those files are restored.
     pub(crate) orphaned: BTreeMap<ShardId, Vec<Batch>>,
+    /// For the shards whose log stays on disk below their checkpoints, the position from which it does.
+    extended_starts: BTreeMap<ShardId, LogPosition>,
+    /// Such logs that the start has read, until [`Self::start_replication`].
+    pub(crate) earlier_logs: BTreeMap<ShardId, EarlierLog>,
     /// The physical end of each write of the replicator that is not durable.
     unsynced_writes: VecDeque<LogPosition>,
     /// The next batch must hold everything that a start needs.
@@ -54,6 +58,8 @@ impl ShardLogs {
             physical,
             unreplicated: BTreeMap::new(),
             orphaned: BTreeMap::new(),
+            extended_starts: BTreeMap::new(),
+            earlier_logs: BTreeMap::new(),
             unsynced_writes: VecDeque::new(),
             is_rewrite_due: false,
         }
@@ -82,6 +88,9 @@ impl ShardLogs {
             let batches = self.get_batches(shard, base.position);
             self.unreplicated.remove(&shard);
             self.replicator.restore_replica(to_group(shard), base, batches);
+            if let Some(EarlierLog { base, batches }) = self.earlier_logs.remove(&shard) {
+                self.replicator.prepend_batches(to_group(shard), base, batches);
+            }
         }
     }
 
@@ -185,8 +194,46 @@ impl ShardLogs {
                 .replicator
                 .trim_log(to_group(shard), pinned_position.map_or(position, |it| it.min(position))),
         }
-        self.physical.append_entry(LogEntry::Base { shard, base: Some(base) });
+        if !self.extended_starts.contains_key(&shard) {
+            self.physical.append_entry(LogEntry::Base { shard, base: Some(base) });
+        }
         self.physical.advance_trim_position();
+    }
+
+    /// While the log in memory starts at most `max_bytes` below the `checkpoint` of `shard`, keeps all
+    /// of it on disk, so that an absent replica can catch up even after a restart of this server.
+    pub(crate) fn update_log_extension(
+        &mut self,
+        shard: ShardId,
+        checkpoint: ReplicaBase,
+        max_bytes: u64,
+    ) {
+        let start = self.replicator.get_log_base(to_group(shard)).filter(|start| {
+            (1..=max_bytes).contains(&checkpoint.point.position.0.saturating_sub(start.position.0))
+        });
+        let previous = self.extended_starts.remove(&shard);
+        self.extended_starts.extend(start.map(|start| (shard, start.position)));
+        if let (None, Some(start)) = (previous, start) {
+            self.rewrite_log(shard, start.position);
+        }
+        if previous != start.map(|start| start.position) {
+            let base = ReplicaBase { point: start.unwrap_or(checkpoint.point), ..checkpoint };
+            self.physical.append_entry(LogEntry::Base { shard, base: Some(base) });
+        }
+    }
+
+    /// Forgets the logs that belong to the present store of `shard`, which is being removed.
+    pub(crate) fn release_store_logs(&mut self, shard: ShardId) {
+        self.orphaned.remove(&shard);
+        self.extended_starts.remove(&shard);
+    }
+
+    fn rewrite_log(&mut self, shard: ShardId, start: LogPosition) {
+        self.physical.forget_records(shard);
+        let orphaned = self.orphaned.get(&shard).cloned();
+        for batch in orphaned.unwrap_or_else(|| self.get_batches(shard, start)) {
+            self.write_batch(shard, &batch);
+        }
     }
 
     fn count_log_bytes(&self, shard: ShardId, start: LogPosition) -> u64 {
@@ -215,11 +262,10 @@ impl ShardLogs {
                 }
             };
             if is_forced || self.physical.get_pinned_bytes(shard) >= pinned_bytes.max(cost) {
-                self.physical.forget_records(shard);
-                let orphaned = self.orphaned.get(&shard).cloned();
-                for batch in orphaned.unwrap_or_else(|| self.get_batches(shard, start)) {
-                    self.write_batch(shard, &batch);
-                }
+                let extended_start = self.replicator.get_log_base(to_group(shard));
+                let extended_start =
+                    extended_start.filter(|_| self.extended_starts.contains_key(&shard));
+                self.rewrite_log(shard, extended_start.map_or(start, |it| it.position));
             }
         }
         self.physical.advance_trim_position();

@@ -85,6 +85,7 @@ impl StorageMonitor {
         self.update_shard_spaces(shards, context);
         self.resolve_failed_reads(stores, shards, context);
         stores.start_due_repairs(|shard| shards.0.contains_key(&shard), context);
+        stores.iterate_stores().for_each(|store| store.update_log_extension(context));
         let readable_stores = (stores.iterate_stores())
             .filter(|store| store.health.get_condition() != StoreCondition::Damaged);
         let requested = stores.iterate_stores().filter_map(|it| find_due_request(it, context));

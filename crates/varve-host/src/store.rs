@@ -130,6 +130,22 @@ impl Store {
             && context.logs.get_durable_position(self.shard).0 >= memory_limit.min(disk_limit)
     }
 
+    /// An absent target may have the keys that this store lacks, and supplies them once it has caught up.
+    pub(crate) fn update_log_extension(&self, context: &mut Context) {
+        let is_needed = self.health.damage_time.is_some()
+            && self.health.has_known_position()
+            && !context.is_disk_full()
+            && context.find_entry(self.shard).is_some_and(|entry| {
+                entry.has_member(context.config.server)
+                    && !entry.targets.iter().all(|&target| entry.has_member(target))
+            })
+            && (context.iterate_members(self.shard))
+                .all(|member| context.get_condition(member, self.shard) != StoreCondition::Intact);
+        // The log is written again whenever it holds back `pinned_log_bytes` of segments.
+        let max_bytes = if is_needed { context.config.settings.pinned_log_bytes / 8 } else { 0 };
+        context.logs.update_log_extension(self.shard, self.base, max_bytes);
+    }
+
     /// Sets or cancels the takeover for which [`Self::start_next_job`] replays the log.
     pub(crate) fn set_pending_start(&mut self, leadership: Option<Leadership>) {
         self.pending_start = leadership;

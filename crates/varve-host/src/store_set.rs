@@ -49,7 +49,8 @@ impl StoreSet {
         replica: RestoredReplica,
         context: &mut Context,
     ) -> Result<(), RestoreError> {
-        let RestoredReplica { base, has_lost_ranges, batches, error, is_log_intact } = replica;
+        let RestoredReplica { base, has_lost_ranges, batches, earlier_log, error, is_log_intact } =
+            replica;
         let is_repairable = is_log_intact && context.has_other_member(shard);
         self.stores.insert(shard, Store::new(shard, base, has_lost_ranges));
         if is_repairable || matches!(error, None | Some(RestoreError::LogGap { .. })) {
@@ -67,6 +68,9 @@ impl StoreSet {
                 self.record_damage(id, &error.to_string(), context);
             }
             Some(error) => self.invalidate_store(shard, &error.to_string(), context),
+            None if context.logs.replicator.is_active() => {
+                context.logs.earlier_logs.insert(shard, earlier_log);
+            }
             None => {}
         }
         Ok(())
@@ -137,7 +141,7 @@ impl StoreSet {
     fn remove_store(&mut self, shard: ShardId, context: &mut Context) {
         self.sender.close_copies(|copy| copy.target.shard == shard, context);
         self.rebuilds.abort_repair(shard);
-        context.logs.orphaned.remove(&shard);
+        context.logs.release_store_logs(shard);
         if let Some(store) = self.stores.remove(&shard) {
             let position = LogPosition(context.logs.physical.get_end_position().0 + 1);
             self.obsolete_stores.add_store(position, store.get_id());

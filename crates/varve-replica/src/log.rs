@@ -84,6 +84,27 @@ impl ReplicaLog {
         log
     }
 
+    /// Adds the part of `batches` between `base` and the log's base, unless some of it is missing.
+    pub(crate) fn prepend_batches(&mut self, base: LogPoint, batches: Vec<Batch>) {
+        let mut earlier = Self::new(base, Vec::new());
+        for mut batch in batches.iter().map(|batch| batch.slice_from(base.position)) {
+            batch.bytes.truncate(self.base.position.0.saturating_sub(batch.position.0) as usize);
+            let end = earlier.get_end();
+            if !batch.bytes.is_empty() && batch.position == end.position && batch.epoch >= end.epoch
+            {
+                earlier.push_batch(batch);
+            }
+        }
+        if earlier.get_end() == self.base {
+            earlier.batches.append(&mut self.batches);
+            (self.base, self.batches) = (base, earlier.batches);
+        }
+    }
+
+    pub(crate) fn get_base(&self) -> LogPoint {
+        self.base
+    }
+
     pub(crate) fn get_end(&self) -> LogPoint {
         self.batches.back().map_or(self.base, Batch::get_end)
     }

@@ -99,6 +99,12 @@ impl Replica {
         self.takeover.set_removal(removal);
     }
 
+    pub(crate) fn prepend_batches(&mut self, base: LogPoint, batches: Vec<Batch>) {
+        if let Some(log) = &mut self.log {
+            log.prepend_batches(base, batches);
+        }
+    }
+
     pub(crate) fn get_log(&self) -> Option<&ReplicaLog> {
         self.log.as_ref()
     }

@@ -123,6 +123,11 @@ impl Replicator {
         }
     }
 
+    /// Extends a restored log below its checkpoint, with the durable `batches` from `base` on.
+    pub fn prepend_batches(&mut self, group: GroupId, base: LogPoint, batches: Vec<Batch>) {
+        self.update_replica(group, |replica, _| replica.prepend_batches(base, batches));
+    }
+
     /// Reports the failure domain of each server that the driver knows of, added ones included.
     pub fn set_servers(&mut self, failure_domains: Vec<Option<String>>) {
         if self.environment.map.sequence == 0 {
@@ -504,6 +509,11 @@ impl Replicator {
     /// Returns `position` with its epoch, if the log in memory contains it.
     pub fn get_log_point(&self, group: GroupId, position: LogPosition) -> Option<LogPoint> {
         self.get_log(group)?.get_point(position)
+    }
+
+    /// Returns the start of the group's log in memory, if this server has one.
+    pub fn get_log_base(&self, group: GroupId) -> Option<LogPoint> {
+        self.get_log(group).map(ReplicaLog::get_base)
     }
 
     /// Returns the end of the group's log, if this server has one.

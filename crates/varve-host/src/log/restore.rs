@@ -36,12 +36,19 @@ pub enum RestoreError {
     },
 }
 
+/// The log from a `Base` entry on, which may be older than the store's checkpoint.
+pub(crate) struct EarlierLog {
+    pub(crate) base: LogPoint,
+    pub(crate) batches: Vec<Batch>,
+}
+
 pub(crate) struct RestoredReplica {
     /// Its position is that of the store's checkpoint.
     pub(crate) base: ReplicaBase,
     pub(crate) has_lost_ranges: bool,
     /// They continue `base`, unless there is an `error` other than `LogGap` and the log is not intact.
     pub(crate) batches: Vec<Batch>,
+    pub(crate) earlier_log: EarlierLog,
     /// Why the replica may lack durable records.
     pub(crate) error: Option<RestoreError>,
     /// The `error` is only a failed read of the store. `base` is then that of the log, and the store
@@ -196,6 +203,9 @@ impl LogRestorer {
             let has_lost_ranges = summary.as_ref().is_ok_and(|summary| summary.has_lost_ranges);
             let mut batches = self.batches.remove(&shard).unwrap_or_default();
             let logged_base = base;
+            // A gap may have held the entries that replaced some of these.
+            let earlier_batches = if self.gap.is_none() { batches.clone() } else { Vec::new() };
+            let earlier_log = EarlierLog { base: base.point, batches: earlier_batches };
             let result = summary
                 .and_then(|it| skip_prefix(store, &mut base.point, &mut batches, it.position));
             let gap = self.gap.as_ref().filter(|gap| {
@@ -222,7 +232,14 @@ impl LogRestorer {
             }
             replicas.insert(
                 shard,
-                RestoredReplica { base, has_lost_ranges, batches, error, is_log_intact },
+                RestoredReplica {
+                    base,
+                    has_lost_ranges,
+                    batches,
+                    earlier_log,
+                    error,
+                    is_log_intact,
+                },
             );
         }
         let (partial_copies, obsolete_stores) = summaries

@@ -68,30 +68,38 @@ fn follower_ahead_of_idle_leader_is_repaired_by_first_copy() {
 
 #[test]
 fn key_that_only_an_outdated_replica_can_read_is_repaired() {
-    expect_failure("shards-9", || {
-        let config = ClusterConfig { replica_count: 2, ..ClusterConfig::new(4, 1) };
-        let mut cluster = Cluster::start_cluster(config);
-        cluster.wait_until_replicated();
-        cluster.create_directory("/directory", &[SHARD.0]);
-        let inode = cluster.run_task(0, async |client| {
-            client.create("/directory/file", 0o644).await.unwrap().handle.inode
-        });
-        cluster.run_for(10 * SECOND);
-        let entry = cluster.get_map().groups[SHARD.to_index()].clone();
-        let leader = entry.leader;
-        let follower = entry.iterate_servers().find(|&server| server != leader).unwrap();
+    read_key_of_outdated_replica(varve_replica::Settings::default().retained_bytes).unwrap();
+}
 
-        // No substitute gets the key, and the restart drops the log that the follower has missed.
-        cluster.apply_fault(Fault::KillServer(follower));
-        let [start, end] = [0, 1].map(|it| StoreKey::Inode(InodeId(inode.0 + it)).encode());
-        cluster.add_bad_block(leader, SHARD, start..end);
-        cluster.run_for(3 * SECOND);
-        cluster.run_task(0, async |client| drop(client.create("/directory/later", 0o644).await));
-        cluster.run_for(10 * SECOND);
-        cluster.apply_fault(Fault::KillServer(leader));
-        [leader, follower].into_iter().for_each(|it| cluster.apply_fault(Fault::StartServer(it)));
-        cluster.apply_fault(Fault::RestartClient(0));
-        cluster.run_for(30 * SECOND);
-        Ok(cluster.run_task(0, async |client| client.stat("/directory/file").await.map(drop))?)
+#[test]
+fn key_that_only_a_replica_beyond_the_retained_log_can_read_is_repaired() {
+    expect_failure("shards-9", || Ok(read_key_of_outdated_replica(0)?));
+}
+
+fn read_key_of_outdated_replica(retained_bytes: u64) -> Result<(), varve_client::Error> {
+    let mut config = ClusterConfig { replica_count: 2, ..ClusterConfig::new(4, 1) };
+    config.host_settings.replication.retained_bytes = retained_bytes;
+    let mut cluster = Cluster::start_cluster(config);
+    cluster.wait_until_replicated();
+    cluster.create_directory("/directory", &[SHARD.0]);
+    let inode = cluster.run_task(0, async |client| {
+        client.create("/directory/file", 0o644).await.unwrap().handle.inode
     });
+    cluster.run_for(10 * SECOND);
+    let entry = cluster.get_map().groups[SHARD.to_index()].clone();
+    let leader = entry.leader;
+    let follower = entry.iterate_servers().find(|&server| server != leader).unwrap();
+
+    // No substitute gets the key, and the restart drops the log that the follower has missed.
+    cluster.apply_fault(Fault::KillServer(follower));
+    let [start, end] = [0, 1].map(|it| StoreKey::Inode(InodeId(inode.0 + it)).encode());
+    cluster.add_bad_block(leader, SHARD, start..end);
+    cluster.run_for(3 * SECOND);
+    cluster.run_task(0, async |client| drop(client.create("/directory/later", 0o644).await));
+    cluster.run_for(10 * SECOND);
+    cluster.apply_fault(Fault::KillServer(leader));
+    [leader, follower].into_iter().for_each(|it| cluster.apply_fault(Fault::StartServer(it)));
+    cluster.apply_fault(Fault::RestartClient(0));
+    cluster.run_for(30 * SECOND);
+    cluster.run_task(0, async |client| client.stat("/directory/file").await.map(drop))
 }
