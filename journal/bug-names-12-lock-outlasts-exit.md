@@ -4,6 +4,16 @@
 
 **Counts.** 1 of 150 and 2 of 797 trials, against 0 of 770 at 8f045c8 beside the second run. That suggests a regression, but does not prove one.
 
-**Open, with no attempt.** The cause is not traced. The kernel reports the last `close` only after it has returned, and a request waits 250 ms for that report to take effect, which load may exceed.
+**Causes.** The kernel reports the last `close` only after it has returned, so each FLUSH gives the file's home a hint that makes conflicting requests wait. The hint had three gaps,
+all of them also at 8f045c8. Which one those three trials met is unknown, and no regression was found.
 
-**Expected failure.** `lock_is_free_once_its_holder_has_exited`. It has not been seen to show the bug.
+- It was cancelled 250 ms after the FLUSH. But an exit flushes all descriptors before it releases any, and a loaded machine may not run the thread or the mount for that long.
+- It was sent after the sync, which a killed process abandons after 1 s.
+- It expired after 3 s, although the unlock waits for the holder's writes.
+
+**Fix.** The hint is sent first, and renewed until the thread has left its call (according to `/proc`) and a following release has ended. Requests wait for a renewed hint
+until their own timeout.
+
+**Not covered**, by reading: a failover of the file's home loses the hint until its next renewal, and a `close_range` that sleeps in a later FLUSH counts as ended.
+
+**Tests.** `lock_is_free_once_its_holder_has_exited` and `lock_request_waits_for_the_writes_of_a_killed_holder` in `crates/varve-cli/tests/mount/locks.rs`. Both failed without the fix.

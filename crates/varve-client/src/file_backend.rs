@@ -271,8 +271,14 @@ impl File {
     ///
     /// The kernel tells only after `close` has returned whether the descriptor was the last one.
     /// Until then, requests that conflict with this `File`'s other locks wait instead of failing.
-    pub fn release_descriptor_locks(&self, owner: u64) -> impl Future<Output = Result<(), Error>> {
-        let release = self.0.get_locks().map(|locks| locks.release_descriptor_locks(owner));
+    /// `close_end` must end once the kernel has sent that report, if it sends one.
+    pub fn release_descriptor_locks(
+        &self,
+        owner: u64,
+        close_end: impl Future<Output = ()> + Send + 'static,
+    ) -> impl Future<Output = Result<(), Error>> {
+        let release =
+            self.0.get_locks().map(|locks| locks.release_descriptor_locks(owner, close_end));
         async { release?.await }
     }
 }

@@ -526,7 +526,7 @@ impl Filesystem for Adapter {
         &self, request: &Request, _: INodeNo, handle: HandleNumber, owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        let flush = self.file_system.files.flush_file(handle, owner.0);
+        let flush = self.file_system.files.flush_file(handle, owner.0, request.pid());
         let kill = wait_until_killed(request.into());
         self.dispatcher.run_operation(request, DataChange, reply, async move {
             tokio::select! {

@@ -19,7 +19,7 @@ use crate::caller::Caller;
 use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
-use crate::lock::ReleaseDelay;
+use crate::lock::{ReleaseDelay, track_close};
 use crate::page_cache::{CachedFile, FileReference, OWN_HANDLE, PageCache};
 use crate::reply::Opened;
 use crate::system_call::{MAX_REQUEST_PAGE_COUNT, SystemCall};
@@ -390,10 +390,16 @@ impl OpenFiles {
     }
 
     /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.
-    pub(crate) async fn flush_file(&self, handle: HandleNumber, owner: u64) -> Result<(), Error> {
+    pub(crate) async fn flush_file(
+        &self,
+        handle: HandleNumber,
+        owner: u64,
+        thread_id: u32,
+    ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let unlock = open_file.file.release_descriptor_locks(owner);
-        let sync_result = open_file.file.flush().await;
+        let (_running_flush, close_end) = track_close(Arc::downgrade(&open_file), thread_id);
+        let unlock = open_file.file.release_descriptor_locks(owner, close_end);
+        let (unlock_result, sync_result) = tokio::join!(unlock, open_file.file.flush());
         open_file.release_delay.wait_for_page_reads().await;
         let write_back_result = match open_file.is_read_only {
             true => Ok(()),
@@ -402,7 +408,7 @@ impl OpenFiles {
                 .file
                 .check_write_backs(open_file.reported_failure_count.load(Relaxed)),
         };
-        sync_result.and(unlock.await).and(write_back_result.map_err(Into::into))?;
+        sync_result.and(unlock_result).and(write_back_result.map_err(Into::into))?;
         match open_file.is_read_only {
             true => Ok(()),
             false => open_file.reference.file.publish_write_backs().await,

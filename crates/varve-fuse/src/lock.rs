@@ -1,5 +1,7 @@
 //! `flock` and `fcntl` locks, which hold across nodes.
 
+mod close_tracking;
+
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fuser::{FileHandle as HandleNumber, LockType};
@@ -8,6 +10,7 @@ use tokio::sync::watch;
 use varve_client::Error;
 use varve_proto::{FileLock, LockClass, LockMode, LockRequest};
 
+pub(crate) use self::close_tracking::track_close;
 use crate::dispatch::Interrupt;
 use crate::file::OpenFiles;
 use crate::page_cache::WriteBackMode;

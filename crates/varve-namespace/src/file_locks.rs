@@ -102,7 +102,10 @@ impl Namespace {
             LockQuery::FindConflict { holder, request, ignores_closes } => {
                 return match self.find_lock_conflicts(inode, holder, request)? {
                     LockConflicts::Held(lock) => Ok(QueryOutput::Lock(Some(lock))),
-                    LockConflicts::Closing(lock) if ignores_closes => {
+                    LockConflicts::Closing(lock)
+                        if ignores_closes
+                            && !self.file_locks.is_close_renewed(inode, lock.get_owner()) =>
+                    {
                         Ok(QueryOutput::Lock(Some(lock)))
                     }
                     LockConflicts::Closing(_) => Err(Errno::EBUSY),

@@ -83,12 +83,13 @@ pub struct LockWait {
 /// A query on the locks of one file. None is logged. Locks of expired clients conflict with nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockQuery {
-    /// Returns `Lock`, or, without `ignores_closes`, `EBUSY` if all conflicts have a `BeginClose`.
+    /// Returns `Lock`, or `EBUSY` if all conflicts have a `BeginClose`. With `ignores_closes`, that
+    /// of the reported conflict must also have been renewed.
     FindConflict { holder: ClientId, request: LockRequest, ignores_closes: bool },
     /// Returns `Lock`, with any one lock of `owner`.
     FindLock { owner: LockOwner },
     /// States that a descriptor was closed, and that the release of the locks of `owner` may
-    /// follow. Returns `Done`.
+    /// follow. Repeating `sequence` renews it. Returns `Done`.
     BeginClose { owner: LockOwner, sequence: u64 },
     /// States that the descriptor of that `BeginClose` was not the last. Returns `Done`.
     CancelClose { owner: LockOwner, sequence: u64 },

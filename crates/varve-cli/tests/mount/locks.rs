@@ -234,3 +234,51 @@ fcntl.flock(other, fcntl.LOCK_EX)
 "#,
     );
 }
+
+/// An exit flushes all descriptors before it releases any. The second flush waits for the data servers.
+#[test]
+fn lock_is_free_once_its_holder_has_exited() {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else { return };
+    let script = r#"
+def write_and_stop():
+    fcntl.flock(os.open("lock", os.O_RDONLY), fcntl.LOCK_EX)
+    os.write(os.open("output", os.O_WRONLY | os.O_CREAT), b"x" * 50000)
+    os.kill(os.getpid(), signal.SIGSTOP)
+descriptor = os.open(f"{SECOND}/lock", os.O_RDONLY | os.O_CREAT)
+results = []
+for signal_number in [signal.SIGCONT, signal.SIGKILL] * 3:
+    holder = Call(write_and_stop)
+    os.waitpid(holder.process_id, os.WUNTRACED)
+    with pause_servers("data-0", "data-1"):
+        os.kill(holder.process_id, signal_number)
+        time.sleep(0.6)
+    os.waitpid(holder.process_id, 0)
+    results.append(capture_errno(fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB))
+    fcntl.flock(descriptor, fcntl.LOCK_UN)
+print(*results)
+"#;
+    assert_eq!(mounts.run_race(script), "ok ok ok ok ok ok\n");
+}
+
+#[test]
+fn lock_request_waits_for_the_writes_of_a_killed_holder() {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else { return };
+    let script = r#"
+def write_and_stop():
+    descriptor = os.open("lock", os.O_WRONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os.write(descriptor, b"x" * 50000)
+    os.kill(os.getpid(), signal.SIGSTOP)
+descriptor = os.open(f"{SECOND}/lock", os.O_RDONLY | os.O_CREAT)
+holder = Call(write_and_stop)
+os.waitpid(holder.process_id, os.WUNTRACED)
+with pause_servers("data-0", "data-1"):
+    os.kill(holder.process_id, signal.SIGKILL)
+    holder.wait_for_result()
+    request = Call(fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    # This exceeds `LOCK_HINT_TERM`.
+    time.sleep(4)
+print(request.wait_for_result())
+"#;
+    assert_eq!(mounts.run_race(script), "ok\n");
+}

@@ -112,27 +112,6 @@ writer.wait_for_result(), link.wait_for_result()
 }
 
 #[test]
-fn lock_is_free_once_its_holder_has_exited() {
-    let Some(mounts) = start_shared_mounts() else { return };
-    let script = r#"
-def acquire_lock(root):
-    descriptor = os.open(f"{root}/lock", os.O_RDWR | os.O_CREAT)
-    return descriptor, capture_errno(fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-def write_and_die():
-    os.write(acquire_lock(FIRST)[0], b"x" * 50000)
-    os.kill(os.getpid(), signal.SIGKILL)
-results = set()
-for _ in range(50):
-    assert Call(write_and_die).wait_for_result() == "SIGKILL"
-    descriptor, result = acquire_lock(SECOND)
-    results.add(result)
-    os.close(descriptor)
-print(results)
-"#;
-    expect_intermittent_failure("names-12", || check_output(&mounts, script, "{'ok'}"));
-}
-
-#[test]
 fn path_walk_of_a_user_mount_needs_no_dead_stripe() {
     let Some(mounts) = start_accessible_mounts() else { return };
     mounts.cluster.run_successfully(["mkdir", "--servers", "2,3", "varve:/striped"]);

@@ -1,6 +1,7 @@
 //! `flock` and `fcntl` locks.
 
 mod change;
+mod close_hint;
 mod deadlock;
 mod owners;
 mod shared_flock;
@@ -9,14 +10,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use varve_proto::{
     Errno, FileLock, LOCK_HINT_TERM, LockClass, LockOwner, LockQuery, LockRequest, MonotonicTime,
 };
 
 use self::deadlock::DeadlockDetector;
 pub(super) use self::owners::LockOwners;
-use super::home::FileHome;
 use super::open_file::OpenFile;
 use crate::{Client, Error};
 
@@ -25,8 +25,6 @@ const MAX_POLL_DELAY: Duration = Duration::from_millis(500);
 /// The delay between polls is the time waited so far, divided by this. The more waiters a lock has,
 /// the longer they wait, and so the less often each one polls.
 const POLL_DELAY_DIVISOR: u32 = 8;
-/// A descriptor was not the last one of its `File` if that is still open after this time.
-const LAST_CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The lock calls of one [`crate::File`], which documents them.
 #[derive(Clone, Copy)]
@@ -39,14 +37,8 @@ pub(crate) struct FileLocks<'a> {
 
 impl FileLocks<'_> {
     pub(crate) async fn set_lock(self, request: LockRequest) -> Result<(), Error> {
-        if request.start > request.end {
-            return Err(Errno::EINVAL.into());
-        } else if request.mode.is_none() {
-            return self.shared.start_unlock(request).wait_for_result(self.client).await;
-        }
-        self.shared.wait_for_flush(self.client).await?;
         loop {
-            match self.shared.start_lock(request, self.number).wait_for_result(self.client).await {
+            match self.try_set_lock(request).await {
                 Err(error) if error == Errno::EBUSY => {}
                 result => return result,
             }
@@ -54,6 +46,17 @@ impl FileLocks<'_> {
                 return Err(Errno::EAGAIN.into());
             }
         }
+    }
+
+    /// Gives `EBUSY` if the holders of all conflicting locks are closing their descriptors.
+    async fn try_set_lock(self, request: LockRequest) -> Result<(), Error> {
+        if request.start > request.end {
+            return Err(Errno::EINVAL.into());
+        } else if request.mode.is_none() {
+            return self.shared.start_unlock(request).wait_for_result(self.client).await;
+        }
+        self.shared.wait_for_flush(self.client).await?;
+        self.shared.start_lock(request, self.number).wait_for_result(self.client).await
     }
 
     pub(crate) async fn wait_for_lock(
@@ -79,8 +82,8 @@ impl FileLocks<'_> {
         let mut cancel = pin!(cancel);
         let start_time = self.shared.get_time();
         loop {
-            match self.set_lock(request).await {
-                Err(error) if error == Errno::EAGAIN => {}
+            match self.try_set_lock(request).await {
+                Err(error) if error == Errno::EAGAIN || error == Errno::EBUSY => {}
                 result => return result,
             }
             if request.class == LockClass::Flock {
@@ -91,14 +94,17 @@ impl FileLocks<'_> {
             loop {
                 let find_conflict = async {
                     self.sleep_before_poll(start_time).await;
-                    self.find_lock_conflict(request).await
+                    match self.query_conflict(request, false).await {
+                        Err(error) if error == Errno::EBUSY => Ok(true),
+                        result => result.map(|conflict| conflict.is_some()),
+                    }
                 };
-                let conflict = tokio::select! {
+                let has_conflict = tokio::select! {
                     biased;
                     () = &mut cancel => return Err(Errno::EINTR.into()),
                     result = find_conflict => result?,
                 };
-                if conflict.is_none() {
+                if !has_conflict {
                     break;
                 }
                 if let Some(detector) = &mut detector {
@@ -116,7 +122,31 @@ impl FileLocks<'_> {
 
     pub(crate) async fn find_lock_conflict(
         self,
+        request: LockRequest,
+    ) -> Result<Option<FileLock>, Error> {
+        let start_time = self.shared.get_time();
+        let mut deadline = self.client.compute_deadline();
+        if let Some(timeout) = self.client.get_config().options.unreachable_timeout {
+            deadline = deadline.min(start_time + timeout);
+        }
+        loop {
+            // By then, every `BeginClose` that preceded this call has expired or was renewed.
+            let ignores_closes = self.shared.get_time() - start_time >= LOCK_HINT_TERM;
+            match self.query_conflict(request, ignores_closes).await {
+                Err(error) if error == Errno::EBUSY => {}
+                result => return result,
+            }
+            if ignores_closes {
+                self.shared.get_home(self.client).check_deadline(deadline)?;
+            }
+            self.sleep_before_poll(start_time).await;
+        }
+    }
+
+    async fn query_conflict(
+        self,
         mut request: LockRequest,
+        ignores_closes: bool,
     ) -> Result<Option<FileLock>, Error> {
         let holder = self.shared.service.holder;
         {
@@ -125,16 +155,8 @@ impl FileLocks<'_> {
                 request.owner = owners.get_home_owner(request.get_owner(holder)).number;
             }
         }
-        let start_time = self.shared.get_time();
-        loop {
-            // By then, every `BeginClose` that preceded this call has expired.
-            let ignores_closes = self.shared.get_time() - start_time >= LOCK_HINT_TERM;
-            let query = LockQuery::FindConflict { holder, request, ignores_closes };
-            match self.shared.get_home(self.client).find_lock(query).await {
-                Err(error) if error == Errno::EBUSY => self.sleep_before_poll(start_time).await,
-                result => return result,
-            }
-        }
+        let query = LockQuery::FindConflict { holder, request, ignores_closes };
+        self.shared.get_home(self.client).find_lock(query).await
     }
 
     pub(crate) async fn release_locks(self, class: LockClass, owner: u64) -> Result<(), Error> {
@@ -145,6 +167,7 @@ impl FileLocks<'_> {
     pub(crate) fn release_descriptor_locks(
         self,
         owner: u64,
+        close_end: impl Future<Output = ()> + Send + 'static,
     ) -> impl Future<Output = Result<(), Error>> {
         let owner = LockOwner {
             holder: self.shared.service.holder,
@@ -153,30 +176,9 @@ impl FileLocks<'_> {
         };
         let unlock = self.shared.start_unlock(LockRequest::create_release(owner));
         async move {
-            unlock.wait_for_result(self.client).await?;
-            let owners = self.shared.lock_owners.lock().list_file_owners(self.number);
-            join_all(owners.into_iter().map(|owner| self.announce_close(owner))).await;
-            Ok(())
+            self.announce_close(close_end).await;
+            unlock.wait_for_result(self.client).await
         }
-    }
-
-    /// Ignores errors: without the hint, a conflicting request merely fails until the release.
-    async fn announce_close(self, owner: LockOwner) {
-        let owner = self.shared.lock_owners.lock().get_home_owner(owner);
-        let service = &self.shared.service;
-        let sequence = service.allocate_sequence();
-        let client = self.client.with_timeout(LOCK_HINT_TERM);
-        let query = LockQuery::BeginClose { owner, sequence };
-        let _ = self.shared.get_home(&client).query_locks(query).await;
-        let file = Arc::downgrade(self.shared);
-        let (service, inode) = (service.clone(), self.shared.inode);
-        self.shared.service.engine.spawn_task(async move {
-            service.engine.sleep(LAST_CLOSE_TIMEOUT).await;
-            if file.upgrade().is_some_and(|file| file.lock_owners.lock().has_open_file(owner)) {
-                let home = FileHome { client: &client, service: &service, inode };
-                let _ = home.query_locks(LockQuery::CancelClose { owner, sequence }).await;
-            }
-        });
     }
 
     /// Starts to release the locks that were taken through this `File`. That continues if the

@@ -13,7 +13,9 @@ use super::range_index::RangeIndex;
 #[derive(Default)]
 struct CloseHint {
     sequence: u64,
+    /// The default after a cancellation.
     expiry: MonotonicTime,
+    is_renewed: bool,
 }
 
 #[derive(Default)]
@@ -119,18 +121,22 @@ impl FileLockTable {
         sequence: u64,
         now: MonotonicTime,
     ) {
-        if let Some(hint) =
-            self.find_close_hint(inode, owner).filter(|hint| hint.sequence < sequence)
-        {
-            *hint = CloseHint { sequence, expiry: now + LOCK_HINT_TERM };
+        let Some(hint) = self.find_close_hint(inode, owner) else { return };
+        let is_renewed = hint.sequence == sequence && hint.expiry != MonotonicTime::default();
+        if hint.sequence < sequence || is_renewed {
+            *hint = CloseHint { sequence, expiry: now + LOCK_HINT_TERM, is_renewed };
         }
+    }
+
+    pub(super) fn is_close_renewed(&self, inode: InodeId, owner: LockOwner) -> bool {
+        self.find_owner(inode, owner).is_some_and(|owner| owner.close_hint.is_renewed)
     }
 
     pub(super) fn cancel_close(&mut self, inode: InodeId, owner: LockOwner, sequence: u64) {
         if let Some(hint) =
             self.find_close_hint(inode, owner).filter(|hint| hint.sequence <= sequence)
         {
-            *hint = CloseHint { sequence, expiry: MonotonicTime::default() };
+            *hint = CloseHint { sequence, ..CloseHint::default() };
         }
     }
 

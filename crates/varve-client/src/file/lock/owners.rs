@@ -24,6 +24,13 @@ struct OwnerState {
     file_number: Option<u64>,
 }
 
+/// The `close` calls of one owner whose `LockQuery::BeginClose` is still needed.
+#[derive(Default)]
+struct RunningCloses {
+    count: usize,
+    latest_sequence: u64,
+}
+
 #[derive(Default)]
 pub(in crate::file) struct LockOwners {
     owners: BTreeMap<LockOwner, OwnerState>,
@@ -31,6 +38,8 @@ pub(in crate::file) struct LockOwners {
     file_owners: BTreeMap<u64, BTreeSet<LockOwner>>,
     version: u64,
     pub(super) flock_group: FlockGroup,
+    /// By the owner that the home knows.
+    running_closes: BTreeMap<LockOwner, RunningCloses>,
     /// Errors after which an unlock tries again.
     pub(super) stalls: ErrorSequence,
 }
@@ -68,6 +77,10 @@ impl LockOwners {
         self.owners.contains_key(&owner)
     }
 
+    pub(super) fn has_running_request(&self, owner: LockOwner) -> bool {
+        self.owners.get(&owner).is_some_and(|state| state.running_request_count > 0)
+    }
+
     pub(super) fn list_owners(&self) -> Vec<LockOwner> {
         self.owners.keys().copied().collect()
     }
@@ -92,6 +105,27 @@ impl LockOwners {
         }
         let owners = self.get_file_number(owner).and_then(|number| self.file_owners.get(&number));
         owners.is_some_and(|owners| owners.contains(&owner))
+    }
+
+    pub(super) fn begin_close(&mut self, home_owner: LockOwner, sequence: u64) {
+        let closes = self.running_closes.entry(home_owner).or_default();
+        closes.count += 1;
+        closes.latest_sequence = closes.latest_sequence.max(sequence);
+    }
+
+    pub(super) fn get_close_sequence(&self, home_owner: LockOwner) -> u64 {
+        self.running_closes[&home_owner].latest_sequence
+    }
+
+    /// Returns the sequence number to cancel, if no other `close` runs and `home_owner` keeps its locks.
+    pub(super) fn end_close(&mut self, home_owner: LockOwner) -> Option<u64> {
+        let closes = self.running_closes.get_mut(&home_owner).expect("the close has begun");
+        closes.count -= 1;
+        if closes.count > 0 {
+            return None;
+        }
+        let sequence = self.running_closes.remove(&home_owner)?.latest_sequence;
+        self.has_open_file(home_owner).then_some(sequence)
     }
 
     /// Returns the owner under which the home knows the locks of `owner`.
