@@ -28,7 +28,7 @@ written the pages back and dropped them. A write-back without that lease gives `
 | A write that a full disk refuses ends the lease, and dirty pages were then lost with `ESTALE` | A write that cannot be buffered first drops all pages |
 | SQLite never syncs its shared memory, so a dead node's commits would be missing from it | An unlock writes mapped pages back first. Dropping them for that lost the bytes of reads into them, as a tester showed, so the mount syncs the file through the kernel |
 
-Older kernels write a page back from a temporary copy, which an invalidation does not wait for. The mount [waits for it](bug-bytes-26-temporary-pages.md).
+Older kernels write a page back from a temporary copy, which an invalidation does not wait for. It [fails](bug-bytes-26-temporary-pages.md) if it arrives after the lease has been returned.
 
 ## The kernel's size
 

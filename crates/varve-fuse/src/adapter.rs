@@ -53,8 +53,6 @@ const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_HAS_SYNCFS
     .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 /// The lowest protocol version that is known to keep a dentry after any failed revalidation.
 const FIRST_ABI_THAT_KEEPS_DENTRIES: fuser::Version = fuser::Version(7, 46);
-/// That of Linux 6.16, which no longer writes a page back from a temporary copy.
-const FIRST_ABI_WITHOUT_PAGE_COPIES: fuser::Version = fuser::Version(7, 44);
 /// High enough that read-ahead for a dead server does not queue other files' requests behind it.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
 
@@ -170,7 +168,7 @@ impl Filesystem for Adapter {
         // With it, the caller of a READ or WRITE may have left its system call, which the mount reads.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         if capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
-            self.file_system.files.page_cache.allow_shared_mappings(config.kernel_abi() < FIRST_ABI_WITHOUT_PAGE_COPIES);
+            self.file_system.files.page_cache.allow_shared_mappings();
         }
         if config.kernel_abi() < FIRST_ABI_THAT_KEEPS_DENTRIES {
             self.file_system.namespace.protect_dentries();

@@ -69,8 +69,6 @@ pub(crate) struct MountContext {
     pub(crate) inode_directory: InodeDirectory,
     /// Each file whose pages may become dirty has a clone.
     mapping_token: Arc<()>,
-    /// The kernel writes a page back from a temporary copy.
-    uses_page_copies: AtomicBool,
     /// By thread ID, the file of the thread's latest `record_change_reply`.
     changed_files: Mutex<FxHashMap<u32, INodeNo>>,
 }
@@ -119,7 +117,6 @@ impl PageCache {
                 notifier,
                 inode_directory,
                 mapping_token: Arc::default(),
-                uses_page_copies: AtomicBool::new(false),
                 changed_files: Mutex::default(),
             }),
             table: Mutex::default(),
@@ -237,8 +234,7 @@ impl PageCache {
         }
     }
 
-    pub(crate) fn allow_shared_mappings(&self, uses_page_copies: bool) {
-        self.context.uses_page_copies.store(uses_page_copies, Relaxed);
+    pub(crate) fn allow_shared_mappings(&self) {
         self.allows_shared_mappings.store(true, Relaxed);
     }
 

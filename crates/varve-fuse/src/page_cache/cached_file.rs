@@ -150,7 +150,6 @@ impl Barrier {
                     Err(_) => state.lock().pages.admit_reads(&ranges),
                 }
             }
-            Box::pin(self.file.wait_for_page_copies(&ranges)).await?;
             std::mem::forget(restoration);
             admission_delay = MAX_ADMISSION_DELAY.min(admission_delay * 2);
         }

@@ -1,11 +1,8 @@
 //! Makes the kernel write a file's mapped pages back without dropping them, which would lose the
 //! bytes of a running `read` into them. For that, a thread of the mount opens and syncs the file.
 
-use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use fuser::FileHandle as HandleNumber;
 use rustix::fs::OFlags;
@@ -16,9 +13,6 @@ use super::page_table::ALL_PAGES;
 
 /// The handle of that open, which `HandleTable` never assigns.
 pub(crate) const OWN_HANDLE: HandleNumber = HandleNumber(0);
-const MAX_PROBE_BYTES: usize = 1 << 30;
-const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(20);
-const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 pub(crate) enum WriteBackMode {
@@ -43,42 +37,7 @@ fn sync_pages(file: &OwnedFd, mode: WriteBackMode) -> rustix::io::Result<()> {
     }
 }
 
-/// A direct read waits for the write-backs of its range before it uses its buffer.
-fn probe_ranges(file: &OwnedFd, ranges: &[Range<u64>]) -> rustix::io::Result<()> {
-    for offset in ranges.iter().flat_map(|range| range.clone().step_by(MAX_PROBE_BYTES)) {
-        // SAFETY: the kernel gives `EFAULT` for the null buffer.
-        unsafe {
-            libc::pread(file.as_raw_fd(), std::ptr::null_mut(), MAX_PROBE_BYTES, offset as i64)
-        };
-        // It first reports an earlier write-back's failure, once.
-        if std::io::Error::last_os_error().raw_os_error() != Some(libc::EFAULT) {
-            return Err(rustix::io::Errno::IO);
-        }
-    }
-    Ok(())
-}
-
 impl CachedFile {
-    /// Follows an invalidation of `ranges`, which does not wait for the write-back of temporary copies.
-    pub(super) async fn wait_for_page_copies(&self, ranges: &[Range<u64>]) -> Result<(), Errno> {
-        if !self.context.uses_page_copies.load(Relaxed) || !self.state.lock().is_mapped() {
-            return Ok(());
-        }
-        let (mut timeout, mut has_failed) = (MIN_PROBE_TIMEOUT, false);
-        loop {
-            let (ranges, flags) = (ranges.to_vec(), OFlags::RDONLY | OFlags::NONBLOCK);
-            let probe = move |file: &OwnedFd| probe_ranges(file, &ranges);
-            let probe = self.context.inode_directory.use_file(self.number, "", flags, probe);
-            match tokio::time::timeout(timeout, probe).await {
-                Ok(Err(_)) if !has_failed => has_failed = true,
-                Ok(result) => return result.map(drop),
-                // A read that finds a write-back also waits for the file's lock, whose holder may
-                // wait for this call. The next one finds none.
-                Err(_) => timeout = MAX_PROBE_TIMEOUT.min(timeout * 2),
-            }
-        }
-    }
-
     /// Makes the kernel send the stores to mappings. `close` and `fsync` report their failure.
     pub(crate) async fn write_back_mappings(
         self: &Arc<Self>,
