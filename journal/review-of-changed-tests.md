@@ -24,3 +24,26 @@ checker from `8f045c8` to `56e7ff3`, and ran nothing. Changes that only follow a
 | `power_loss_after_one_failure_and_a_server_that_never_returns_loses_nothing`, itself new | Passes if any of four runs is served, without proof that the others missed their set-up. A wrong answer fails at once | **Weaker** than its first version |
 
 After the review, the author of the last row's test narrowed its repetition as the reviewer had proposed. That change has had no second review.
+
+## From `0d85f41` to `d908931`
+
+A reviewer, a model, who wrote none of these changes, read them and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Expected failures of fixed bugs, except those below | Plain assertions, with the same or more cases | Stricter |
+| `read_of_a_write_shared_file_ends_while_its_primary_hangs_on_reads` | Real processes replace the simulator. The limit is 40 s instead of 5 s | **Weaker** in time: the fix needs 5 s to detect the hang, so it misses the old limit |
+| `refused_write_leaves_no_prefix` | Replaced by two tests of a short count | As strict for a mount. **Weaker** for `write_at`, which still leaves a prefix with its error |
+| Three tests of `lost_disks.rs`, and `lose_disks` | Require a wait and a recovery instead of a takeover | **Weaker** in availability, which [shards-20](bug-shards-20-outdated-sole-survivor.md) records as its cost. As strict about loss |
+| `empty_file_with_two_copies_exceeds_format_2_only_by_its_first_epoch` | Allows 10 more bytes | **Weaker**, forced by a new field |
+| `copies_without_their_newest_table_repair_a_copy_with_a_bad_block` | Repeats its set-up until the newest tables are equal. Waits 120 s for the repair instead of 15 s, and counts all names | **Weaker** in workload and time: a table that no peer has is left out. Stricter in its result |
+| `marker_of_a_partitioned_client_follows_its_earlier_write`, `change_on_any_shard_after_a_pause_follows_the_earlier_writes` | The reader may wait for the partition's end, and must see the write | Stricter in the answer, **weaker** in availability |
+| `mount/byte_model.rs` | Ten rounds, each followed by reads alone. No history is replaced | Stricter, although those reads now count towards the 10% of exact observations |
+| The mount's fixture; `lookup_without_an_exact_size_keeps_mapped_pages` | No timeout, and no `EAGAIN` | Stricter in answers. A call that stalls for 120 s no longer fails its test |
+| `lock_is_free_once_its_holder_has_exited` | Two tests with paused servers replace 50 rounds of a race | As strict |
+| `parent_is_stale_without_kernel_stacks` | Replaced by a test on an ordinary user's mount | As strict |
+| Two old-disk tests of `recovery.rs` | Delete the fingerprint, so that they reach the same checks | As strict |
+| `one_client_at_a_time_may_map_a_file`, one seeded bug | Deleted with the mapping claims | Forced by removed code |
+| Five seeded bugs; epochs in three tests; `directory_times.rs` | Follow the source, or add a case | As strict |
+| Chaos run | `recover` may refuse only if a started server has a damaged table. `fsck` compares contents | Stricter |
+| Checker and generator | Add conditional changes and invalid stripe counts, so each seed has other calls | Stricter |
