@@ -209,6 +209,10 @@ impl Leases {
         Some(self.holders.get_holder(self.holders.find_by_client(client)?)?.connection)
     }
 
+    pub(crate) fn list_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.holders.list_clients()
+    }
+
     #[inline]
     pub(crate) fn find_client(&self, connection: ConnectionId) -> Option<ClientId> {
         Some(self.holders.get_holder(self.find_holder(connection)?)?.client)

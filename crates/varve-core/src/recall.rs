@@ -80,7 +80,14 @@ pub(crate) fn compute_report_deadline(context: &Context) -> Duration {
 /// Makes idle holders send a report that no query waits for, which shows that they reach the shard.
 pub(crate) fn request_contact(context: &mut Context) {
     let notice = ShardMessage::Notice(Notice::RequestReport { inode: InodeId::ROOT, tag: 0 });
-    for holder in context.database.namespace.holds.take_holders_to_probe() {
+    /// All holders may be dead, so this many other clients are asked too.
+    const MAX_OTHER_CLIENT_COUNT: usize = 16;
+    let holders = context.database.namespace.holds.take_holders_to_probe();
+    if holders.is_empty() {
+        return;
+    }
+    let others = context.leases.list_clients().take(MAX_OTHER_CLIENT_COUNT);
+    for holder in std::collections::BTreeSet::from_iter(holders.into_iter().chain(others)) {
         if let Some(connection) = context.leases.find_connection(holder) {
             context.outbox.send_to_client(connection, &notice, SendPolicy::Immediate);
         }

@@ -45,6 +45,10 @@ pub(super) struct Holders {
 }
 
 impl Holders {
+    pub(super) fn list_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.by_client.keys().copied()
+    }
+
     pub(super) fn add_holder(
         &mut self,
         connection: ConnectionId,

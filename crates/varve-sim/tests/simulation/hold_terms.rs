@@ -200,3 +200,32 @@ fn shared_append_outlasts_a_long_hang_of_the_homes_log() {
     change_data(&mut cluster, &files[1], DataChange::RaiseEpoch);
     assert_eq!(cluster.finish_task(&append), Ok(9));
 }
+
+/// Returns the result of client 1's request for the lock, two terms after its holder has stopped.
+fn request_lock_of_dead_holder(is_connected: bool) -> Result<(), varve_client::Error> {
+    let mut cluster = start_default_cluster();
+    if is_connected {
+        cluster.run_task(1, async |client| {
+            drop(client.open("/file", OpenOptions::READ).await.unwrap())
+        });
+    }
+    let lock_file = async |client: varve_client::Client| {
+        let file = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
+        file.set_lock(EXCLUSIVE_LOCK).await.map(|()| file)
+    };
+    let _file = cluster.run_task(0, lock_file).unwrap();
+    cluster.apply_fault(Fault::PauseClient(0));
+    cluster.run_for(2 * DEFAULT_HOLD_TERM);
+    cluster.run_task(1, async move |client| lock_file(client).await.map(drop))
+}
+
+#[test]
+fn lock_of_a_dead_holder_expires_on_a_shard_with_an_idle_client() {
+    assert_eq!(request_lock_of_dead_holder(true), Ok(()));
+}
+
+#[test]
+fn lock_of_a_dead_holder_expires_on_a_shard_without_clients() {
+    let result = request_lock_of_dead_holder(false);
+    varve_cluster::testing::expect_failure("data-36", || Ok(result?));
+}
