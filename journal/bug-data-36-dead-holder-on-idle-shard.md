@@ -8,6 +8,6 @@
 
 **Fix.** It also asks up to 16 other connected clients.
 
-**Still open.** A shard without any connected client cannot tell that from a partition, in which the holder may be alive. It keeps the lock until the holder has had time to reconnect.
+**Still open.** A shard without any connected client cannot tell that from a partition, in which the holder may be alive. It keeps the lock until the holder has had time to reconnect. The tester's script still fails, apparently because its second mount has never used that shard.
 
 **Test.** `hold_terms::lock_of_a_dead_holder_expires_on_a_shard_with_an_idle_client` (simulator). `lock_of_a_dead_holder_expires_on_a_shard_without_clients` is an expected failure.
