@@ -232,8 +232,12 @@ async fn read_of_a_write_shared_file_ends_while_its_primary_hangs_on_reads() {
         .unwrap();
     // The lease blocks the server's `open` for `fs.lease-break-time`, which is 45 s.
     let object = std::fs::File::open(path).unwrap();
-    for (command, argument) in [(libc::F_SETLEASE, libc::F_RDLCK), (libc::F_SETOWN, 0)] {
-        // SAFETY: Both commands take an integer, and `object` is open.
+    // The default signal of a lease break would kill this process.
+    const F_SETSIG: i32 = 10;
+    for (command, argument) in
+        [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK), (libc::F_SETOWN, 0)]
+    {
+        // SAFETY: These commands take an integer, and `object` is open.
         let is_set = async || unsafe { libc::fcntl(object.as_raw_fd(), command, argument) } == 0;
         wait_until("the server has closed the object", is_set).await;
     }
