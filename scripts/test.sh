@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-scripts/install-packages.sh acl iproute2 time
+scripts/install-packages.sh acl e2fsprogs iproute2 time
 scripts/install-mount-clients.sh
 # The tests of a suite share one address space. With more threads, their forks and page faults on
 # mounts hold its lock for so long that library calls of other tests time out.

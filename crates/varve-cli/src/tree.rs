@@ -176,7 +176,7 @@ impl<V: Visitor> TreeWalker<V> {
                 let task = self.clone().process_directory(index, directory, top.clone());
                 tasks.spawn_on(task, &self.workers[index].runtime);
             }
-            let Some(result) = tasks.join_next().await else { return outcome };
+            let Some(result) = tasks.join_next().await else { break };
             match result? {
                 Ok(mut subdirectories) => stack.append(&mut subdirectories),
                 Err(error) => {
@@ -188,6 +188,22 @@ impl<V: Visitor> TreeWalker<V> {
                 }
             }
         }
+        outcome?;
+        if self.visitor.is_changing() && !V::REPORTS_MOVES && top.depth == 0 {
+            self.report_moved_operand(&top).await?;
+        }
+        Ok(())
+    }
+
+    /// Reports `ESTALE` if the walk has skipped entries because its whole tree was moved.
+    async fn report_moved_operand(&self, top: &Directory) -> anyhow::Result<()> {
+        let client = &self.workers[0].client;
+        let mut result = top.tree.check_path(client).await;
+        if top.tree.has_lost_path.load(Ordering::Relaxed) {
+            let attributes = client.get_attributes_of(Node::Directory(top.handle)).await;
+            result = attributes.and(Err(Errno::ESTALE.into()));
+        }
+        self.check_call(result, || format!("'{}' was moved", top.create_path())).map(drop)
     }
 
     fn select_worker(&self) -> usize {

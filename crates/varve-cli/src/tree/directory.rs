@@ -1,7 +1,7 @@
 //! A directory that a walk has reached, and the check that it is still where it was found.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use futures::future::try_join_all;
 use varve_client::{Client, Error};
@@ -17,12 +17,29 @@ const CHECKED_LEVEL_COUNT: usize = 16;
 /// What the directories below one operand share.
 pub(super) struct Tree {
     operand: Operand,
+    handle: DirectoryHandle,
     /// From the cluster's root to the operand.
     path_entries: Vec<PathEntry>,
     /// Entries that another mount covers.
     pub mount_points: Vec<PathEntry>,
     /// Set by an error that ends the walk.
     pub is_stopped: AtomicBool,
+    /// Set once [`Self::check_path`] has given `ENOENT`.
+    pub has_lost_path: AtomicBool,
+}
+
+impl Tree {
+    /// Gives `ENOENT` if the operand or an ancestor has lost the name by which it was found.
+    pub(super) async fn check_path(&self, client: &Client) -> Result<(), Error> {
+        let mut child = self.handle;
+        let checks = Vec::from_iter(self.path_entries.iter().rev().map(|(parent, name)| {
+            check_entry(client, *parent, name, std::mem::replace(&mut child, *parent))
+        }));
+        let result = try_join_all(checks).await.map(drop);
+        let is_lost = matches!(result, Err(Error::Errno(Errno::ENOENT)));
+        self.has_lost_path.fetch_or(is_lost, Ordering::Relaxed);
+        result
+    }
 }
 
 pub(crate) struct Directory {
@@ -58,8 +75,14 @@ impl Directory {
                 result => mount_points.push(result?),
             }
         }
-        let tree =
-            Tree { operand: operand.clone(), path_entries, mount_points, is_stopped: false.into() };
+        let tree = Tree {
+            operand: operand.clone(),
+            path_entries,
+            mount_points,
+            handle,
+            is_stopped: false.into(),
+            has_lost_path: false.into(),
+        };
         Ok(Arc::new(Self::new(handle, tree.into())))
     }
 
@@ -104,18 +127,9 @@ impl Directory {
         for directory in lower_levels.chain(top_levels) {
             if let Some((parent, name)) = directory.get_entry() {
                 checks.push(check_entry(client, parent, name, directory.handle));
-                continue;
-            }
-            let mut child = directory.handle;
-            for (parent, name) in self.tree.path_entries.iter().rev() {
-                checks.push(check_entry(
-                    client,
-                    *parent,
-                    name,
-                    std::mem::replace(&mut child, *parent),
-                ));
             }
         }
+        self.tree.check_path(client).await?;
         try_join_all(checks).await.map(drop)
     }
 

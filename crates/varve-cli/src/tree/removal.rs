@@ -38,7 +38,10 @@ impl Directory {
             return Err(Errno::ENOENT.into());
         }
         let _guard = defer_interruption().await;
-        let result = client.change(self.create_removal(name, expected_node)).await.map(drop);
+        let mut result = client.change(self.create_removal(name, expected_node)).await.map(drop);
+        if matches!(result, Err(Error::Errno(Errno::ENOENT))) {
+            result = Box::pin(self.tree.check_path(client)).await.and(result);
+        }
         if matches!(&result, Err(error) if !matches!(error, Error::Errno(_))) {
             self.tree.is_stopped.store(true, Ordering::Relaxed);
         }

@@ -236,7 +236,12 @@ fn move_tree_during_removal(file_count: u64) -> Option<(u64, u64)> {
         let is_moved = client.rename("/tree", "/archive").await.is_ok();
         let archived_count = count_files().await;
         rustix::process::kill_process(pid, Signal::CONT).unwrap();
-        tokio::task::spawn_blocking(|| remover.wait_for_output()).await.unwrap().expect_success();
+        let output = tokio::task::spawn_blocking(|| remover.wait_for_output()).await.unwrap();
+        if !is_moved {
+            output.expect_success();
+        } else if archived_count > 0 {
+            output.expect_failure(1, &["was moved"]);
+        }
         is_moved.then_some((archived_count, count_files().await))
     })
 }
@@ -274,7 +279,10 @@ fn removal_in_progress_spares_a_file_whose_higher_ancestor_moves() {
         });
         run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
         cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
-        command.wait_for_output().expect_success();
+        match line {
+            "rm -r varve:/scratch" => drop(command.wait_for_output().expect_success()),
+            _ => command.wait_for_output().expect_failure(1, &["was moved"]),
+        }
         assert_eq!(run_line(&cluster, "ls /archive/output").expect_success(), "file\n", "{line}");
         run_lines(&cluster, &["rm -rf varve:/scratch varve:/archive varve:/latest"]);
     }

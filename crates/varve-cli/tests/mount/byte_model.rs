@@ -323,6 +323,12 @@ fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileC
     };
     for _ in 0..CALLS_PER_THREAD / CALLS_PER_ROUND {
         run_calls(kinds, CALLS_PER_ROUND);
+        // A truncation beside dirty pages may return before other kernels have its size (bytes-9).
+        if kinds.iter().any(|kind| matches!(kind, Store))
+            && kinds.iter().any(|kind| matches!(kind, Truncate))
+        {
+            run_calls(&[Stat], 1);
+        }
         run_calls(&[Read, Stat, AsynchronousTailRead, TailSendfile], QUIET_CALL_COUNT);
     }
     let mut calls: Vec<_> = callers.into_iter().flat_map(|caller| caller.calls).collect();
