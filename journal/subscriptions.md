@@ -10,7 +10,9 @@ offset. Refreshing them twice a second left [false ends of file](bug-bytes-9-gro
 | A table in the shard's memory, and a notice after each write | Built. An `open` costs a round trip. After a failover, writes wait 1.1 s for the table |
 
 The holder of an exclusive lease remembers that its file has no subscriber, until a `stat` asks it for the size. Each `open` makes such a `stat` after it has
-subscribed. A create starts with that knowledge, so a job that writes its own files sends nothing more.
+subscribed. A create starts with that knowledge, so a job that writes its own files sends nothing more. The first write after another client's `stat` or `open`
+needs the home, and waits while that is down. `exclusive_lease_survives_a_restart_of_the_home` failed for this reason, and now writes once before the kill. Saying in the
+notice whether the file has subscribers would avoid that, but a silent holder gets no notice of a later one.
 
 One run on a heavily loaded machine, with differently optimized builds, of six processes on three mounts that write, truncate and read one file: the median
 write took 34 ms instead of 12 ms, and all calls together were 27% fewer. A tester's writes of 100 bytes fell from 33,000 to 220 per second while another node

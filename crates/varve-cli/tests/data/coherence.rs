@@ -183,6 +183,8 @@ async fn reader_at_the_end_of_a_growing_file_sees_each_write_and_no_gap() {
 async fn exclusive_lease_survives_a_restart_of_the_home() {
     let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 1, 1);
     let [(_, writer), (_, reader)] = open_on_two_clients(&cluster).await;
+    // The first write after another client's open asks the home for subscribers.
+    writer.write_at(0, b"x").await.unwrap();
     cluster.kill_server(writer.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
     writer.write_at(0, b"before").await.unwrap();
     cluster.start_all().unwrap();

@@ -110,6 +110,9 @@ async fn failed_fsync_stops_the_server_and_acknowledges_nothing() {
     let client = connect_client(&cluster).await;
     write_file(&client, "/file", b"before").await.unwrap();
     assert!(fs::write(backing.join("filler"), vec![1; 64 * MIB]).is_err());
+    // The journal may need new blocks before the object does.
+    let filler = fs::File::options().write(true).open(backing.join("filler")).unwrap();
+    filler.set_len(filler.metadata().unwrap().len() - MIB as u64 / 2).unwrap();
 
     let file =
         client.with_timeout(5 * SHORT_TIMEOUT).open("/file", OpenOptions::WRITE).await.unwrap();

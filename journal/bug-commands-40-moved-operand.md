@@ -1,4 +1,4 @@
-# commands-32: `rm -rf` exited with 0 and left its tree after an ancestor's rename
+# commands-40: `rm -rf` exited with 0 and left its tree after an ancestor's rename
 
 **Found by** a tester of the fix of commands-23, a model.
 
