@@ -46,3 +46,8 @@ that was never sent, and that it had no refusal.
 | Wrong guess: a long retry delay from a full queue | A shard's delay is at most 2 s |
 
 A stop of the generator's only thread would give the same error, since its first tick afterwards fails all overdue calls. Nothing confirms that.
+
+## A directory that a lossy recovery dropped
+
+`old_copy_with_followers_on_new_disks_is_recovered` once got `ENOENT` for the directory that it had made just before it saved a disk. The saved log had one transaction in doubt,
+presumably that mkdir, whose outcome the other shard had long forgotten. The test now makes another change first. Whether the recovery could find such an outcome has not been examined.

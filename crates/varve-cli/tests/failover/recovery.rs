@@ -118,6 +118,8 @@ fn shard_without_a_running_copy_is_not_fenced() {
 fn old_copy_with_followers_on_new_disks_is_recovered() {
     let cluster = start_settled_cluster(6);
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    // The saved log must have the mkdir's outcome, which the other shards forget.
+    cluster.run_successfully(["touch", "/directory/first"]);
     let [first, second, survivor] = get_first_targets(&cluster);
     cluster.save_disk(survivor).unwrap();
     cluster.start_server(survivor).unwrap();
