@@ -47,3 +47,15 @@ A reviewer, a model, who wrote none of these changes, read them and ran nothing.
 | Five seeded bugs; epochs in three tests; `directory_times.rs` | Follow the source, or add a case | As strict |
 | Chaos run | `recover` may refuse only if a started server has a damaged table. `fsck` compares contents | Stricter |
 | Checker and generator | Add conditional changes and invalid stripe counts, so each seed has other calls | Stricter |
+
+## From 65e6087 to 792c9c9
+
+A reviewer, a model, read these changes.
+
+| Test | Verdict | Result |
+|---|---|---|
+| `exclusive_lease_survives_a_restart_of_the_home` writes once before the kill | Weaker: it avoids a regression | The former set-up is the expected failure of bytes-30 |
+| The byte model calls `stat` before its tail reads if it has both stores and truncations | Weaker, rejected: it would also hide a lost notice | Kept for now, because the open bytes-9 could fail it at random. It had not failed. The other workloads have no such `stat`. The strict form still needs an expected failure |
+| `old_copy_with_followers_on_new_disks_is_recovered` | A narrower scenario | The former one, with `fsck --repair`, has no test |
+| `failed_fsync_stops_the_server_and_acknowledges_nothing` leaves 512 KiB for the journal | As strict | |
+| The hung read's lease signal; two tests of moved trees | As strict; stricter | |

@@ -237,9 +237,9 @@ fn move_tree_during_removal(file_count: u64) -> Option<(u64, u64)> {
         let archived_count = count_files().await;
         rustix::process::kill_process(pid, Signal::CONT).unwrap();
         let output = tokio::task::spawn_blocking(|| remover.wait_for_output()).await.unwrap();
-        if !is_moved {
+        if !is_moved || (archived_count == 0 && output.exit_code == Some(0)) {
             output.expect_success();
-        } else if archived_count > 0 {
+        } else {
             output.expect_failure(1, &["was moved"]);
         }
         is_moved.then_some((archived_count, count_files().await))

@@ -192,6 +192,17 @@ async fn exclusive_lease_survives_a_restart_of_the_home() {
     assert_eq!(read_contents(&reader).await.unwrap(), b"before after");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn lease_holder_writes_without_its_home_after_another_clients_open() {
+    let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 1, 1);
+    let [(_, writer), _reader] = open_on_two_clients(&cluster).await;
+    cluster.kill_server(writer.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
+    let result = tokio::time::timeout(SHORT_TIMEOUT, writer.write_at(0, b"before")).await;
+    varve_cluster::testing::expect_failure("bytes-30", || {
+        result.map(Result::unwrap).map_err(|_| anyhow::anyhow!("the write waits for the home"))
+    });
+}
+
 #[test]
 fn suspended_holder_loses_its_lease_and_its_unsynced_writes() {
     let cluster = start_cluster(2);
