@@ -26,7 +26,7 @@ use varve_client::{Client, Error, ListingSpool, Symlinks};
 use varve_proto::{DirectoryEntry, Errno, Node};
 
 pub(crate) use self::directory::Directory;
-use self::removal::RELOCATION_DEPTH;
+pub(crate) use self::removal::{RemovalOutcome, acquire_removal_permit};
 use self::visitor::Origin;
 pub(crate) use self::visitor::{Entry, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
@@ -190,20 +190,32 @@ impl<V: Visitor> TreeWalker<V> {
         }
         outcome?;
         if self.visitor.is_changing() && !V::REPORTS_MOVES && top.depth == 0 {
-            self.report_moved_operand(&top).await?;
+            self.report_skipped_entries(&top).await?;
         }
         Ok(())
     }
 
-    /// Reports `ESTALE` if the walk has skipped entries because its whole tree was moved.
-    async fn report_moved_operand(&self, top: &Directory) -> anyhow::Result<()> {
-        let client = &self.workers[0].client;
-        let mut result = top.tree.check_path(client).await;
-        if top.tree.has_lost_path.load(Ordering::Relaxed) {
-            let attributes = client.get_attributes_of(Node::Directory(top.handle)).await;
-            result = attributes.and(Err(Errno::ESTALE.into()));
-        }
-        self.check_call(result, || format!("'{}' was moved", top.create_path())).map(drop)
+    /// Reports `ESTALE` if `top` was moved, or if entries that a move made the walk skip may be below it.
+    async fn report_skipped_entries(&self, top: &Directory) -> anyhow::Result<()> {
+        let (client, skipped_path) = (&self.workers[0].client, top.tree.skipped_path.get());
+        let check_tree = async {
+            let is_moved = match top.tree.check_path(client).await {
+                Err(Error::Errno(Errno::ENOENT)) => true,
+                result => result.map(|()| false)?,
+            };
+            if is_moved || skipped_path.is_some() {
+                let attributes = client.get_attributes_of(Node::Directory(top.handle)).await?;
+                if is_moved || attributes.size > 0 {
+                    return Err(Errno::ESTALE.into());
+                }
+            }
+            Ok(())
+        };
+        let describe_call = || {
+            let path = skipped_path.cloned().unwrap_or_else(|| top.create_path());
+            format!("'{path}' or an ancestor was moved")
+        };
+        self.check_call(check_tree.await, describe_call).map(drop)
     }
 
     fn select_worker(&self) -> usize {
@@ -219,7 +231,7 @@ impl<V: Visitor> TreeWalker<V> {
         top: Arc<Directory>,
     ) -> anyhow::Result<Vec<Arc<Directory>>> {
         let client = &self.workers[worker_index].client;
-        if V::REMOVES_DIRECTORIES && directory.depth >= top.depth + RELOCATION_DEPTH {
+        if V::REMOVES_DIRECTORIES && directory.needs_relocation(&top) {
             match Box::pin(directory.move_to_top(client, &top)).await {
                 Ok(moved) => {
                     top.pending_count.fetch_add(1, Ordering::Relaxed);
@@ -394,15 +406,19 @@ impl<V: Visitor> TreeWalker<V> {
         }
         let Err(error) = directory.check_location(client).await else { return Ok(true) };
         let error = Self::classify_error(client, Node::Directory(directory.handle), error).await;
+        if error == Errno::ESTALE && !V::REPORTS_MOVES {
+            directory.record_skipped_entries();
+            return Ok(false);
+        }
         let describe_call = || format!("cannot {} '{}'", V::VERB, directory.create_path());
         let is_skipped = self.check_call(Err(error), describe_call)?;
         directory.has_failure.fetch_or(!is_skipped, Ordering::Relaxed);
         Ok(false)
     }
 
-    /// Turns `ENOENT` into `ESTALE` if `node` still exists elsewhere, and the visitor reports that.
+    /// Turns `ENOENT` into `ESTALE` if `node` still exists elsewhere.
     async fn classify_error(client: &Client, node: Node, error: Error) -> Error {
-        if !V::REPORTS_MOVES || error != Errno::ENOENT {
+        if error != Errno::ENOENT {
             return error;
         }
         match client.get_attributes_of(node).await {
@@ -428,8 +444,10 @@ impl<V: Visitor> TreeWalker<V> {
         for (entry, result) in entries.into_iter().zip(results) {
             match result {
                 Ok(output) => outputs.push((entry, output)),
-                Err(error) => {
-                    let error = Box::pin(Self::classify_error(client, entry.node, error)).await;
+                Err(mut error) => {
+                    if V::REPORTS_MOVES {
+                        error = Box::pin(Self::classify_error(client, entry.node, error)).await;
+                    }
                     let describe_call = || format!("cannot {} '{}'", V::VERB, entry.create_path());
                     is_complete &= self.check_call(Err(error), describe_call)?;
                 }
@@ -454,11 +472,11 @@ impl<V: Visitor> TreeWalker<V> {
             if directory.has_failure.load(Ordering::Relaxed) {
                 parent.has_failure.store(true, Ordering::Relaxed);
             } else if self.is_still_walked(client, &parent).await? {
-                let removal = parent.create_removal(name, Some(Node::Directory(directory.handle)));
-                let is_complete = self
-                    .check_call(client.change(removal).await.map(drop), || {
-                        format!("cannot {} '{}'", V::VERB, directory.create_path())
-                    })?;
+                let node = Node::Directory(directory.handle);
+                let result = parent.remove_entry(client, &name, node, Some(node)).await;
+                let is_complete = self.check_call(result, || {
+                    format!("cannot {} '{}'", V::VERB, directory.create_path())
+                })?;
                 parent.has_failure.fetch_or(!is_complete, Ordering::Relaxed);
             }
             directory = parent;

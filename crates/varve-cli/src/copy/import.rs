@@ -154,8 +154,9 @@ fn get_source_name(source: &Path) -> Option<Vec<u8>> {
 
 /// Returns whether `path` is `ancestor` or below it, whatever symbolic links either leads through.
 async fn is_within(client: &Client, path: &VarvePath, ancestor: &VarvePath) -> Result<bool, Error> {
-    let Ok(ancestor) = client.resolve_directory(ancestor).await else {
-        return Ok(path == ancestor);
+    let ancestor = match client.resolve_directory(ancestor).await {
+        Err(Error::Errno(_)) => return Ok(path == ancestor),
+        result => result?,
     };
     let mut path = match client.resolve_directory(path).await {
         Err(Error::Errno(_)) => path.split_last().0.unwrap_or(VarvePath(b"/".into())),

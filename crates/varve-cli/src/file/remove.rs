@@ -12,7 +12,9 @@ use varve_proto::{Change, Errno, Node};
 use super::change_runner::{ChangeArgs, StepRunner};
 use super::ignore_errno;
 use crate::operand::{Operand, OperandResolver};
-use crate::tree::{Directory, Entry, TreeWalker, Visitor, get_worker_count};
+use crate::tree::{
+    Directory, Entry, TreeWalker, Visitor, acquire_removal_permit, get_worker_count,
+};
 
 #[derive(clap::Args, Serialize)]
 pub(crate) struct RmArgs {
@@ -110,7 +112,10 @@ impl Visitor for Remover {
     }
 
     async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
-        if entry.node.is_directory() { Ok(()) } else { entry.remove_name(client, None).await }
+        if entry.node.is_directory() {
+            return Ok(());
+        }
+        entry.remove_name(client, None, acquire_removal_permit().await).await
     }
 }
 

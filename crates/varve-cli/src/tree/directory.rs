@@ -1,7 +1,7 @@
 //! A directory that a walk has reached, and the check that it is still where it was found.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join_all;
 use varve_client::{Client, Error};
@@ -24,8 +24,8 @@ pub(super) struct Tree {
     pub mount_points: Vec<PathEntry>,
     /// Set by an error that ends the walk.
     pub is_stopped: AtomicBool,
-    /// Set once [`Self::check_path`] has given `ENOENT`.
-    pub has_lost_path: AtomicBool,
+    /// The first directory in which entries were skipped, because it or an ancestor was moved.
+    pub skipped_path: OnceLock<VarvePath>,
 }
 
 impl Tree {
@@ -35,10 +35,7 @@ impl Tree {
         let checks = Vec::from_iter(self.path_entries.iter().rev().map(|(parent, name)| {
             check_entry(client, *parent, name, std::mem::replace(&mut child, *parent))
         }));
-        let result = try_join_all(checks).await.map(drop);
-        let is_lost = matches!(result, Err(Error::Errno(Errno::ENOENT)));
-        self.has_lost_path.fetch_or(is_lost, Ordering::Relaxed);
-        result
+        try_join_all(checks).await.map(drop)
     }
 }
 
@@ -81,7 +78,7 @@ impl Directory {
             mount_points,
             handle,
             is_stopped: false.into(),
-            has_lost_path: false.into(),
+            skipped_path: OnceLock::new(),
         };
         Ok(Arc::new(Self::new(handle, tree.into())))
     }
@@ -131,6 +128,15 @@ impl Directory {
         }
         self.tree.check_path(client).await?;
         try_join_all(checks).await.map(drop)
+    }
+
+    pub(super) fn record_skipped_entries(&self) {
+        self.tree.skipped_path.get_or_init(|| self.create_path());
+    }
+
+    /// Returns the length of [`Self::list_path_entries`].
+    pub(super) fn count_path_entries(&self) -> usize {
+        self.tree.path_entries.len() + self.depth
     }
 
     /// Returns the entries by which the walk reached this directory, from the cluster's root.

@@ -11,7 +11,7 @@ use varve_client::{Client, Error, Symlinks};
 use varve_proto::{Attributes, MetadataServerId, Node};
 
 use super::output::OutputQueue;
-use super::{Entry, Visitor, walk_paths};
+use super::{Entry, Visitor, acquire_removal_permit, walk_paths};
 use crate::client::ClientArgs;
 use crate::operand::{Access, Operand};
 use crate::text::{append_escaped, append_record, describe_type};
@@ -191,6 +191,7 @@ impl Visitor for Finder {
         {
             return Ok(None);
         }
+        let permit = if delete { Some(Box::pin(acquire_removal_permit()).await) } else { None };
         let shows_link_count = tsv && describe_type(entry.node).0 == 'f';
         let (mut node, mut link_count) = (entry.node, None);
         if shows_link_count || filters.needs_attributes() {
@@ -201,8 +202,8 @@ impl Visitor for Finder {
             node = attributes.node;
             link_count = shows_link_count.then_some(attributes.link_count);
         }
-        if delete {
-            Box::pin(entry.remove_name(client, Some(node))).await?;
+        if let Some(permit) = permit {
+            Box::pin(entry.remove_name(client, Some(node), permit)).await?;
             // At once, because an error or a signal may end the batch. `finish_batch` reports a
             // closed stdout.
             _ = self.print_matches(vec![(entry, Some(Match { link_count }))]);
@@ -225,6 +226,9 @@ impl Visitor for Finder {
 }
 
 pub(crate) fn run_find(args: FindArgs) -> anyhow::Result<ExitCode> {
+    // `fnmatch` would otherwise take each byte of a multibyte character for a character.
+    // SAFETY: the string ends in NUL, and no other thread uses the locale yet.
+    unsafe { libc::setlocale(libc::LC_CTYPE, c"".as_ptr()) };
     let (output, writer) = OutputQueue::start_writer();
     let access = if args.options.delete { Access::Change } else { Access::Read };
     let finder = Finder {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use varve_client::{Client, Error};
+use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
 use varve_proto::{Change, Errno, Name, Node, RenameConditions};
 
 use super::Directory;
@@ -14,38 +15,79 @@ use crate::client::defer_interruption;
 const MAX_PENDING_REMOVAL_COUNT: usize = 1024;
 /// A walk that removes directories moves those at this depth to its top. That bounds the size of
 /// a removal, and keeps the total work linear in the depth.
-pub(super) const RELOCATION_DEPTH: usize = 256;
+const RELOCATION_DEPTH: usize = 256;
 
 static REMOVAL_PERMITS: Semaphore = Semaphore::const_new(MAX_PENDING_REMOVAL_COUNT);
 
+/// Acquire it before reading what decides a removal, so that no decision waits in a queue.
+pub(crate) async fn acquire_removal_permit() -> SemaphorePermit<'static> {
+    REMOVAL_PERMITS.acquire().await.expect("the semaphore is never closed")
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) enum RemovalOutcome {
+    Removed,
+    /// Another client has removed, renamed or replaced the entry.
+    EntryChanged,
+    /// The entry remains, because its directory was not at its path.
+    PathChanged,
+}
+
 impl Directory {
-    /// Returns a removal of `name` that gives `ENOENT` once this directory has left the tree.
-    pub(crate) fn create_removal(&self, name: Name, expected_node: Option<Node>) -> Change {
-        let expected_path = self.list_path_entries();
-        Change::RemoveEntry { parent: self.handle, name, expected_node, expected_path }
+    /// Removes `name`, which named `listed_node`, unless this directory has left the tree. It must
+    /// name `expected_node`, or with `None` any file.
+    pub(crate) async fn apply_removal(
+        &self,
+        client: &Client,
+        name: &Name,
+        listed_node: Node,
+        expected_node: Option<Node>,
+    ) -> Result<RemovalOutcome, Error> {
+        let (parent, expected_path) = (self.handle, self.list_path_entries());
+        let change =
+            Change::RemoveEntry { parent, name: name.clone(), expected_node, expected_path };
+        match client.change(change).await {
+            Err(Error::Errno(Errno::ENOENT)) => {}
+            result => return result.map(|_| RemovalOutcome::Removed),
+        }
+        // A check of the path would miss a move that has been undone.
+        match Box::pin(client.lookup_at(parent, name.clone())).await {
+            Ok(node) if node == expected_node.unwrap_or(listed_node) => {
+                Ok(RemovalOutcome::PathChanged)
+            }
+            Ok(_) | Err(Error::Errno(Errno::ENOENT)) => Ok(RemovalOutcome::EntryChanged),
+            Err(error) => Err(error),
+        }
     }
 
-    /// Gives `ENOENT` if `name` does not name `expected_node`, this directory has left the tree, or
-    /// the walk has ended.
+    /// Like [`Self::apply_removal`]. Gives `ENOENT` if that removes nothing, or the walk has ended.
     pub(super) async fn remove_entry(
         &self,
         client: &Client,
-        name: Name,
+        name: &Name,
+        listed_node: Node,
         expected_node: Option<Node>,
     ) -> Result<(), Error> {
-        let _permit = REMOVAL_PERMITS.acquire().await;
         if self.tree.is_stopped.load(Ordering::Relaxed) {
             return Err(Errno::ENOENT.into());
         }
         let _guard = defer_interruption().await;
-        let mut result = client.change(self.create_removal(name, expected_node)).await.map(drop);
-        if matches!(result, Err(Error::Errno(Errno::ENOENT))) {
-            result = Box::pin(self.tree.check_path(client)).await.and(result);
-        }
+        let result = self.apply_removal(client, name, listed_node, expected_node).await;
         if matches!(&result, Err(error) if !matches!(error, Error::Errno(_))) {
             self.tree.is_stopped.store(true, Ordering::Relaxed);
         }
-        result
+        match result? {
+            RemovalOutcome::Removed => return Ok(()),
+            RemovalOutcome::EntryChanged => {}
+            RemovalOutcome::PathChanged => self.record_skipped_entries(),
+        }
+        Err(Errno::ENOENT.into())
+    }
+
+    /// Returns whether a walk that removes directories must call [`Self::move_to_top`].
+    pub(super) fn needs_relocation(&self, top: &Self) -> bool {
+        let depth = self.depth - top.depth;
+        depth >= RELOCATION_DEPTH || depth > 1 && self.count_path_entries() > MAX_PATH_ENTRY_COUNT
     }
 
     /// Moves this directory into its ancestor `top`, unless it has left the tree, and returns it

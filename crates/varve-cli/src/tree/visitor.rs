@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use tokio::sync::SemaphorePermit;
 use varve_client::{Client, Error};
 use varve_proto::{Attributes, Change, Errno, Name, Node};
 
@@ -79,6 +80,7 @@ impl Entry<'_> {
         &self,
         client: &Client,
         expected_node: Option<Node>,
+        _permit: SemaphorePermit<'_>,
     ) -> Result<(), Error> {
         match self.origin {
             Origin::Operand(_, path) => {
@@ -90,7 +92,7 @@ impl Entry<'_> {
                 client.change(change).await.map(drop)
             }
             Origin::Listing(parent, name) => {
-                parent.remove_entry(client, name.clone(), expected_node).await
+                parent.remove_entry(client, name, self.node, expected_node).await
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::process::{Child, Command, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
@@ -87,6 +88,11 @@ impl BackgroundCommand {
 
     pub(crate) fn get_child(&mut self) -> &mut Child {
         self.0.as_mut().unwrap()
+    }
+
+    /// The command must not have been waited for, so that it still has its pid.
+    pub(crate) fn send_signal(&mut self, signal: Signal) {
+        kill_process(Pid::from_child(self.get_child()), signal).unwrap();
     }
 
     pub(crate) fn wait_for_output(mut self) -> CommandOutput {

@@ -1,12 +1,17 @@
 //! Tree commands while jobs rename entries, servers fail and the reader of stdout pauses.
 
 use std::io::{BufRead, BufReader};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
+use varve_client::Error;
 use varve_cluster::testing::{TestCluster, wait_until};
-use varve_proto::{Change, Errno, LayoutRequest, MetadataServerId, Name, Node};
+use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
+use varve_proto::{
+    AttributeChanges, Change, Errno, LayoutRequest, MetadataServerId, Name, Node, TimeChange,
+    Timestamp,
+};
 
 use crate::support::{BackgroundCommand, PROGRAM, run_line, run_lines, sort_lines};
 use crate::trees::run_with_client;
@@ -122,7 +127,7 @@ fn create_files(cluster: &TestCluster, directory_count: usize, file_count: usize
             for indexes in Vec::from_iter(0..file_count).chunks(500) {
                 try_join_all(indexes.iter().map(create_file)).await?;
             }
-            Ok::<_, varve_client::Error>(())
+            Ok::<_, Error>(())
         };
         for indexes in Vec::from_iter(0..directory_count).chunks(50) {
             try_join_all(indexes.iter().map(create_directory)).await.unwrap();
@@ -288,17 +293,109 @@ fn removal_in_progress_spares_a_file_whose_higher_ancestor_moves() {
     }
 }
 
-#[test]
-fn tree_beyond_the_longest_expected_path_is_removed() {
-    let cluster = TestCluster::start(PROGRAM, 1, 0);
-    run_with_client(&cluster, async |client| {
+/// Creates `/d/d/...` with `depth` components.
+fn create_nested_directories(cluster: &TestCluster, depth: usize) {
+    run_with_client(cluster, async |client| {
         let mut parent = client.get_root();
-        for _ in 0..varve_proto::limits::MAX_PATH_ENTRY_COUNT + 2 {
+        for _ in 0..depth {
             let name = Name::new("d").unwrap();
             parent =
                 client.mkdir_at(parent, name, 0o755, LayoutRequest::Default).await.unwrap().handle;
         }
     });
+}
+
+#[test]
+fn tree_beyond_the_longest_expected_path_is_removed() {
+    let cluster = TestCluster::start(PROGRAM, 1, 0);
+    create_nested_directories(&cluster, MAX_PATH_ENTRY_COUNT + 2);
     run_lines(&cluster, &["rm -r /d"]);
     assert_eq!(run_line(&cluster, "ls /").expect_success(), "");
+}
+
+#[test]
+fn deep_tree_below_a_deep_operand_is_removed() {
+    let cluster = TestCluster::start(PROGRAM, 1, 0);
+    create_nested_directories(&cluster, MAX_PATH_ENTRY_COUNT + 20);
+    let parent_path = "/d".repeat(MAX_PATH_ENTRY_COUNT - 2);
+    run_lines(&cluster, &[&format!("rm -r varve:{parent_path}/d")]);
+    assert_eq!(run_line(&cluster, &format!("ls {parent_path}")).expect_success(), "");
+}
+
+#[test]
+fn removals_that_a_temporary_move_refuses_are_reported() {
+    const FILE_COUNT: u64 = 4000;
+    // A link to the stopped server's file keeps a command running until the directory is back.
+    let cluster = start_cluster();
+    let source = tempfile::tempdir().unwrap();
+    let import_line = format!("cp -aT --delete {} varve:/tree/0", source.path().display());
+    let mut wrong_results = Vec::new();
+    for line in [
+        "find --delete varve:/tree/0",
+        "find --delete varve:/tree",
+        "rm -rf varve:/tree",
+        &import_line,
+    ] {
+        let blocked_name = if line.ends_with("/0") { "0" } else { "other" };
+        run_lines(
+            &cluster,
+            &[
+                "mkdir --servers 0 /tree /tree/0 /tree/other",
+                &format!("ln /remote/file varve:/tree/{blocked_name}"),
+            ],
+        );
+        create_files(&cluster, 1, FILE_COUNT as usize);
+        cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
+        let command = BackgroundCommand::spawn_line(&cluster, &format!("{line} --timeout 300"));
+        run_with_client(&cluster, async |client| {
+            let deadline = Instant::now() + Duration::from_secs(120);
+            while client.stat("/tree/0").await.is_ok_and(|it| it.size >= FILE_COUNT) {
+                assert!(Instant::now() < deadline, "{line} removes no file");
+            }
+            match client.rename("/tree/0", "/archive").await {
+                // `rm` was faster.
+                Err(Error::Errno(Errno::ENOENT)) => {}
+                result => drop(result.and(client.rename("/archive", "/tree/0").await).unwrap()),
+            }
+        });
+        cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
+        let exit_code = command.wait_for_output().exit_code;
+        let file_count = run_line(&cluster, "ls /tree/0").stdout.lines().count();
+        if exit_code != Some(1) && (exit_code, file_count) != (Some(0), 0) {
+            wrong_results.push((line, exit_code, file_count));
+        }
+        run_lines(&cluster, &["rm -rf varve:/tree --timeout 300"]);
+    }
+    assert_eq!(wrong_results, []);
+}
+
+#[test]
+fn find_applies_its_filters_only_to_the_files_that_it_removes_next() {
+    const FILE_COUNT: usize = 6000;
+    let cluster = TestCluster::start(PROGRAM, 2, 0);
+    create_files(&cluster, 1, FILE_COUNT);
+    // Returns the count of files that still exist.
+    let set_modify_times = |time| {
+        run_with_client(&cluster, async |client| {
+            let changes = AttributeChanges { modify_time: Some(time), ..Default::default() };
+            let set_time = |index| client.set_attributes(format!("/tree/0/old-{index}"), changes);
+            let results = join_all((0..FILE_COUNT).map(set_time)).await;
+            let is_present =
+                |result: &Result<_, _>| !matches!(result, Err(Error::Errno(Errno::ENOENT)));
+            results.into_iter().filter(is_present).map(Result::unwrap).collect::<Vec<_>>().len()
+        })
+    };
+    assert_eq!(set_modify_times(TimeChange::At(Timestamp(0))), FILE_COUNT);
+    let mut find = BackgroundCommand::spawn_line(
+        &cluster,
+        "find varve:/tree --older-than 1d --ignore-ctime --delete --timeout 300",
+    );
+    let mut lines = BufReader::new(find.get_child().stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    find.send_signal(Signal::STOP);
+    let modified_count = set_modify_times(TimeChange::Now);
+    find.send_signal(Signal::CONT);
+    let remaining_count = FILE_COUNT - 1 - lines.count();
+    find.wait_for_output().expect_success();
+    assert!(modified_count - remaining_count <= 1024, "{remaining_count} of {modified_count}");
 }

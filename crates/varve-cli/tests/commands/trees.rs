@@ -146,3 +146,15 @@ fn long_listing_of_many_batches_is_complete_sorted_and_aligned() {
         assert_eq!(row.starts_with('d'), name.starts_with("directory"), "{row}");
     }
 }
+
+#[test]
+fn name_pattern_matches_the_characters_of_the_locale() {
+    let cluster = TestCluster::start(PROGRAM, 1, 0);
+    run_line(&cluster, "touch varve:/é varve:/à varve:/ab").expect_success();
+    for (pattern, expected_paths) in [("[é]", "/é"), ("?", "/à /é")] {
+        let mut command = cluster.create_command();
+        command.args(["find", "/", "--type", "f", "--name", pattern]).env("LC_ALL", "C.UTF-8");
+        let output = CommandOutput::from(command.output().unwrap()).expect_success();
+        assert_eq!(sort_lines(&output).join(" "), expected_paths, "{pattern}");
+    }
+}

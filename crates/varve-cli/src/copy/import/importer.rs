@@ -232,10 +232,11 @@ impl Importer {
                 grant_owner_access(client, Node::Directory(directory)).await
             };
             match grant_access.await {
-                Err(Error::Errno(Errno::ENOENT)) => return Ok(()),
-                result => result?,
+                Ok(()) => self.remover.walk_directory(top).await?,
+                // The removal fails if the directory has been moved back.
+                Err(Error::Errno(Errno::ENOENT)) => {}
+                Err(error) => bail!(error),
             }
-            self.remover.walk_directory(top).await?;
         }
         match target.remove_old_node(client).await {
             Err(Error::Errno(Errno::ENOTEMPTY)) if !self.options.delete => {

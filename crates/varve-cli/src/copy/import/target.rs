@@ -13,7 +13,7 @@ use varve_proto::{
 use super::is_within;
 use crate::client::find_client_error;
 use crate::operand::OperandResolver;
-use crate::tree::Directory;
+use crate::tree::{Directory, RemovalOutcome};
 
 /// Starts the name of a file that is being written, and will then replace an outdated copy.
 pub(super) const TEMPORARY_PREFIX: &str = ".varve-import-";
@@ -67,15 +67,12 @@ impl Target {
         Ok(false)
     }
 
-    /// Leaves the name alone if it has been given to another inode.
+    /// Leaves the name alone if it has been given to another inode. Gives `ESTALE` if the parent has
+    /// left the target tree.
     pub(super) async fn remove_old_node(&self, client: &Client) -> Result<(), Error> {
-        match self.old_node {
-            Some(node) => {
-                apply_removal(client, self.parent.create_removal(self.name.clone(), Some(node)))
-                    .await
-            }
-            None => Ok(()),
-        }
+        let Some(node) = self.old_node else { return Ok(()) };
+        let outcome = self.parent.apply_removal(client, &self.name, node, Some(node)).await?;
+        if outcome == RemovalOutcome::PathChanged { Err(Errno::ESTALE.into()) } else { Ok(()) }
     }
 
     /// Returns a change that gives `ENOENT` once the parent has left the target tree.
@@ -166,13 +163,9 @@ impl Target {
         let (parent, name) = (self.parent.handle, name.clone());
         let removal =
             Change::RemoveEntry { parent, name, expected_node, expected_path: Vec::new() };
-        apply_removal(client, removal).await
-    }
-}
-
-async fn apply_removal(client: &Client, removal: Change) -> Result<(), Error> {
-    match client.change(removal).await {
-        Err(Error::Errno(Errno::ENOENT)) => Ok(()),
-        result => result.map(drop),
+        match client.change(removal).await {
+            Err(Error::Errno(Errno::ENOENT)) => Ok(()),
+            result => result.map(drop),
+        }
     }
 }
