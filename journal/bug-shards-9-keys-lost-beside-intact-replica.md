@@ -9,7 +9,7 @@ a torn write. And a key is lost if only a replica that has missed log can read i
 **Cause.** A table was requested by an ID near its end. The verification used the page cache, and never read the log. Only a later batch
 shows that one was durable. Copies merge only at one checkpoint.
 
-**Fix.** A table without an ID is requested by its size and first key; RocksDB refuses a wrong file. A verification drops the tables' cached
+**Fix.** A table without an ID was requested by its size and first key, until [commands-43](bug-commands-43-guessed-table.md). A verification drops the tables' cached
 pages, and writes the needed log again behind a new start position. An idle server appends one more batch. **Still open:** an outdated
 replica cannot supply a key. Without the log in between, nothing shows that the key has not changed since, and serving it could be a wrong
 answer. Such calls fail with `EIO`, and the outdated store stays on its disk.

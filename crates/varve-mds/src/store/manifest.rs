@@ -1,4 +1,4 @@
-//! Finds the damage in RocksDB's manifest that RocksDB itself ignores.
+//! Reads RocksDB's manifest, for the IDs of tables and for the damage that RocksDB itself ignores.
 //!
 //! RocksDB takes zeros in place of a record for preallocated space, and continues with the next
 //! block. A store would then have its latest checkpoint, and silently lack an earlier one. The loss
@@ -7,12 +7,16 @@
 use std::path::Path;
 use std::{fs, io};
 
+use rocksdb::LiveFile;
 use rustix::io::Errno;
 
 /// No fragment of a record crosses the end of a block.
 const BLOCK_BYTES: usize = 32 << 10;
 /// A checksum of 4 bytes, the payload's size in 2 bytes, and a type, which is never 0.
 const HEADER_BYTES: usize = 7;
+/// Tags of the optional fields that end the record of a new table.
+const END_TAG: u32 = 1;
+const UNIQUE_ID_TAG: u32 = 12;
 
 /// The manifest cannot be read, or lacks records.
 #[derive(Debug, thiserror::Error)]
@@ -21,16 +25,63 @@ pub(super) struct DamagedManifest(String);
 
 /// Fails with [`DamagedManifest`], or with an I/O error that shows no damage.
 pub(super) fn verify_manifest(directory: &Path) -> anyhow::Result<()> {
+    let (name, manifest) = read_current_manifest(directory)?;
+    match find_hole(&manifest) {
+        Some(offset) => Err(DamagedManifest(format!("{name} has zeros at offset {offset}")).into()),
+        None => Ok(()),
+    }
+}
+
+/// Returns the first word of the unique ID of `table`, which is the lower word of its session ID.
+/// The binding does not provide it.
+pub(super) fn find_session_number(directory: &Path, table: &LiveFile) -> Option<u64> {
+    let records = concatenate_payloads(&read_current_manifest(directory).ok()?.1);
+    let number: u64 = Path::new(&table.name).file_stem()?.to_str()?.parse().ok()?;
+    // RocksDB encodes integers and byte strings as postcard does.
+    let prefix = postcard::to_stdvec(&(number, table.size)).ok()?;
+    let mut candidates =
+        (0..records.len()).filter_map(|offset| records[offset..].strip_prefix(&prefix[..]));
+    candidates.find_map(|bytes| {
+        // The first and last key, each with a trailer of 8 bytes, and two sequence numbers.
+        let ((first_key, ..), mut fields) =
+            postcard::take_from_bytes::<(&[u8], &[u8], u64, u64)>(bytes).ok()?;
+        if first_key.split_last_chunk::<8>()?.0 != table.start_key.as_ref()? {
+            return None;
+        }
+        loop {
+            match postcard::take_from_bytes::<(u32, &[u8])>(fields).ok()? {
+                ((END_TAG, _), _) => return None,
+                ((UNIQUE_ID_TAG, id), _) => return Some(u64::from_le_bytes(*id.first_chunk()?)),
+                (_, next_fields) => fields = next_fields,
+            }
+        }
+    })
+}
+
+/// Returns the records of `manifest` without the headers of their fragments.
+fn concatenate_payloads(manifest: &[u8]) -> Vec<u8> {
+    let mut records = Vec::new();
+    for mut block in manifest.chunks(BLOCK_BYTES) {
+        while let Some((&[.., low, high, _], bytes)) = block.split_first_chunk::<HEADER_BYTES>()
+            && let Some((payload, fragments)) =
+                bytes.split_at_checked(u16::from_le_bytes([low, high]).into())
+        {
+            records.extend(payload);
+            block = fragments;
+        }
+    }
+    records
+}
+
+/// Returns its file name and contents.
+fn read_current_manifest(directory: &Path) -> anyhow::Result<(String, Vec<u8>)> {
     let name = read_file(&directory.join("CURRENT"))?;
     let name = String::from_utf8_lossy(&name);
     let name = name.trim_end();
     if name.strip_prefix("MANIFEST-").is_none_or(|number| number.parse::<u64>().is_err()) {
         return Err(DamagedManifest("CURRENT names no manifest".into()).into());
     }
-    match find_hole(&read_file(&directory.join(name))?) {
-        Some(offset) => Err(DamagedManifest(format!("{name} has zeros at offset {offset}")).into()),
-        None => Ok(()),
-    }
+    Ok((name.into(), read_file(&directory.join(name))?))
 }
 
 fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {

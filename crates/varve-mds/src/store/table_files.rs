@@ -11,6 +11,7 @@ use varve_log::server_directory::sync_directory;
 use varve_namespace::StoreKey;
 
 use super::database::RocksDb;
+use super::manifest::find_session_number;
 use super::{Store, convert_error};
 
 /// The properties are within this many bytes of a table's end.
@@ -19,6 +20,8 @@ const TAIL_BYTES: u64 = 4096;
 /// follows, and is unique to the `SstFileWriter`. The binding cannot read a table's properties.
 const SESSION_PROPERTY_SUFFIX: &[u8] = b"session.identity";
 const SESSION_ID_BYTES: usize = 20;
+/// A file ID is the end of the session ID: the lowest 62 bits of its lower word, in base 36.
+const FILE_ID_BYTES: usize = 12;
 /// The database ID in a table of an `SstFileWriter`. The outputs of compactions share a session ID.
 const WRITER_NAME: &[u8] = b"SST Writer";
 /// Holds the temporary database of [`Store::is_table_intact`].
@@ -26,7 +29,15 @@ const SCRATCH_DIRECTORY_NAME: &str = "table-check";
 
 fn find_file_id(contents: &[u8]) -> Option<Bytes> {
     let mut windows = contents.windows(SESSION_PROPERTY_SUFFIX.len() + SESSION_ID_BYTES).rev();
-    windows.find_map(|it| it.strip_prefix(SESSION_PROPERTY_SUFFIX)).map(Bytes::copy_from_slice)
+    let session_id = windows.find_map(|it| it.strip_prefix(SESSION_PROPERTY_SUFFIX))?;
+    Some(Bytes::copy_from_slice(&session_id[SESSION_ID_BYTES - FILE_ID_BYTES..]))
+}
+
+fn encode_file_id(session_number: u64) -> Bytes {
+    const DIGITS: &[u8; 36] = b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ";
+    let number = session_number & (u64::MAX >> 2);
+    let encode_digit = |index| DIGITS[(number / 36u64.pow(index) % 36) as usize];
+    (0..FILE_ID_BYTES as u32).rev().map(encode_digit).collect()
 }
 
 /// Returns up to `max_bytes` from `offset` on, and whether they are the file's last.
@@ -41,17 +52,8 @@ fn read_chunk(path: &Path, offset: u64, max_bytes: u64) -> io::Result<(Bytes, bo
 /// A table that a checkpoint may have written.
 struct CheckpointTable {
     path: PathBuf,
-    byte_count: usize,
-    /// `None` if the file is missing, or its end is unreadable.
-    file_id: Option<Bytes>,
-    /// Stands for an unreadable `file_id`. It is from the manifest, and is not unique.
-    description: Bytes,
-}
-
-impl CheckpointTable {
-    fn get_id(&self) -> &Bytes {
-        self.file_id.as_ref().unwrap_or(&self.description)
-    }
+    /// From the manifest if the file is missing, or its end is unreadable.
+    file_id: Bytes,
 }
 
 impl Store {
@@ -66,22 +68,17 @@ impl Store {
             let path = self.database.rocksdb.path().join(table.name.trim_start_matches('/'));
             let offset = (table.size as u64).saturating_sub(TAIL_BYTES);
             let (tail, _) = read_chunk(&path, offset, TAIL_BYTES).unwrap_or_default();
-            let file_id = find_file_id(&tail);
             let is_ingested = tail.windows(WRITER_NAME.len()).any(|window| window == WRITER_NAME);
-            let description = [&table.size.to_be_bytes()[..], &table.start_key?].concat().into();
-            (is_ingested || file_id.is_none()).then_some(CheckpointTable {
-                path,
-                byte_count: table.size,
-                file_id,
-                description,
-            })
+            let file_id = match find_file_id(&tail) {
+                Some(file_id) => is_ingested.then_some(file_id)?,
+                None => encode_file_id(find_session_number(self.database.rocksdb.path(), &table)?),
+            };
+            Some(CheckpointTable { path, file_id })
         })
     }
 
-    /// `id` is a file ID, or the description of a table that has one.
-    fn find_table_path(&self, id: &Bytes) -> Option<PathBuf> {
-        let mut tables = self.iterate_checkpoint_tables().filter(|it| it.file_id.is_some());
-        tables.find(|it| it.get_id() == id || it.description == id).map(|table| table.path)
+    fn find_table_path(&self, file_id: &Bytes) -> Option<PathBuf> {
+        self.iterate_checkpoint_tables().find(|it| it.file_id == file_id).map(|table| table.path)
     }
 
     /// Reads `contents` through a temporary database, because the binding cannot verify one file.
@@ -114,7 +111,7 @@ impl Store {
             let mut file_ids = Vec::new();
             for table in self.iterate_checkpoint_tables() {
                 if !fs::read(&table.path).map_or(Ok(false), |it| self.is_table_intact(&it))? {
-                    file_ids.push(table.get_id().clone());
+                    file_ids.push(table.file_id);
                 }
             }
             Ok(file_ids)
@@ -135,14 +132,8 @@ impl Store {
     /// returns its path.
     pub(super) fn restore_table(&self, contents: &[u8]) -> io::Result<Option<PathBuf>> {
         let Some(file_id) = find_file_id(contents) else { return Ok(None) };
-        // RocksDB refuses a file whose unique ID is not the manifest's, so a wrong guess is harmless.
-        let guess_path = || {
-            let mut tables = self.iterate_checkpoint_tables();
-            let table = tables.find(|it| it.file_id.is_none() && it.byte_count == contents.len());
-            table.map(|table| table.path)
-        };
         self.database.run_without_deletions(|| {
-            match self.find_table_path(&file_id).or_else(guess_path) {
+            match self.find_table_path(&file_id) {
                 Some(path) if self.is_table_intact(contents)? => {
                     // In place, because RocksDB keeps the file open. Only damaged bytes change, so
                     // neither a concurrent read nor a crash sees further damage.
@@ -225,6 +216,29 @@ mod tests {
             assert_eq!(store.restore_table(&contents).unwrap(), Some(path));
             assert_eq!(store.get_value(&0u32.to_be_bytes()).unwrap(), Some(vec![1]));
         }
+    }
+
+    #[test]
+    fn truncated_tables_of_equal_size_get_their_own_contents() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [source, store] = directories.each_ref().map(|it| create_store(it.path()));
+        let tables = [0, 100, 101, 102].map(|version| write_checkpoint(&source, version));
+        assert!(tables[1..].iter().all(|table| table.len() == tables[1].len()));
+        for table in &tables[..3] {
+            store.stage_table(table).and_then(|()| store.ingest_staged_writes()).unwrap();
+        }
+        let paths =
+            [1, 2].map(|it| store.find_table_path(&find_file_id(&tables[it]).unwrap()).unwrap());
+        drop(store);
+        paths.iter().for_each(|path| fs::write(path, b"").unwrap());
+        let store = open_store(directories[1].path(), 1 << 20).unwrap();
+        assert_eq!(store.restore_table(&tables[3]).unwrap(), None);
+        for id in store.find_damaged_tables().unwrap().iter().rev() {
+            let (contents, _) = source.read_table_chunk(id, 0, usize::MAX).unwrap();
+            store.restore_table(&contents).unwrap();
+        }
+        assert!(paths.map(|path| fs::read(path).unwrap()) == tables[1..3]);
+        assert_eq!(store.get_value(&0u32.to_be_bytes()).unwrap(), Some(vec![101]));
     }
 
     #[test]
