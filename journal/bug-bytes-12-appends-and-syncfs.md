@@ -18,9 +18,20 @@ lease, and a later one used the offset from an earlier size.
 A tester then deadlocked two nodes that appended from mappings of each other's file. An append that sends no request for 4 s now loses a recalled lease, and
 returns a short count.
 
-**Still open.** The flags of `io_uring` are not in `/proc`. Slower writes make that race more frequent: before the mount read the flags of
-`io_submit`, a tester lost 492 of 1,000 such records, against 67 before [subscriptions](subscriptions.md). Before FUSE 7.47, `fuse_sync_fs` returns without a request, so a
-history with `syncfs` equals one without. Only a sync in every `write` would cover it.
+**Third fix.** Unless the kernel offers `FUSE_HAS_SYNCFS`, a WRITE is answered only once it is durable. `--buffer-writes` restores the buffering, and the
+mount's fault tests use it, so that they keep their workloads. These alternatives were rejected from the kernel's source and mailing list, without a trial:
 
-**Tests.** `direct_io::appends_after_f_setfl_and_unaligned_overwrites_are_atomic_between_mounts`, and `appends`. Expected to fail:
-`fuse_limits::syncfs_makes_writes_durable`.
+| Alternative | Why not |
+|---|---|
+| A dirty page or inode, whose write-back the mount delays | Linux 6.12 ends a page's write-back once it has copied the page. Recent kernels mark FUSE with `SB_I_NO_DATA_INTEGRITY`, so a sync waits for none |
+| A `fuseblk` mount, to which recent kernels send SYNCFS | Linux 6.12 sets `fc->sync_fs` only for virtiofs. It also needs root and a block device, and changes the mount's type and source |
+| A write-back error that fails `syncfs` | Each descriptor reports it once, and `sync` has no result |
+
+**Still open.** Stores to a mapping are in the kernel alone, and `fuse_sync_fs` returns 0 without a request, so the mount can neither delay nor fail that call.
+
+The flags of `io_uring` are not in `/proc`, and `fuse_write_flags` adds only `O_DSYNC` and `O_SYNC` to those of the descriptor. So the WRITE of an `RWF_APPEND` equals
+that of a `pwrite` at the kernel's size. Refusing both while other nodes extend the file would fail parallel writers of one file. Before the mount read the
+flags of `io_submit`, a tester lost 492 of 1,000 such records.
+
+**Tests.** `direct_io::appends_after_f_setfl_and_unaligned_overwrites_are_atomic_between_mounts`, `appends` and `durable_writes`. Expected to fail, in `fuse_limits`:
+`syncfs_makes_stores_to_a_mapping_durable`, `io_uring_appends_keep_another_mounts_appends`.

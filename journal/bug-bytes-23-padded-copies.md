@@ -10,4 +10,4 @@
 
 **Still open.** A mount that cannot reach itself has no way to lower the kernel's size. There, a second tester found zeros in 37 of 1,314 copies.
 
-**Test.** `mappings::copies_of_a_file_that_another_mount_rewrites_have_no_zeros`.
+**Test.** `mappings::copies_of_a_file_that_another_mount_rewrites_have_no_zeros`. Expected to fail: `fuse_limits::copies_on_a_detached_mount_have_no_zeros`.

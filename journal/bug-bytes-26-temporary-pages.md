@@ -12,6 +12,10 @@ arrive after its lease has ended, and then fails.
 in 12 minutes on Linux 6.12. With that code forced on Linux 7.3, four tests hung with those reads blocked in `fuse_direct_io`, presumably on the file's lock, which the
 waiting write holds. It was reverted.
 
-**Still open.** Not tried: keeping the lease until a request that the mount has queued after the invalidation has arrived.
+Keeping the lease until a later request of the mount's own has arrived was rejected from the source of Linux 6.12. `fuse_writepage_add` chains a second write-back
+of a page behind the first, and a sync or truncation holds others back, so they can follow any such request.
 
-**Test.** `leased_pages::appends_to_a_mapped_last_page_keep_their_bytes`, with `scripts/run-on-kernel`. It passes on Linux 7.3, so CI has no expected failure.
+**Fix.** Before FUSE 7.44, which came with Linux 6.16, the mount does not request `FUSE_DIRECT_IO_ALLOW_MMAP`, so `MAP_SHARED` gives `ENODEV`. `fuse_file_mmap` has
+one flag for both, so that includes read-only shared mappings. SQLite's WAL mode is unavailable there.
+
+**Test.** `unprivileged_mounts::shared_mappings_need_linux_6_16_and_the_right_to_trace`, with `scripts/run-on-kernel`.

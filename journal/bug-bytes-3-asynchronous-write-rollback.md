@@ -16,5 +16,9 @@ a size that the kernel may have had since, the mount does not apply it. It succe
 The mount now reads the caller's system call, or for `io_uring` looks for `fuse_direct_IO` in its kernel stack. The first fix remains for a mount that
 can read neither.
 
-**Tests.** In `direct_io`: `failed_asynchronous_write_keeps_another_mounts_bytes`, `asynchronous_write_from_a_bad_address_keeps_another_mounts_bytes`,
+**Third fix.** Such a mount still applied the rollback after `EFAULT`. It now refuses a truncation to any other size that its kernel may have had since the previous
+write or truncation, unless `/proc` shows that the caller has no AIO context and no `io_uring`. The first version forgot the earlier sizes even while it did not
+know the kernel's current one, and lost 36 of 100 appends.
+
+**Tests.** `unprivileged_mounts::failed_asynchronous_write_of_an_untraceable_caller_keeps_concurrent_appends`. In `direct_io`: `failed_asynchronous_write_keeps_another_mounts_bytes`, `asynchronous_write_from_a_bad_address_keeps_another_mounts_bytes`,
 `asynchronous_writes_from_a_bad_address_keep_concurrent_appends`. `FailedWrite` in `byte_model`.

@@ -20,8 +20,13 @@ this mount, it stores the bytes there with `process_vm_writev`, and verifies the
 A tester's reads into a mapping without `PROT_READ` gave `EIO` while the mount verified them with `process_vm_readv`.
 Delaying a recall during READs was not built: the pin precedes the request, and `mmap` drops pages by itself.
 
-**Still open.** The buffers of `io_uring` are not in `/proc`. A direct read from another file system (a tester used `O_DIRECT` on a local disk) sends this
-mount nothing: it sees a page fault and a write-back, exactly as for a store. Only never dropping a page would cover it, and then no other node could use the file.
+**Third fix.** The mount went ahead whenever it could not locate the buffer: for `io_uring`, an untraceable caller, or ambiguous reads of one `io_submit`. Such a read
+now gives `EOPNOTSUPP`, unless `/proc/TID/maps` shows that no writable shared mapping of this mount can contain the buffer. A mount that could trace few of its
+callers permits no shared mapping, and so refuses no read.
+
+**Still open.** A direct read from another file system (a tester used `O_DIRECT` on a local disk) sends this mount nothing: it sees a page fault and a write-back,
+exactly as for a store. `fuse_file_mmap` then calls `invalidate_inode_pages2` without a request, so there is no call to refuse.
 
 **Tests.** `leased_pages::appends_to_a_mapped_last_page_keep_their_bytes`, `leased_pages::read_into_a_mapping_survives_stat_unlock_chmod_and_utime`,
-and `mapped_buffers`. Expected to fail: `fuse_limits::io_uring_read_into_a_mapping_survives_another_mapping_of_that_file`.
+`mapped_buffers`, and `unprivileged_mounts::read_into_a_mapping_is_refused_for_an_untraceable_caller`. Expected to fail:
+`fuse_limits::read_from_another_file_system_into_a_mapping_survives_another_mapping`.

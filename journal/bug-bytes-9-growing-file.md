@@ -20,4 +20,5 @@ descriptor. A size that is too large would be no cure, because appends and `lsee
 **Tests.** `direct_io::readers_of_a_growing_log_get_no_zeros_beside_chmod`,
 `kernel_size::mapping_reaches_the_size_that_stat_gave_for_a_growing_file`,
 `kernel_size::asynchronous_reads_and_locks_from_the_end_follow_another_mount`. `kernel_size::asynchronous_read_follows_another_mounts_write_at_once`.
-Expected to fail: `fuse_limits::asynchronous_read_on_a_silent_mount_follows_another_mounts_write`.
+Expected to fail: `fuse_limits::asynchronous_read_on_a_silent_mount_follows_another_mounts_write`, and
+`byte_model::tail_reads_follow_truncations_of_a_mapped_file_without_a_stat`.

@@ -47,18 +47,23 @@ const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_HAS_SYNCFS
-    // Without it, which is before Linux 6.6, `MAP_SHARED` gives `ENODEV`.
+    // Without it, `MAP_SHARED` gives `ENODEV`.
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     // Without it, `name_to_handle_at` returns handles that resolve only while the inode is cached.
     .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 /// The lowest protocol version that is known to keep a dentry after any failed revalidation.
 const FIRST_ABI_THAT_KEEPS_DENTRIES: fuser::Version = fuser::Version(7, 46);
+/// That of Linux 6.16. Earlier kernels write back from temporary copies of the pages, which an
+/// invalidation does not wait for, so their write-back can arrive after the end of its lease.
+const FIRST_ABI_FOR_SHARED_MAPPINGS: fuser::Version = fuser::Version(7, 44);
 /// High enough that read-ahead for a dead server does not queue other files' requests behind it.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
 
 pub(crate) struct Adapter {
     pub(crate) file_system: &'static FileSystem,
     pub(crate) dispatcher: Dispatcher,
+    /// A read into a shared mapping needs that.
+    pub(crate) can_trace_callers: bool,
 }
 
 fn create_key(parent: INodeNo, name: &OsStr) -> Result<DentryKey, Errno> {
@@ -161,7 +166,10 @@ impl Adapter {
 #[rustfmt::skip]
 impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let capabilities = REQUIRED_CAPABILITIES | OPTIONAL_CAPABILITIES & config.capabilities();
+        let mut capabilities = REQUIRED_CAPABILITIES | OPTIONAL_CAPABILITIES & config.capabilities();
+        if config.kernel_abi() < FIRST_ABI_FOR_SHARED_MAPPINGS || !self.can_trace_callers {
+            capabilities.remove(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        }
         config.add_capabilities(capabilities).map_err(|missing| {
             io::Error::other(format!("the kernel lacks {missing:?}; Linux 5.11 or later is needed"))
         })?;
@@ -169,6 +177,9 @@ impl Filesystem for Adapter {
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         if capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
             self.file_system.files.page_cache.allow_shared_mappings();
+        }
+        if capabilities.contains(InitFlags::FUSE_HAS_SYNCFS) {
+            self.file_system.files.enable_write_buffering();
         }
         if config.kernel_abi() < FIRST_ABI_THAT_KEEPS_DENTRIES {
             self.file_system.namespace.protect_dentries();

@@ -12,6 +12,19 @@ use libc::iovec;
 const PAGE_PRESENT: u64 = 1 << 63;
 const PAGE_OF_FILE: u64 = 1 << 61;
 
+/// Returns whether this process may access the memory of its dumpable callers. With `is_shared`, they
+/// belong to any user.
+pub(crate) fn can_trace_callers(is_shared: bool) -> bool {
+    let has_capability = rustix::thread::capabilities(None)
+        .is_ok_and(|sets| sets.effective.contains(rustix::thread::CapabilitySet::SYS_PTRACE));
+    let scope = std::fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope");
+    match scope.as_deref().map_or("0", str::trim) {
+        "0" => has_capability || !is_shared,
+        "1" | "2" => has_capability,
+        _ => false,
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct CallerMemory {
     pub(crate) thread_id: u32,
@@ -50,7 +63,22 @@ impl CallerMemory {
         result.is_ok() && entries.into_iter().all(is_anonymous)
     }
 
-    /// Returns the addresses of the shared mappings of files on the device `major:minor`.
+    /// Returns false if the process has no context of Linux AIO and no mapped or open `io_uring`.
+    pub(crate) fn may_use_asynchronous_io(self) -> bool {
+        let has_context = |text: &str| text.contains("/[aio]") || text.contains(":[io_uring]");
+        let search_process = || {
+            let maps = std::fs::read(format!("/proc/{}/maps", self.thread_id))?;
+            let descriptors = std::fs::read_dir(format!("/proc/{}/fd", self.thread_id))?;
+            let mut paths = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok());
+            io::Result::Ok(
+                has_context(&String::from_utf8_lossy(&maps))
+                    || paths.any(|path| has_context(&path.to_string_lossy())),
+            )
+        };
+        search_process().unwrap_or(true)
+    }
+
+    /// Returns the addresses of the writable shared mappings of files on the device `major:minor`.
     pub(crate) fn list_shared_mappings(
         self,
         (major, minor): (u32, u32),
@@ -61,7 +89,8 @@ impl CallerMemory {
             let (start, end) = fields.next()?.split_once('-')?;
             let addresses =
                 u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?;
-            (fields.next()?.ends_with('s') && fields.nth(1)? == device).then_some(addresses)
+            let is_writable = matches!(fields.next()?.as_bytes(), [_, b'w', _, b's']);
+            (is_writable && fields.nth(1)? == device).then_some(addresses)
         };
         let text = std::fs::read(format!("/proc/{}/maps", self.thread_id))?;
         Ok(String::from_utf8_lossy(&text).lines().filter_map(parse_line).collect())

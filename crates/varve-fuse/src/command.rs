@@ -40,6 +40,10 @@ pub struct MountArgs {
     /// except in calls that would block the use of other servers]
     #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
     timeout: Option<Timeout>,
+    /// Return from writes before they are durable, even if the kernel does not forward `sync` and
+    /// `syncfs`. Only `fsync` and `close` then confirm a write
+    #[arg(long)]
+    buffer_writes: bool,
     /// Stay in the foreground until the file system is unmounted
     #[arg(long)]
     foreground: bool,
@@ -128,6 +132,7 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         SessionOptions {
             is_shared,
             has_explicit_timeout: args.timeout.is_some(),
+            buffers_writes: args.buffer_writes,
             flags: flags.into_iter().flatten().collect(),
         },
     )?;

@@ -1,7 +1,7 @@
 //! Open files and their data.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -110,16 +110,23 @@ pub(crate) struct OpenFiles {
     pub(crate) page_cache: Arc<PageCache>,
     /// Each release holds this shared, so that the end of the mount can wait for all.
     running_releases: tokio::sync::RwLock<()>,
+    /// If false, each write is durable before its reply, because `syncfs` may send no request.
+    buffers_writes: AtomicBool,
 }
 
 impl OpenFiles {
-    pub(crate) fn new(client: Client) -> Self {
+    pub(crate) fn new(client: Client, buffers_writes: bool) -> Self {
         Self {
             handles: HandleTable::new(),
             page_cache: Arc::new(PageCache::new(client.clone())),
             client,
             running_releases: Default::default(),
+            buffers_writes: buffers_writes.into(),
         }
+    }
+
+    pub(crate) fn enable_write_buffering(&self) {
+        self.buffers_writes.store(true, Relaxed);
     }
 
     async fn register_file(
@@ -294,6 +301,9 @@ impl OpenFiles {
         data: &[u8],
         mode: WriteMode,
     ) -> Result<bool, Error> {
+        if !self.buffers_writes.load(Relaxed) {
+            return Ok(false);
+        }
         let open_file = self.handles.get_handle(handle)?;
         // The kernel sends an append with its size. If that is right and no request follows, the call's
         // own flags do not matter.
@@ -366,6 +376,9 @@ impl OpenFiles {
             cached_file.record_written_contents(file, is_last_request || !mode.is_append);
             if is_last_request {
                 cached_file.release_append_lease();
+            }
+            if !self.buffers_writes.load(Relaxed) {
+                Box::pin(cached_file.flush_write(file, mode.thread_id)).await?;
             }
             if mode.is_append {
                 cached_file.correct_size_after_append(file).await;

@@ -15,6 +15,7 @@ use varve_proxy::{ProxyServer, WriteListener};
 use crate::adapter::Adapter;
 use crate::call_stack::StackClassifier;
 use crate::caller::verify_procfs;
+use crate::caller_memory::can_trace_callers;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
@@ -30,6 +31,7 @@ pub(crate) struct SessionOptions {
     /// The mount serves all users.
     pub(crate) is_shared: bool,
     pub(crate) has_explicit_timeout: bool,
+    pub(crate) buffers_writes: bool,
     pub(crate) flags: Vec<MountOption>,
 }
 
@@ -50,10 +52,10 @@ impl Session {
         mount_point: &Path,
         options: SessionOptions,
     ) -> anyhow::Result<Self> {
-        let SessionOptions { is_shared, has_explicit_timeout, flags } = options;
+        let SessionOptions { is_shared, has_explicit_timeout, buffers_writes, flags } = options;
         verify_procfs()?;
         let classifier = Arc::new(StackClassifier::default());
-        let files = OpenFiles::new(client.clone());
+        let files = OpenFiles::new(client.clone(), buffers_writes);
         let page_cache = files.page_cache.clone();
         let write_listener: WriteListener = Box::new(move |inode, action| {
             Box::pin(page_cache.clone().begin_socket_call(convert_inode(inode), action))
@@ -77,7 +79,8 @@ impl Session {
         }));
         let readers = Arc::new(ReaderPool::default());
         let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);
-        let adapter = Adapter { file_system, dispatcher };
+        let adapter =
+            Adapter { file_system, dispatcher, can_trace_callers: can_trace_callers(is_shared) };
         let mut config = create_config(config_path, is_shared)?;
         config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use varve_check::coherence::{FileCall, FileOperation, check_file_history};
+use varve_cluster::testing::expect_intermittent_failure;
 use varve_proto::{LockClass, LockMode, LockRequest, MAX_FILE_BYTES, STRIPE_UNIT_BYTES};
 
 use self::CallKind::*;
@@ -294,7 +295,13 @@ fn describe_call(call: &FileCall) -> String {
     format!("{}..{} node {}: {operation}", call.start_time, call.end_time, call.node)
 }
 
-fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileCall> {
+/// With `refreshes_sizes`, each caller makes a `stat` before the reads that end a round.
+fn record_history(
+    paths: &[PathBuf],
+    seed: u64,
+    kinds: &[CallKind],
+    refreshes_sizes: bool,
+) -> Vec<FileCall> {
     let clock = &AtomicU64::new(2);
     let mut random = fastrand::Rng::with_seed(seed);
     let window_start = [0, STRIPE_UNIT_BYTES - WINDOW_BYTES / 2][seed as usize % 2];
@@ -323,10 +330,7 @@ fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileC
     };
     for _ in 0..CALLS_PER_THREAD / CALLS_PER_ROUND {
         run_calls(kinds, CALLS_PER_ROUND);
-        // A truncation beside dirty pages may return before other kernels have its size (bytes-9).
-        if kinds.iter().any(|kind| matches!(kind, Store))
-            && kinds.iter().any(|kind| matches!(kind, Truncate))
-        {
+        if refreshes_sizes {
             run_calls(&[Stat], 1);
         }
         run_calls(&[Read, Stat, AsynchronousTailRead, TailSendfile], QUIET_CALL_COUNT);
@@ -355,27 +359,33 @@ fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileC
 }
 
 fn check_random_calls(kinds: &[CallKind]) {
+    check_histories(kinds, false).unwrap();
+}
+
+/// Returns the first violation of the model. Any other failure panics.
+fn check_histories(kinds: &[CallKind], refreshes_sizes: bool) -> anyhow::Result<()> {
     if kinds.contains(&Store) && !require_shared_mappings() {
-        return;
+        return Ok(());
     }
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start() else { return Ok(()) };
     let third = mounts.cluster.get_scratch_path("third");
     std::fs::create_dir(&third).unwrap();
-    mounts.cluster.run_successfully(["mount", third.to_str().unwrap()]);
+    mounts.cluster.run_successfully(["mount", "--buffer-writes", third.to_str().unwrap()]);
     let file_count = if kinds.contains(&Store) { MAPPED_FILE_COUNT } else { FILE_COUNT };
     for seed in 0..file_count {
         let paths = [&mounts.first, &mounts.second, &third].map(|root| root.join(seed.to_string()));
-        let calls = record_history(&paths, seed, kinds);
-        let report = check_file_history(&calls).unwrap_or_else(|violation| {
+        let calls = record_history(&paths, seed, kinds, refreshes_sizes);
+        let report = check_file_history(&calls).map_err(|violation| {
             let context = calls.iter().enumerate().skip(violation.call_index.saturating_sub(30));
             for (index, call) in context.take(40) {
                 eprintln!("call {index}: {}", describe_call(call));
             }
-            panic!("seed {seed}: {violation}")
-        });
+            anyhow::anyhow!("seed {seed}: {violation}")
+        })?;
         assert!(report.exact_observation_count > report.observation_count / 10, "{report:?}");
     }
     mounts.check_consistency();
+    Ok(())
 }
 
 #[test]
@@ -403,24 +413,32 @@ fn mappings_and_appends_match_the_model() {
     ]);
 }
 
+const MAPPED_TRUNCATION_KINDS: &[CallKind] = &[
+    Store,
+    Store,
+    Load,
+    Load,
+    Sendfile,
+    AsynchronousRead,
+    AsynchronousWrite,
+    FailedWrite,
+    Truncate,
+    Stat,
+    SeekEnd,
+    Chmod,
+    Reopen,
+    Sleep,
+];
+
 #[test]
 fn mappings_truncations_and_asynchronous_calls_match_the_model() {
-    check_random_calls(&[
-        Store,
-        Store,
-        Load,
-        Load,
-        Sendfile,
-        AsynchronousRead,
-        AsynchronousWrite,
-        FailedWrite,
-        Truncate,
-        Stat,
-        SeekEnd,
-        Chmod,
-        Reopen,
-        Sleep,
-    ]);
+    check_histories(MAPPED_TRUNCATION_KINDS, true).unwrap();
+}
+
+/// A truncation beside dirty pages may return before other kernels have its size.
+#[test]
+fn tail_reads_follow_truncations_of_a_mapped_file_without_a_stat() {
+    expect_intermittent_failure("bytes-9", || check_histories(MAPPED_TRUNCATION_KINDS, false));
 }
 
 /// Random reads seldom meet the end of the file while another call raises the kernel's size.

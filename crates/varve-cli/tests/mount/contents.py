@@ -93,14 +93,14 @@ def submit_io(is_write, descriptor, address, length, offset, flags=0):
     return struct.unpack("QQqq", event.raw)[2]
 
 
-def submit_ring_io(is_write, descriptor, address, length, offset):
+def submit_ring_io(is_write, descriptor, address, length, offset, flags=0):
     """Like `submit_io`, with `io_uring`."""
     setup, enter, entries_offset, parameters = 425, 426, 0x10000000, (ctypes.c_uint32 * 30)()
     ring = LIBC.syscall(setup, 1, parameters)
     assert ring >= 0, f"io_uring_setup: {os.strerror(ctypes.get_errno())}"
     submission_tail_offset, completions_offset = parameters[11], parameters[25]
     with mmap.mmap(ring, PAGE_BYTES) as queues, mmap.mmap(ring, 64, offset=entries_offset) as entries:
-        struct.pack_into("BBHiQQI", entries, 0, 22 + is_write, 0, 0, descriptor, offset, address, length)
+        struct.pack_into("BBHiQQII", entries, 0, 22 + is_write, 0, 0, descriptor, offset, address, length, flags)
         struct.pack_into("I", queues, submission_tail_offset, 1)
         assert LIBC.syscall(enter, ring, 1, 1, 1, None, ctypes.c_long(0)) == 1
         result = struct.unpack_from("Qi", queues, completions_offset)[1]

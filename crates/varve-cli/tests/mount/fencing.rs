@@ -62,7 +62,7 @@ fn start_mounts() -> (TestCluster, MountProcess, [PathBuf; 2]) {
     for root in [&paused_root, &running_root] {
         fs::create_dir(root).unwrap();
     }
-    let arguments = ["mount", "--timeout", "120"];
+    let arguments = ["mount", "--buffer-writes", "--timeout", "120"];
     cluster.run_successfully(arguments.into_iter().chain(running_root.to_str()));
     let paused_mount = MountProcess::start(
         cluster.create_command().args(arguments).arg("--foreground").arg(&paused_root),

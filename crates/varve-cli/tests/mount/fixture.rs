@@ -15,6 +15,10 @@ pub(crate) struct MountedCluster {
     pub(crate) second: PathBuf,
 }
 
+fn start_cluster() -> TestCluster {
+    TestCluster::start(env!("CARGO_BIN_EXE_varve"), METADATA_SERVER_COUNT, DATA_SERVER_COUNT)
+}
+
 impl MountedCluster {
     /// Returns `None` where FUSE is unavailable.
     pub(crate) fn start() -> Option<Self> {
@@ -31,23 +35,29 @@ impl MountedCluster {
     }
 
     pub(crate) fn start_with_options(options: &[&str]) -> Option<Self> {
-        let program = env!("CARGO_BIN_EXE_varve");
-        let start_cluster =
-            || TestCluster::start(program, METADATA_SERVER_COUNT, DATA_SERVER_COUNT);
         require_fuse().then(|| Self::mount_cluster(start_cluster(), options))
     }
 
     /// Files of all sizes use the data servers.
     pub(crate) fn start_without_inline_files(options: &[&str]) -> Option<Self> {
         require_fuse().then(|| {
-            let program = env!("CARGO_BIN_EXE_varve");
-            let cluster = TestCluster::start(program, METADATA_SERVER_COUNT, DATA_SERVER_COUNT);
+            let cluster = start_cluster();
             cluster.disable_inline_files();
             Self::mount_cluster(cluster, options)
         })
     }
 
+    /// Unlike the other constructors, this does not add `--buffer-writes`.
+    pub(crate) fn start_with_defaults() -> Option<Self> {
+        require_fuse().then(|| Self::mount_with_exact_options(start_cluster(), &[]))
+    }
+
+    /// The mounts buffer writes on any kernel, as they do by default from FUSE 7.47.
     pub(crate) fn mount_cluster(cluster: TestCluster, options: &[&str]) -> Self {
+        Self::mount_with_exact_options(cluster, &[options, &["--buffer-writes"]].concat())
+    }
+
+    fn mount_with_exact_options(cluster: TestCluster, options: &[&str]) -> Self {
         let [first, second] = ["first", "second"].map(|name| {
             let path = cluster.get_scratch_path(name);
             std::fs::create_dir(&path).unwrap();
@@ -122,9 +132,9 @@ pub(crate) fn get_kernel_version() -> [u32; 2] {
 
 /// Returns whether a mount permits shared mappings, and reports a skip otherwise.
 pub(crate) fn require_shared_mappings() -> bool {
-    let is_supported = get_kernel_version() >= [6, 6];
+    let is_supported = get_kernel_version() >= [6, 16];
     if !is_supported {
-        report_skip("shared mappings need Linux 6.6");
+        report_skip("shared mappings need Linux 6.16");
     }
     is_supported
 }

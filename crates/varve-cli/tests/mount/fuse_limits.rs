@@ -7,7 +7,7 @@ use varve_cluster::testing::expect_intermittent_failure;
 use crate::fixture::MountedCluster;
 
 fn check_open_bug(bug_id: &str, script: &str, expected_output: &str) {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_with_defaults() else { return };
     let output = mounts.run_contents_script(script);
     expect_intermittent_failure(bug_id, || {
         ensure!(output.trim() == expected_output, "expected {expected_output}, got {output}");
@@ -16,12 +16,12 @@ fn check_open_bug(bug_id: &str, script: &str, expected_output: &str) {
 }
 
 #[test]
-fn io_uring_read_into_a_mapping_survives_another_mapping_of_that_file() {
+fn read_from_another_file_system_into_a_mapping_survives_another_mapping() {
     if !crate::fixture::require_shared_mappings() {
         return;
     }
-    let read = "lambda: submit_ring_io(False, source, get_address(mapping), PAGE_BYTES, 0)";
-    check_open_bug("bytes-6", &crate::mapped_buffers::create_remapping_script(read), "True");
+    let script = crate::mapped_buffers::create_remapping_script("SECOND");
+    check_open_bug("bytes-6", &script, "True");
 }
 
 #[test]
@@ -50,13 +50,51 @@ print(len(set().union(*ThreadPoolExecutor().map(append_records, (FIRST, SECOND))
 }
 
 #[test]
-fn syncfs_makes_writes_durable() {
+fn io_uring_appends_keep_another_mounts_appends() {
     let script = r#"
-descriptor, process_id = os.open("file", os.O_WRONLY | os.O_CREAT), find_mount_process(FIRST)
-os.write(descriptor, b"results")
+from concurrent.futures import ThreadPoolExecutor
+def append_records(root):
+    descriptor, record = os.open(f"{root}/log", os.O_WRONLY), ctypes.create_string_buffer(b"x")
+    for _ in range(50):
+        assert submit_ring_io(True, descriptor, ctypes.addressof(record), 1, 0, os.RWF_APPEND) == 1
+write_file("log", b"")
+list(ThreadPoolExecutor().map(append_records, (FIRST, SECOND)))
+print(len(read_file("log")))
+"#;
+    check_open_bug("bytes-12", script, "100");
+}
+
+#[test]
+fn syncfs_makes_stores_to_a_mapping_durable() {
+    if !crate::fixture::require_shared_mappings() {
+        return;
+    }
+    let script = r#"
+write_file("file", b"initial")
+descriptor, process_id = os.open("file", os.O_RDWR), find_mount_process(FIRST)
+mapping = mmap.mmap(descriptor, 0)
+mapping[:] = b"results"
 assert LIBC.syncfs(descriptor) == 0
 os.kill(process_id, signal.SIGKILL)
 print(read_file(f"{SECOND}/file"))
 "#;
     check_open_bug("bytes-12", script, "b'results'");
+}
+
+#[test]
+fn copies_on_a_detached_mount_have_no_zeros() {
+    let script = r#"
+MNT_DETACH, has_zeros = 2, mmap.mmap(-1, 1)
+assert LIBC.umount2(FIRST.encode(), MNT_DETACH) == 0
+def copy_file():
+    with open("file", "rb") as source, open(os.memfd_create("copy"), "rb") as copy:
+        os.sendfile(copy.fileno(), source.fileno(), 0, 1 << 20)
+        has_zeros[0] |= 0 in os.pread(copy.fileno(), 1 << 20, 0)
+write_file("file", b"")
+with repeat_calls(*[lambda: get_errno_name(copy_file)] * 3):
+    for index in iterate_for(3):
+        write_file(f"{SECOND}/file", b"x" * (1 + index * 777 % 9000))
+print(has_zeros[0])
+"#;
+    check_open_bug("bytes-23", script, "0");
 }

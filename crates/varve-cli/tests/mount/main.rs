@@ -8,6 +8,7 @@ mod command;
 mod containers;
 mod data;
 mod direct_io;
+mod durable_writes;
 mod errors;
 mod failure;
 mod fencing;

@@ -2,32 +2,31 @@
 
 use crate::fixture::MountedCluster;
 
-/// Returns a script that maps a file again during the Python function `read`, and prints whether the
-/// first mapping has the bytes.
-pub(crate) fn create_remapping_script(read: &str) -> String {
+/// Returns a script that maps a file again during a read from the mount `source_root`, and prints
+/// whether the first mapping has the bytes.
+pub(crate) fn create_remapping_script(source_root: &str) -> String {
     r#"
 from concurrent.futures import ThreadPoolExecutor
 write_file(f"{SECOND}/input", b"i" * (1 << 20))
-source, target = os.open("input", os.O_RDONLY), os.open("output", os.O_RDWR | os.O_CREAT)
+source, target = os.open(f"{SOURCE_ROOT}/input", os.O_RDONLY), os.open("output", os.O_RDWR | os.O_CREAT)
 os.ftruncate(target, PAGE_BYTES)
 mapping = mmap.mmap(target, 0)
 mapping[0] = 0
 with pause_servers("data-0", "data-1"):
-    read = ThreadPoolExecutor().submit(READ_FUNCTION)
+    read = ThreadPoolExecutor().submit(os.preadv, source, [mapping], 0)
     time.sleep(0.3)
     second_mapping = Call(mmap.mmap, target, 0)
     time.sleep(0.3)
 assert read.result() == PAGE_BYTES and second_mapping.wait_for_result() == "ok"
 print(set(mapping[:]) == set(b"i"))
 "#
-    .replace("READ_FUNCTION", read)
+    .replace("SOURCE_ROOT", source_root)
 }
 
 #[test]
 fn read_into_a_mapping_survives_another_mapping_of_that_file() {
     let Some(mounts) = MountedCluster::start_for_mappings() else { return };
-    let output = mounts
-        .run_contents_script(&create_remapping_script("lambda: os.preadv(source, [mapping], 0)"));
+    let output = mounts.run_contents_script(&create_remapping_script("FIRST"));
     assert_eq!(output, "True\n");
 }
 
@@ -78,4 +77,23 @@ print(read_file(f"{SECOND}/output"))
 "#,
     );
     assert_eq!(output, "b'input'\n");
+}
+
+#[test]
+fn io_uring_read_is_refused_while_its_process_has_a_writable_mapping() {
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+import shutil, subprocess
+write_file("input", b"input"), write_file("output", bytes(5)), shutil.copy("/bin/true", "program")
+source, target = os.open("input", os.O_RDONLY), os.open("output", os.O_RDWR)
+read_only_mapping, mapping = mmap.mmap(target, 0, prot=mmap.PROT_READ), mmap.mmap(target, 0)
+print(submit_ring_io(False, source, get_address(mapping), 5, 0) == -errno.EOPNOTSUPP)
+subprocess.run("./program", check=True)
+mapping.close()
+buffer = bytearray(read_only_mapping[:])
+print(submit_ring_io(False, source, get_address(buffer), 5, 0), buffer.decode())
+"#,
+    );
+    assert_eq!(output, "True\n5 input\n");
 }

@@ -45,7 +45,7 @@ fn run_client(probe: &str, script: &str) -> Option<String> {
         report_skip(&format!("`{probe}` failed; run scripts/install-mount-clients.sh"));
         return None;
     }
-    let mounts = MountedCluster::start()?;
+    let mounts = MountedCluster::start_with_defaults()?;
     let mut command = mounts.create_script(script);
     command.env("PATH", search_path).env("SOURCES", crates_directory);
     let stdout = CommandOutput::capture(&mut command).expect_success();

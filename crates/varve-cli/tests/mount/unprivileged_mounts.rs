@@ -88,3 +88,59 @@ print("/proc" in subprocess.run(["unshare", *command], capture_output=True, text
     let script = format!("VARVE = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
     assert_eq!(mounts.run_race(&script), "EACCES\nTrue\n");
 }
+
+fn run_contents_script(mounts: &MountedCluster, script: &str) -> String {
+    run_in_user_mount(mounts, &["\n", include_str!("contents.py"), script].concat())
+}
+
+#[test]
+fn read_into_a_mapping_is_refused_for_an_untraceable_caller() {
+    let mounts = crate::fixture::require_shared_mappings().then(start_accessible_mounts);
+    let Some(mounts) = mounts.flatten() else { return };
+    let script = r#"
+write_file("input", b"input"), write_file("output", bytes(5))
+source, mapping = os.open("input", os.O_RDONLY), mmap.mmap(os.open("output", os.O_RDWR), 0)
+for is_traceable in (False, True):
+    set_traceable(is_traceable)
+    print(get_errno_name(os.preadv, source, [mapping], 0), mapping[:] == b"input")
+"#;
+    assert_eq!(run_contents_script(&mounts, script), "ENOTSUP False\nok True\n");
+}
+
+#[test]
+fn failed_asynchronous_write_of_an_untraceable_caller_keeps_concurrent_appends() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+set_traceable(False)
+descriptor = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+appender = os.open(f"{SECOND}/log", os.O_WRONLY | os.O_APPEND)
+def write_from_bad_address():
+    assert submit_ring_io(True, descriptor, PAGE_BYTES, PAGE_BYTES, 1 << 30) == -errno.EFAULT
+with repeat_calls(write_from_bad_address):
+    for _ in range(50):
+        os.write(appender, b"x")
+print(len(read_file("log")))
+descriptor = os.open("local", os.O_WRONLY | os.O_CREAT)
+for size in (200, 300, 200):
+    os.ftruncate(descriptor, size)
+print(len(read_file("local")))
+"#;
+    assert_eq!(run_contents_script(&mounts, script), "50\n200\n");
+}
+
+#[test]
+fn shared_mappings_need_linux_6_16_and_the_right_to_trace() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"
+import subprocess
+MOUNT = os.environ["LOCAL"]
+write_file("file", b"data")
+command = [VARVE, "mount", "--config", f"{os.environ['CLUSTER']}/cluster.toml", MOUNT]
+subprocess.run(["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace", *command], check=True)
+for root, flags in ((MOUNT, mmap.MAP_PRIVATE), (MOUNT, mmap.MAP_SHARED), (FIRST, mmap.MAP_SHARED)):
+    print(get_errno_name(mmap.mmap, os.open(f"{root}/file", os.O_RDWR), 0, flags))
+"#;
+    let script = format!("VARVE = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
+    let result = if crate::fixture::get_kernel_version() >= [6, 16] { "ok" } else { "ENODEV" };
+    assert_eq!(mounts.run_contents_script(&script), format!("ok\nENODEV\n{result}\n"));
+}

@@ -2,7 +2,8 @@
 //!
 //! It truncates the file to its cached size, which would undo other nodes' changes. The request is
 //! that of an `ftruncate` by the same thread, and the kernel ignores its result. The caller's system
-//! call or kernel stack tells them apart. If `/proc` hides both, only a preceding failed WRITE does.
+//! call or kernel stack tells them apart. If `/proc` hides both, a caller that may use asynchronous I/O
+//! cannot truncate the file to an outdated size that the kernel may have used.
 
 use std::sync::Arc;
 
@@ -11,6 +12,8 @@ use varve_proto::Errno;
 
 use super::cached_file::{CachedFile, FileState};
 use crate::call_stack::is_in_function;
+use crate::caller_memory::CallerMemory;
+use crate::own_thread::run_on_own_thread;
 use crate::system_call::SystemCall;
 
 /// A failed write. The kernel keeps the file's lock until it has sent its truncation, so any other
@@ -37,6 +40,12 @@ impl FileState {
     }
 }
 
+async fn may_use_asynchronous_io(thread_id: u32) -> bool {
+    let search =
+        move || run_on_own_thread(|_| CallerMemory { thread_id }.may_use_asynchronous_io());
+    !matches!(tokio::task::spawn_blocking(search).await, Ok(Ok(false)))
+}
+
 impl CachedFile {
     /// Runs `write`, a request of `thread_id` that a signal may end at any `await`.
     pub(crate) async fn guard_against_rollback(
@@ -60,6 +69,7 @@ impl CachedFile {
     /// Returns false if the truncation to `size` by `thread_id` cannot be the kernel's rollback.
     /// Otherwise it must not be applied: this returns true if the file has that size, or else `EIO`.
     pub(crate) async fn check_rollback(&self, thread_id: u32, size: u64) -> Result<bool, Error> {
+        let is_recent_size = self.state.lock().size.take_recent_size(size);
         let may_be_rollback = {
             let mut state = self.state.lock();
             let write = state.failed_write.take().filter(|write| write.thread_id == thread_id);
@@ -69,13 +79,17 @@ impl CachedFile {
                 })
             })
         };
-        let is_rollback = match SystemCall::read_call(thread_id)
-            .await
-            .and_then(|it| it.is_rollback())
-        {
-            Some(is_rollback) => is_rollback,
-            None => is_in_function(thread_id, "fuse_direct_IO").await.unwrap_or(may_be_rollback),
-        };
+        let is_rollback =
+            match SystemCall::read_call(thread_id).await.and_then(|it| it.is_rollback()) {
+                Some(is_rollback) => is_rollback,
+                None => match is_in_function(thread_id, "fuse_direct_IO").await {
+                    Some(is_rollback) => is_rollback,
+                    None => {
+                        (may_be_rollback || is_recent_size)
+                            && may_use_asynchronous_io(thread_id).await
+                    }
+                },
+            };
         if !is_rollback {
             return Ok(false);
         }

@@ -19,11 +19,15 @@ pub(super) struct KernelSize {
     /// The latest sizes in replies, without repetitions in a row.
     logged_sizes: VecDeque<u64>,
     logged_count: u64,
+    /// `logged_count` at the latest write or truncation during which `expected` was known.
+    locked_count: u64,
 }
 
 impl KernelSize {
     pub(super) fn new(expected: Option<u64>) -> Self {
-        Self { expected, upper_bound: expected, ..Self::default() }
+        let mut size = Self { expected, upper_bound: expected, ..Self::default() };
+        size.reset_recent_sizes();
+        size
     }
 
     pub(super) fn get_expected(&self) -> Option<u64> {
@@ -57,6 +61,21 @@ impl KernelSize {
         let size_count = (self.logged_count - logged_count) as usize + 1;
         size_count > MAX_LOGGED_SIZE_COUNT
             || self.logged_sizes.iter().take(size_count).any(|it| *it == size)
+    }
+
+    /// Precedes a truncation. Returns whether the kernel may have had `size` since the previous write
+    /// or truncation, which is before the caller took the file's lock.
+    pub(super) fn take_recent_size(&mut self, size: u64) -> bool {
+        let is_recent = self.may_have_had(size, self.locked_count);
+        self.reset_recent_sizes();
+        is_recent
+    }
+
+    fn reset_recent_sizes(&mut self) {
+        if let Some(size) = self.expected {
+            self.log_size(size);
+            self.locked_count = self.logged_count;
+        }
     }
 
     fn raise_upper_bound(&mut self, size: u64) {
@@ -96,14 +115,16 @@ impl KernelSize {
     pub(super) fn record_write(&mut self, end: u64, thread_id: u32) {
         self.raise_upper_bound(end);
         if self.expected.is_none_or(|expected| end > expected) {
+            self.log_size(end);
             self.record_change(self.expected.map(|_| end), thread_id);
         }
+        self.reset_recent_sizes();
     }
 
     /// Notes a reply that the kernel always applies.
     pub(super) fn record_change(&mut self, size: Option<u64>, thread_id: u32) {
-        size.into_iter().for_each(|size| self.log_size(size));
         self.expected = size;
+        self.reset_recent_sizes();
         self.pending_thread_id = Some(thread_id);
         self.change_count += 1;
     }

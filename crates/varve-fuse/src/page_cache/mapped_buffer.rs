@@ -2,7 +2,8 @@
 //!
 //! The kernel pins the buffer's pages before the request, and copies the reply into them even if it
 //! has dropped them from their file since: at an `mmap`, a truncation, a write or a recall. So the
-//! mount first stores the same bytes through the caller's mapping, as a buffered read would.
+//! mount first stores the same bytes through the caller's mapping, as a buffered read would. If it
+//! cannot locate the buffer, and that may be in such a mapping, it refuses the read.
 
 use std::ops::Range;
 
@@ -18,6 +19,7 @@ use crate::system_call::{ReadCall, SystemCall};
 
 /// A store pins its page too, so it is repeated until a load sees it.
 const MAX_STORE_ATTEMPT_COUNT: usize = 100;
+const ALL_ADDRESSES: Range<u64> = 0..u64::MAX;
 
 /// The result of one direct READ.
 struct ReadReply {
@@ -62,11 +64,25 @@ impl ReadReply {
         data.is_empty().then_some(parts)
     }
 
-    fn store_in_mappings(&self, call: &SystemCall) -> Result<(), Errno> {
-        let reads = call.list_reads().into_iter().flatten();
-        let mut destinations = reads.filter_map(|read| self.find_destination(read));
+    /// Gives `EOPNOTSUPP` unless `buffers` are known to be outside the writable shared mappings.
+    fn check_unmapped(&self, buffers: &[Range<u64>]) -> Result<(), Errno> {
+        let is_outside = |mapping: &Range<u64>| {
+            buffers.iter().all(|buffer| buffer.end <= mapping.start || mapping.end <= buffer.start)
+        };
+        match self.memory.list_shared_mappings(self.device) {
+            Ok(mappings) if mappings.iter().all(is_outside) => Ok(()),
+            _ => Err(Errno::EOPNOTSUPP),
+        }
+    }
+
+    fn store_in_mappings(&self, call: Option<&SystemCall>) -> Result<(), Errno> {
+        let Some(reads) = call.and_then(SystemCall::list_reads) else {
+            return self.check_unmapped(&[ALL_ADDRESSES]);
+        };
+        let buffers: Vec<_> = reads.iter().flat_map(|read| read.buffers.clone()).collect();
+        let mut destinations = reads.into_iter().filter_map(|read| self.find_destination(read));
         let (Some(mut parts), None) = (destinations.next(), destinations.next()) else {
-            return Ok(());
+            return self.check_unmapped(&buffers);
         };
         parts.retain(|part| !self.memory.is_anonymous(get_addresses(part)));
         if parts.is_empty() {
@@ -112,7 +128,10 @@ impl PageCache {
         if data.is_empty() || !self.context.has_mapped_file() {
             return Ok(());
         }
-        let Some(call) = SystemCall::read_call(thread_id).await else { return Ok(()) };
+        let call = SystemCall::read_call(thread_id).await;
+        if call.as_ref().is_some_and(SystemCall::has_kernel_buffer) {
+            return Ok(());
+        }
         let device = self.context.inode_directory.get_mount_point().device;
         let reply = ReadReply {
             memory: CallerMemory { thread_id },
@@ -121,7 +140,7 @@ impl PageCache {
             offset,
             data: data.clone(),
         };
-        let store = move || run_on_own_thread(|_| reply.store_in_mappings(&call));
+        let store = move || run_on_own_thread(|_| reply.store_in_mappings(call.as_ref()));
         let result = tokio::task::spawn_blocking(store).await;
         result.ok().and_then(Result::ok).unwrap_or(Err(Errno::EIO))
     }

@@ -17,6 +17,19 @@ const IOCB_CMD_PREADV: u16 = 7;
 const WRITE_OPCODES: [u16; 2] = [1, 8];
 /// Bound on the buffers of a call, and on the control blocks of an `io_submit` that are searched.
 const MAX_ARRAY_LENGTH: u64 = libc::UIO_MAXIOV as u64;
+#[cfg(target_arch = "x86_64")]
+const SENDFILE_NUMBER: i64 = libc::SYS_sendfile;
+/// That of the generic table.
+#[cfg(not(target_arch = "x86_64"))]
+const SENDFILE_NUMBER: i64 = 71;
+const KERNEL_BUFFER_NUMBERS: [i64; 6] = [
+    libc::SYS_execve,
+    libc::SYS_execveat,
+    libc::SYS_finit_module,
+    libc::SYS_splice,
+    libc::SYS_copy_file_range,
+    SENDFILE_NUMBER,
+];
 
 /// One read into the caller's memory.
 pub(crate) struct ReadCall {
@@ -81,6 +94,11 @@ fn convert_control_block(memory: CallerMemory, block: libc::iocb) -> Option<Read
 }
 
 impl SystemCall {
+    /// Returns whether this call is known to read files only into the kernel's memory.
+    pub(crate) fn has_kernel_buffer(&self) -> bool {
+        KERNEL_BUFFER_NUMBERS.contains(&self.number)
+    }
+
     /// Returns the reads that this call makes, except those of `io_uring`. It reads the caller's memory.
     pub(crate) fn list_reads(&self) -> Option<Vec<ReadCall>> {
         let memory = CallerMemory { thread_id: self.thread_id };
