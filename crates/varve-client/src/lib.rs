@@ -55,7 +55,7 @@ pub use file::{
 pub use file_backend::File;
 pub use file_calls::DataSpace;
 pub use listing::DirectoryReader;
-pub use listing_spool::ListingSpool;
+pub use listing_spool::{ListingSpool, SpoolSize};
 pub use path_change::PathChange;
 pub use proxy::SOCKET_XATTR_NAME;
 pub use proxy::connector::MountConnector;

@@ -15,12 +15,19 @@ use varve_proto::{DirectoryEntry, DirectoryHandle, Errno};
 use crate::{Client, DirectoryReader, Error};
 
 /// The rest of a longer listing goes to a temporary file.
-const MAX_MEMORY_BYTES: usize = 4 << 20;
+const MAX_MEMORY_BYTES: u64 = 4 << 20;
 const MAX_RESTART_COUNT: usize = 16;
 
 enum Batch {
     Memory(Vec<DirectoryEntry>),
     File(Range<u64>),
+}
+
+/// The space that a [`ListingSpool`] takes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct SpoolSize {
+    pub memory_bytes: u64,
+    pub file_bytes: u64,
 }
 
 /// All entries of a directory at one instant, in the order of [`varve_proto::Name`]. Reading them needs
@@ -29,9 +36,8 @@ enum Batch {
 pub struct ListingSpool {
     /// Each with the hash of its last name.
     batches: Vec<(u64, Batch)>,
-    memory_bytes: usize,
     file: Option<File>,
-    file_bytes: u64,
+    size: SpoolSize,
 }
 
 impl ListingSpool {
@@ -43,12 +49,24 @@ impl ListingSpool {
     pub async fn read_directory(
         client: &Client,
         directory: DirectoryHandle,
+        reader: DirectoryReader,
+        temporary_directory: &Path,
+    ) -> Result<Self, Error> {
+        Self::read_within_quota(client, directory, reader, temporary_directory, |_| true).await
+    }
+
+    /// Like [`Self::read_directory`]. `try_reserve` must accept each new total size, which replaces the
+    /// previous one. Gives `ENOMEM` if it accepts a batch neither in memory nor in the file.
+    pub async fn read_within_quota(
+        client: &Client,
+        directory: DirectoryHandle,
         mut reader: DirectoryReader,
         temporary_directory: &Path,
+        mut try_reserve: impl FnMut(SpoolSize) -> bool,
     ) -> Result<Self, Error> {
         let mut restart_count = 0;
         loop {
-            match Self::store_entries(reader, temporary_directory).await {
+            match Self::store_entries(reader, temporary_directory, &mut try_reserve).await {
                 Err(Error::Errno(Errno::ESTALE)) if restart_count < MAX_RESTART_COUNT => {
                     restart_count += 1
                 }
@@ -61,6 +79,7 @@ impl ListingSpool {
     async fn store_entries(
         mut reader: DirectoryReader,
         temporary_directory: &Path,
+        try_reserve: &mut impl FnMut(SpoolSize) -> bool,
     ) -> Result<Self, Error> {
         let mut spool = Self::default();
         loop {
@@ -69,32 +88,53 @@ impl ListingSpool {
             let Some(last_hash) = entries.last().map(|entry| entry.name.get_hash()) else {
                 return Ok(spool);
             };
-            let batch = if spool.memory_bytes >= MAX_MEMORY_BYTES
-                && let Ok(range) = spool.append_to_file(&entries, temporary_directory)
-            {
-                Batch::File(range)
-            } else {
-                let name_bytes: usize = entries.iter().map(|it| it.name.as_bytes().len()).sum();
-                spool.memory_bytes += size_of_val(entries.as_slice()) + name_bytes;
-                Batch::Memory(entries)
-            };
+            let batch = spool.store_batch(entries, temporary_directory, try_reserve)?;
             spool.batches.push((last_hash, batch));
         }
+    }
+
+    fn store_batch(
+        &mut self,
+        entries: Vec<DirectoryEntry>,
+        temporary_directory: &Path,
+        try_reserve: &mut impl FnMut(SpoolSize) -> bool,
+    ) -> Result<Batch, Errno> {
+        let name_bytes: usize = entries.iter().map(|it| it.name.as_bytes().len()).sum();
+        let mut size = self.size;
+        size.memory_bytes += (size_of_val(entries.as_slice()) + name_bytes) as u64;
+        if self.size.memory_bytes >= MAX_MEMORY_BYTES || !try_reserve(size) {
+            match self.append_to_file(&entries, temporary_directory, try_reserve) {
+                Ok(range) => return Ok(Batch::File(range)),
+                Err(_) if try_reserve(size) => {}
+                Err(_) => return Err(Errno::ENOMEM),
+            }
+        }
+        self.size = size;
+        Ok(Batch::Memory(entries))
     }
 
     fn append_to_file(
         &mut self,
         entries: &[DirectoryEntry],
         temporary_directory: &Path,
+        try_reserve: &mut impl FnMut(SpoolSize) -> bool,
     ) -> io::Result<Range<u64>> {
+        let (bytes, offset) = (encode_value(&entries), self.size.file_bytes);
+        let size = SpoolSize { file_bytes: offset + bytes.len() as u64, ..self.size };
+        if !try_reserve(size) {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         let file = match &mut self.file {
             Some(file) => file,
             file => file.insert(tempfile::tempfile_in(temporary_directory)?),
         };
-        let (bytes, offset) = (encode_value(&entries), self.file_bytes);
         file.write_all_at(&bytes, offset)?;
-        self.file_bytes += bytes.len() as u64;
-        Ok(offset..self.file_bytes)
+        self.size = size;
+        Ok(offset..size.file_bytes)
+    }
+
+    pub fn get_batch_count(&self) -> usize {
+        self.batches.len()
     }
 
     /// Returns the index of the batch with the first name whose hash is `hash` or more.

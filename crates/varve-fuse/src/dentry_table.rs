@@ -17,6 +17,10 @@ use crate::convert::convert_inode;
 use crate::inode_table::DentryKey;
 
 const MAX_PENDING_THREAD_COUNT: usize = 64;
+/// A deeper directory's path exceeds `PATH_MAX`, so the C library builds it by resolving `..`.
+const MAX_PATH_DEPTH: usize = libc::PATH_MAX as usize / 2;
+/// The ancestors of such a directory that count nevertheless, for a bind mount or `chroot` near it.
+const DEEP_ANCESTOR_COUNT: usize = 64;
 
 type DentryIndex = (u64, u64);
 
@@ -121,9 +125,19 @@ impl DentryTable {
 
     /// Returns `number` and its ancestors below the root. Unconfirmed moves can make them a cycle.
     pub(crate) fn list_ancestors(&self, number: INodeNo) -> impl Iterator<Item = INodeNo> {
-        std::iter::successors(Some(number), |&it| Some(self.find_dentry(it)?.key.parent))
-            .take_while(|number| self.dentries.contains_key(number))
+        let find_link = |number| Some((number, self.find_dentry(number)?.key.parent));
+        std::iter::successors(find_link(number), move |&(_, parent)| find_link(parent))
+            .map(|(number, _)| number)
             .take(self.dentries.len())
+    }
+
+    /// Returns those of [`Self::list_ancestors`] whose names the kernel's `getcwd` can return.
+    pub(crate) fn list_path_ancestors(&self, number: INodeNo) -> Vec<INodeNo> {
+        let mut numbers: Vec<_> = self.list_ancestors(number).take(MAX_PATH_DEPTH + 1).collect();
+        if numbers.len() > MAX_PATH_DEPTH {
+            numbers.truncate(DEEP_ANCESTOR_COUNT);
+        }
+        numbers
     }
 
     /// Returns whether the kernel may have a subdirectory of `parent`, with `name_hash` if set.
@@ -310,5 +324,25 @@ impl DentryTable {
     #[cfg(test)]
     pub(crate) fn is_empty(&self) -> bool {
         self.dentries.is_empty() && self.positions.is_empty() && self.shared_numbers.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use varve_proto::Name;
+
+    use super::*;
+
+    #[test]
+    fn ancestor_checks_are_bounded_and_cover_every_path_within_path_max() {
+        let mut table = DentryTable::default();
+        for parent in 1..=66_000 {
+            let key = DentryKey { parent: INodeNo(parent), name: Name::new("d").unwrap() };
+            table.insert_dentry(INodeNo(parent + 1), InodeId(parent + 1), key);
+        }
+        for (depth, expected_count) in [(0, 0), (3, 3), (2048, 2048), (2049, 64), (66_000, 64)] {
+            let expected = (2..=depth + 1).rev().take(expected_count).map(INodeNo);
+            assert!(expected.eq(table.list_path_ancestors(INodeNo(depth + 1))), "depth {depth}");
+        }
     }
 }

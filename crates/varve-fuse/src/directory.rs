@@ -3,15 +3,19 @@
 //! The offset after an entry is its name's hash plus a constant. It stays valid when other entries
 //! change. A listing is read completely before its first reply, so no failover can interrupt it.
 
+mod snapshot;
+mod spool_quota;
+
 use std::collections::VecDeque;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::sync::Arc;
 
 use fuser::{FileHandle as HandleNumber, FileType, FopenFlags, INodeNo};
 use varve_client::{Client, Error, ListingSpool};
 use varve_proto::{ACCESS_READ, DirectoryEntry, DirectoryHandle, Errno, Node};
 
+use self::snapshot::{SPOOL_DIRECTORY, Snapshot, SnapshotTable};
 use crate::convert::{convert_inode, get_file_type};
 use crate::handle_table::HandleTable;
 use crate::reply::Opened;
@@ -22,8 +26,6 @@ const DOT_OFFSET: u64 = 1;
 const NAMES_OFFSET: u64 = 2;
 /// Bytes of a `fuse_dirent` without its name.
 const ENTRY_HEADER_BYTES: usize = 24;
-/// Holds large listings. `TMPDIR` may be in memory, or in this mount.
-const SPOOL_DIRECTORY: &str = "/var/tmp";
 
 #[derive(Clone)]
 pub(crate) struct ListedEntry {
@@ -52,7 +54,7 @@ struct OpenDirectory {
     /// Acts as the process that opened the directory.
     client: Client,
     directory: DirectoryHandle,
-    spool: Option<ListingSpool>,
+    snapshot: Option<Arc<Snapshot>>,
     /// The entries of one batch that follow `window`.
     unread_entries: VecDeque<DirectoryEntry>,
     next_batch_index: usize,
@@ -65,19 +67,19 @@ struct OpenDirectory {
 
 impl OpenDirectory {
     /// Moves the window's start to `offset`. Offset 0 takes a new snapshot.
-    async fn seek_to_offset(&mut self, offset: u64, parent: INodeNo) -> Result<(), Error> {
+    async fn seek_to_offset(
+        &mut self,
+        snapshots: &SnapshotTable,
+        offset: u64,
+        parent: INodeNo,
+    ) -> Result<(), Error> {
         let is_in_window = (self.start_offset..=self.end_offset).contains(&offset);
-        let needs_snapshot = offset == 0 || self.spool.is_none();
+        let needs_snapshot = offset == 0 || self.snapshot.is_none();
         if needs_snapshot {
-            let Self { client, directory, .. } = &*self;
-            let reader = client.read_directory_of(*directory).await?;
-            let spool = ListingSpool::read_directory(
-                client,
-                *directory,
-                reader,
-                Path::new(SPOOL_DIRECTORY),
-            );
-            self.spool = Some(Box::pin(spool).await?);
+            // The old snapshot must not count against the quota of its replacement.
+            self.snapshot = None;
+            let snapshot = snapshots.take_snapshot(&self.client, self.directory);
+            self.snapshot = Some(Box::pin(snapshot).await?);
         }
         if needs_snapshot || !is_in_window {
             let hash = offset.saturating_sub(NAMES_OFFSET);
@@ -99,7 +101,7 @@ impl OpenDirectory {
     }
 
     fn get_spool(&self) -> &ListingSpool {
-        self.spool.as_ref().expect("seek_to_offset took a snapshot")
+        &self.snapshot.as_ref().expect("seek_to_offset took a snapshot").spool
     }
 
     fn load_batch(&mut self, index: usize) -> Result<(), Errno> {
@@ -143,11 +145,12 @@ impl OpenDirectory {
 pub(crate) struct OpenDirectories {
     /// Each with a clone of its client, and that client's call label.
     handles: HandleTable<(tokio::sync::Mutex<OpenDirectory>, Client, u32)>,
+    snapshots: SnapshotTable,
 }
 
 impl OpenDirectories {
     pub(crate) fn new() -> Self {
-        Self { handles: HandleTable::new() }
+        Self { handles: HandleTable::new(), snapshots: SnapshotTable::default() }
     }
 
     /// Opens `directory` as `client`, which needs read permission.
@@ -165,7 +168,7 @@ impl OpenDirectories {
         let directory = OpenDirectory {
             client: client.clone(),
             directory,
-            spool: None,
+            snapshot: None,
             unread_entries: VecDeque::new(),
             next_batch_index: 0,
             window: VecDeque::new(),
@@ -195,7 +198,7 @@ impl OpenDirectories {
     ) -> Result<Vec<ListedEntry>, Error> {
         let directory = self.handles.get_handle(handle)?;
         let mut directory = directory.0.lock().await;
-        directory.seek_to_offset(offset, parent).await?;
+        directory.seek_to_offset(&self.snapshots, offset, parent).await?;
         directory.fill_window(buffer_size)?;
         Ok(directory.window.iter().cloned().collect())
     }

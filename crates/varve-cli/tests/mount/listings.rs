@@ -1,4 +1,4 @@
-//! Listings whose snapshots the servers lose.
+//! The snapshots of large listings.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,6 +9,7 @@ use varve_client::Client;
 use varve_proto::{Errno, LayoutRequest};
 
 use crate::fixture::MountedCluster;
+use crate::permissions::start_shared_mounts;
 
 const ENTRY_COUNT: usize = 20_000;
 
@@ -79,4 +80,43 @@ async fn offsets_of_a_spooled_listing_are_valid_in_any_open() {
             assert_eq!(entry.file_name(), entries[index + 1].file_name());
         }
     }
+}
+
+/// Each listing has over 1 MiB in `/var/tmp`, of which one user may take a quarter.
+#[tokio::test]
+async fn open_listings_share_equal_snapshots_and_leave_space_in_the_spool_directory() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let client = Client::from_cluster_file(mounts.cluster.get_config_path()).unwrap();
+    client.mkdir("/large", 0o755, LayoutRequest::StripeCount(2)).await.unwrap();
+    let create_file = |index| client.create(format!("/large/{index:0250}"), 0o644);
+    try_join_all((0..ENTRY_COUNT).map(create_file)).await.unwrap();
+    let script = r#"
+import shutil, subprocess
+assert LIBC.unshare(0x20000) == 0, "CLONE_NEWNS"
+MOUNT = os.environ["LOCAL"]
+os.chdir(f"{MOUNT}/..")
+subprocess.run(["mount", "--make-rslave", "/"], check=True)
+subprocess.run([VARVE, "mount", "--config", f"{os.environ['CLUSTER']}/cluster.toml", MOUNT], check=True)
+try:
+    # This may cover the absolute path of the mount.
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32M", "none", "/var/tmp"], check=True)
+    def open_listing():
+        listing = os.scandir("local/large")
+        next(listing)
+        return listing
+    listings = [open_listing()]
+    single_bytes = shutil.disk_usage("/var/tmp").used
+    listings += [open_listing() for _ in range(2)]
+    print(single_bytes > 1 << 20, shutil.disk_usage("/var/tmp").used == single_bytes)
+    for index in range(8):
+        create_file(f"local/large/new-{index}")
+        listings.append(open_listing())
+    print(shutil.disk_usage("/var/tmp").used < 9 << 20, [len(list(it)) + 1 - ENTRY_COUNT for it in listings])
+finally:
+    assert LIBC.umount2(b"local", 2) == 0, "MNT_DETACH"
+"#;
+    let program = env!("CARGO_BIN_EXE_varve");
+    let output =
+        mounts.run_race(&format!("VARVE, ENTRY_COUNT = {program:?}, {ENTRY_COUNT}{script}"));
+    assert_eq!(output, "True True\nTrue [0, 0, 0, 1, 2, 3, 4, 5, 6, 7, 8]\n");
 }

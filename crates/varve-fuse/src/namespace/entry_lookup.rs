@@ -44,7 +44,7 @@ impl Namespace {
         let Some(number) = cached_number else { return result };
         let keeps_dentry = match &result {
             Ok(reply) => reply.ino == number,
-            Err(error) if *error == Errno(libc::ENOMEM as u8) => true,
+            Err(error) if *error == Errno::ENOMEM => true,
             Err(error) => *error != Errno::ENOENT && !self.drops_dentries(),
         };
         if origin == Some(LookupOrigin::default()) {
@@ -86,7 +86,7 @@ impl Namespace {
             && self.drops_dentries()
             && (cached_number.is_some()
                 || LookupOrigin::read_origin(caller.thread_id).await.may_be_revalidation());
-        if protects_dentry { Errno(libc::ENOMEM as u8).into() } else { error }
+        if protects_dentry { Errno::ENOMEM.into() } else { error }
     }
 
     /// Counts the reply. No `await` may follow, or an interrupt would leak the count.

@@ -56,7 +56,7 @@ impl Relocator {
                 self.find_entry(number).is_none_or(|entry| self.has_leased_parent(&entry));
             return Vec::from_iter((!is_right).then_some(number));
         }
-        let mut numbers: Vec<_> = self.inodes.lock().dentries.list_ancestors(number).collect();
+        let mut numbers = self.inodes.lock().dentries.list_path_ancestors(number);
         numbers.retain(|&number| !self.is_confirmed(number));
         numbers
     }
@@ -132,7 +132,7 @@ impl Relocator {
                 // The mount is detached, or cannot read the new path.
                 Err(error)
                     if error != Errno::EAGAIN
-                        && error != Errno(libc::ENOMEM as u8)
+                        && error != Errno::ENOMEM
                         && !error.is_retryable() =>
                 {
                     return Err(Errno::ESTALE.into());
