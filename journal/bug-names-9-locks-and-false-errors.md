@@ -12,10 +12,21 @@
 |---|---|
 | Two nodes both hold a directory's lock | `fuse_dir_operations` has neither `flock` nor `lock`, so no request arrives that the mount could grant or refuse |
 | `fstat` of a removed file's `O_PATH` descriptor gives `ESTALE` | No request reports that descriptor, so the servers hold no inode for it |
-| A change by path gives `ESTALE` if the file is replaced twice | `retry_estale` repeats a call once. Changing the replacement instead would give its attributes to the old kernel inode |
+| `link` or `setxattr` gives `ESTALE` if the file is replaced twice | `retry_estale` repeats a call once. The result needs the inode, which is gone. A local `link` fails in this race too: `vfs_link` gives `ENOENT` |
 | `AT_STATX_DONT_SYNC` shows a directory's placeholder times | It sends no request, and exact attributes in a lookup would need every stripe |
 | Another node can overwrite a running program | `i_writecount` is local, and the servers have no hold that denies writes. Not attempted |
-| A `link` waits behind a write that waits for a data server | `vfs_link` takes the inode's lock. An alias would avoid it, but would detach mounts on the file for any user |
+
+## A `link` behind a waiting write
+
+`vfs_link` takes the file's lock, which a write to a paused data server held. The lookup of a link's source now gets an alias once that write is 1 s old,
+as that of a rename does, and so does the reply. Test: `link_does_not_wait_behind_a_write_to_a_paused_server`. A `linkat` of a descriptor sends no
+lookup, and still waits.
+
+## Attributes of a file that is replaced twice
+
+`truncate`, `chmod`, `chown` and `utimensat` gave `ESTALE`. The kernel's second attempt now changes the replaced file, as a local file system does, and succeeds
+if its inode is gone. Test: `attributes_of_a_name_that_is_replaced_continually_can_be_set`. A first version lost the lookup's time, which permits
+that open: the kernel reads `security.capability` between the lookup and a truncation.
 
 ## Locks on directories
 

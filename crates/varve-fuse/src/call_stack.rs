@@ -206,6 +206,16 @@ fn classify_lock(stack: &str) -> Option<KernelLock> {
     (!functions.contains(&"link_path_walk")).then_some(lock)
 }
 
+/// Returns whether the sleeping `thread_id` looks up the existing file of a `link`.
+pub(crate) fn is_link_source_lookup(thread_id: u32) -> bool {
+    let is_source_lookup = |stack: &str| {
+        let functions = list_functions(stack);
+        functions.iter().any(|it| it.ends_with("_linkat") || it.ends_with("_sys_link"))
+            && functions.contains(&"filename_lookup")
+    };
+    read_stack(thread_id, is_source_lookup).unwrap_or(false)
+}
+
 /// Returns whether `thread_id` waits for a lock in a function that runs under another lock.
 pub(crate) fn waits_for_nested_lock(thread_id: u32) -> bool {
     let is_nested_wait = |stack: &str| {

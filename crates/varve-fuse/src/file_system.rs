@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle as HandleNumber, FileType, INodeNo};
 use varve_client::{Client, Error};
-use varve_proto::{AttributeChanges, ShardSet};
+use varve_proto::{AttributeChanges, Node, ShardSet};
 use varve_proxy::ProxyServer;
 
 use crate::attributes::ReplyAttributes;
-use crate::call_stack::{CallClassifier, KernelLock, StackClassifier};
+use crate::call_stack::{CallClassifier, KernelLock, StackClassifier, is_link_source_lookup};
 use crate::caller::Caller;
 use crate::directory::OpenDirectories;
-use crate::errno::report_stale_inode;
 use crate::file::OpenFiles;
 use crate::inode_table::DentryKey;
 use crate::namespace::Namespace;
@@ -62,7 +61,7 @@ impl FileSystem {
         }
     }
 
-    /// A rename or unlink locks its directories and then its file. If a stalled change holds that
+    /// A rename, link or unlink locks its directories and then its file. If a stalled change holds that
     /// lock, the caller gets an alias of the file, which has a lock of its own.
     pub(crate) async fn look_up_entry(
         &self,
@@ -79,7 +78,8 @@ impl FileSystem {
             <dyn CallClassifier>::wait_for_call(&*self.classifier, caller.thread_id).await;
             let lock =
                 self.classifier.find_kernel_lock(caller.thread_id).unwrap_or(KernelLock::None);
-            while lock != KernelLock::None && find_change_time() == Some(start_time) {
+            let locks_file = lock != KernelLock::None || is_link_source_lookup(caller.thread_id);
+            while locks_file && find_change_time() == Some(start_time) {
                 if start_time.elapsed() >= STALLED_CHANGE_DURATION {
                     return Ok(self.namespace.register_alias(key, reply));
                 }
@@ -124,8 +124,9 @@ impl FileSystem {
             files.truncate_file(handle, size, caller, is_unprivileged).await?;
         } else {
             let file = namespace.get_file(number)?;
-            let result = caller.create_client(client)?.truncate_file(file, size).await;
-            result.map_err(report_stale_inode)?;
+            let client = caller.create_client(client)?;
+            let truncate = || client.truncate_file(file, size);
+            namespace.change_found_inode(caller, &client, Node::File(file), truncate).await?;
         }
         reference.file.publish_truncation().await?;
         let attributes =

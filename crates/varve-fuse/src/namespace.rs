@@ -4,6 +4,7 @@ mod attribute_reads;
 mod entry_changes;
 mod entry_lookup;
 mod rename_checks;
+mod replaced_file;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -11,6 +12,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use varve_client::{Client, Error};
 use varve_proto::{
@@ -204,7 +206,8 @@ impl Namespace {
         let client = caller.create_client(&self.client)?;
         let node = self.get_node(number);
         if changes != AttributeChanges::default() {
-            client.set_attributes_of(node, changes).await.map_err(report_stale_inode)?;
+            let change = || client.set_attributes_of(node, changes).map_ok(drop);
+            self.change_found_inode(caller, &client, node, change).await?;
         }
         Ok(self.read_changed_attributes(caller, number).await?.into())
     }
@@ -310,7 +313,7 @@ impl Namespace {
         key: DentryKey,
     ) -> Result<ReplyAttributes, Error> {
         let client = caller.create_client(&self.client)?;
-        let file = self.get_file(number)?;
+        let Node::File(file) = self.get_node(number) else { return Err(Errno::EPERM.into()) };
         let parent = self.get_directory(key.parent)?;
         if let Err(error) = client.link_at(file, parent, key.name.clone()).await {
             // `ENOENT` is about the file, unless `parent` was removed.
@@ -320,6 +323,11 @@ impl Namespace {
         }
         // The kernel always applies this reply, so it must not be older than the link.
         let attributes = self.read_changed_attributes(caller, number).await?;
-        Ok(self.register_entry(key, attributes.into()))
+        if file.inode.0 == number.0 {
+            return Ok(self.register_entry(key, attributes.into()));
+        }
+        // The kernel has locked only the alias, so this reply must not reach the file's own inode.
+        let alias = self.inodes.lock().add_alias(key, &mut attributes.into());
+        Ok(ReplyAttributes::from(attributes).with_number(alias))
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct FoundEntry {
     pub(crate) number: INodeNo,
     /// `None` if the reply had a placeholder.
     pub(crate) attributes: Option<Attributes>,
+    /// The start of the lookup.
+    pub(crate) link_time: MonotonicTime,
 }
 
 /// The inode in a thread's latest entry reply.
@@ -55,6 +57,8 @@ pub(crate) struct WalkState {
 #[derive(Default)]
 pub(crate) struct ThreadRecord {
     pub(crate) walk: WalkState,
+    /// The entry for which the thread's latest SETATTR has made the kernel repeat the call.
+    pub(crate) stale_change: Option<(DentryKey, Node)>,
     /// The latest results for distinct keys, the oldest first.
     entries: Vec<FoundEntry>,
     /// How many of them were found after the thread's last other request.
@@ -84,7 +88,11 @@ impl ThreadRecord {
     }
 
     pub(crate) fn find_attributes(&self, node: Node) -> Option<Attributes> {
-        self.entries.iter().rfind(|entry| entry.node == node)?.attributes
+        self.find_node_entry(node)?.attributes
+    }
+
+    pub(crate) fn find_node_entry(&self, node: Node) -> Option<&FoundEntry> {
+        self.entries.iter().rfind(|entry| entry.node == node)
     }
 
     /// Returns the entry of `node`, if its lookup was the thread's previous request.

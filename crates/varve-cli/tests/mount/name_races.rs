@@ -176,3 +176,17 @@ with repeat_in_background(*(create_replacer(f"{SECOND}/{index}") for index in ra
     );
     assert_eq!(output, "{1}\n");
 }
+
+#[test]
+fn attributes_of_a_name_that_is_replaced_continually_can_be_set() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"
+create_replacer = lambda create, path: lambda: (create(path), os.rename(path, f"{SECOND}/file"))
+changes = [(os.truncate, 1), (os.chmod, 0o600), (os.utime, (1, 1))]
+# The inode of a file that was never opened ends with its last link, and that of another file later.
+for create in (os.mknod, create_file):
+    with repeat_in_background(*(create_replacer(create, f"{SECOND}/{index}") for index in range(4))):
+        print({capture_errno(change, "file", value) for _ in iterate_rounds(300, seconds=3) for change, value in changes})
+"#;
+    assert_eq!(mounts.run_race(script), "{'ok'}\n{'ok'}\n");
+}

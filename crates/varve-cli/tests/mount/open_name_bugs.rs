@@ -62,12 +62,12 @@ print(capture_errno(os.fstat, descriptor))
 }
 
 #[test]
-fn change_of_a_file_that_is_replaced_twice_is_stale() {
+fn link_of_a_file_that_is_replaced_twice_is_stale() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"
 create_replacer = lambda path: lambda: (os.mknod(path), os.rename(path, f"{SECOND}/file"))
 with repeat_in_background(*(create_replacer(f"{SECOND}/{index}") for index in range(4))):
-    print({capture_errno(os.truncate, "file", 0) for _ in iterate_rounds(300, seconds=3)})
+    print({capture_errno(os.link, "file", f"link-{index}") for index in iterate_rounds(300, seconds=3)})
 "#;
     expect_intermittent_failure("names-9", || check_output(&mounts, script, "{'ok'}"));
 }
@@ -93,22 +93,6 @@ with subprocess.Popen([f"{FIRST}/cat"], stdin=subprocess.PIPE):
     print(capture_errno(os.open, f"{SECOND}/cat", os.O_WRONLY))
 "#;
     expect_failure("names-9", || check_output(&mounts, script, "ETXTBSY"));
-}
-
-#[test]
-fn link_waits_behind_a_write_to_a_paused_server() {
-    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else { return };
-    let script = r#"
-create_file("file", b"input")
-with pause_servers("data-0", "data-1"):
-    writer = Call(lambda: os.write(os.open("file", os.O_WRONLY | os.O_SYNC), b"output"))
-    time.sleep(1)
-    link = Call(os.link, "file", "link")
-    time.sleep(2)
-    print(os.waitid(os.P_PID, link.process_id, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None)
-writer.wait_for_result(), link.wait_for_result()
-"#;
-    expect_intermittent_failure("names-9", || check_output(&mounts, script, "True"));
 }
 
 #[test]

@@ -221,3 +221,22 @@ fn killed_mount_exits_during_its_own_path_walk() {
     wait_until("the mount's process has exited", || mount.try_wait().unwrap().is_some());
     assert_eq!(get_errno(fs::metadata(&path)), libc::ENOTCONN);
 }
+
+#[test]
+fn link_does_not_wait_behind_a_write_to_a_paused_server() {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else { return };
+    let script = r#"
+create_file("file", b"input")
+descriptor = os.open("file", os.O_WRONLY | os.O_SYNC)
+with pause_servers("data-0", "data-1"):
+    writer = Call(os.write, descriptor, b"output")
+    wait_until(lambda: "fuse_file_write_iter" in open(f"/proc/{writer.process_id}/stack").read())
+    time.sleep(1)
+    # The exit of a child would flush `descriptor`.
+    linker = threading.Thread(target=os.link, args=("file", "link"))
+    linker.start()
+    wait_until(lambda: not linker.is_alive())
+print(writer.wait_for_result(), open("link").read(), os.stat("file").st_nlink, os.path.samefile("file", "link"))
+"#;
+    assert_eq!(mounts.run_race(script), "ok output 2 True\n");
+}

@@ -126,7 +126,14 @@ impl Namespace {
         };
         let attributes = Some(contents.attributes).filter(|_| !contents.is_placeholder);
         self.with_record(caller, |record| {
-            record.record_entry(FoundEntry { parent, key: key.clone(), node, number, attributes });
+            record.record_entry(FoundEntry {
+                parent,
+                key: key.clone(),
+                node,
+                number,
+                attributes,
+                link_time,
+            });
             record.walk.inode = attributes.map(|attributes| RecentInode {
                 attributes,
                 link_time,
