@@ -37,7 +37,7 @@ pub struct LogReader<S: Storage> {
     pub(crate) consumed_count: usize,
     pub(crate) position: u64,
     /// The highest position that is known to have been durable. Damage below it is an error.
-    durable_position: u64,
+    pub(crate) durable_position: u64,
     records: Vec<u8>,
 }
 

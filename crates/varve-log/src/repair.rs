@@ -71,8 +71,9 @@ mod tests {
     fn open_log(
         storage: &SimulatedStorage,
     ) -> Result<(LogWriter<SimulatedStorage>, Vec<u8>), LogError> {
-        let (start, mut replayed) = (LogStart::open(storage.clone())?.get_position(), Vec::new());
-        let log = LogWriter::open_with_gaps(storage.clone(), start, |batch| {
+        let (range, mut replayed) =
+            (LogStart::open(storage.clone())?.get_durable_range(), Vec::new());
+        let log = LogWriter::open_with_gaps(storage.clone(), range, |batch| {
             replayed.extend_from_slice(batch.records);
             Ok::<_, LogError>(())
         })?;
@@ -191,6 +192,18 @@ mod tests {
         assert!(replayed.is_empty() && log.get_position() > LogPosition(6));
         append_bytes(&mut log, 20..22);
         assert_eq!(open_log(&storage).unwrap().1, [20, 21]);
+    }
+
+    #[test]
+    fn erased_batches_below_the_recorded_end_leave_a_gap() {
+        let storage = create_log(2);
+        let (log, _) = open_log(&storage).unwrap();
+        LogStart::open(storage.clone()).unwrap().record_end(&log).unwrap();
+        storage.damage_file("segment-000001", |bytes| bytes.fill(0)).unwrap();
+        let (mut log, replayed) = open_log(&storage).unwrap();
+        assert_eq!((replayed, log.get_position()), (vec![0, 1, 2, 3], LogPosition(6)));
+        append_bytes(&mut log, 20..22);
+        assert_eq!(open_log(&storage).unwrap().1, [0, 1, 2, 3, 20, 21]);
     }
 
     #[test]

@@ -1,4 +1,7 @@
-//! The `start` file: where replay begins, for a log whose owner stores that nowhere else.
+//! The `start` file: where replay begins and how far it must reach, for a log whose owner stores
+//! that nowhere else.
+
+use std::ops::Range;
 
 use varve_proto::LogPosition;
 
@@ -7,7 +10,9 @@ use crate::format::compute_checksum;
 use crate::{LogError, LogHeader, LogWriter, Storage, read_log_header};
 
 pub(crate) const FILE_NAME: &str = "start";
-const SLOT_BYTES: usize = 16;
+/// A position and its checksum.
+const FIELD_BYTES: usize = 16;
+const SLOT_BYTES: usize = 2 * FIELD_BYTES;
 
 /// Two blocks that are overwritten in turn. An update therefore needs no free space, and a torn
 /// one leaves the previous position.
@@ -16,6 +21,8 @@ pub struct LogStart<S: Storage> {
     header: LogHeader,
     file: S::File,
     position: LogPosition,
+    /// The log is known to have been durable up to this position.
+    durable_position: LogPosition,
     next_slot: u64,
 }
 
@@ -27,7 +34,7 @@ impl<S: Storage> LogStart<S> {
             storage.remove_file(FILE_NAME).add_context("remove", FILE_NAME)?;
         }
         let file = storage.create_file(FILE_NAME).add_context("create", FILE_NAME)?;
-        let blocks = encode_block(&header, position).repeat(2);
+        let blocks = encode_block(&header, [position; 2]).repeat(2);
         storage.write_at(&file, 0, &blocks).add_context("write", FILE_NAME)?;
         storage.sync_file(&file).add_context("fsync", FILE_NAME)?;
         storage.sync_directory().add_context("fsync", ".")
@@ -48,17 +55,29 @@ impl<S: Storage> LogStart<S> {
                 break;
             }
             storage.read_at(&file, offset, &mut bytes).add_context("read", FILE_NAME)?;
-            let position = LogPosition(u64::from_le_bytes(*bytes.first_chunk().expect("16 bytes")));
-            if encode_block(&header, position).starts_with(&bytes) {
-                latest = latest.max(Some((position, slot)));
+            if let Some(position) = decode_field(&header, &bytes) {
+                // Disk versions 2 and 3 lack the second field.
+                let durable_position = decode_field(&header, &bytes[FIELD_BYTES..]);
+                latest = latest.max(Some((position, durable_position.unwrap_or(position), slot)));
             }
         }
-        let (position, slot) = latest.ok_or(LogError::DamagedStart)?;
-        Ok(Self { storage, header, file, position, next_slot: 1 - slot })
+        let (position, durable_position, slot) = latest.ok_or(LogError::DamagedStart)?;
+        Ok(Self { storage, header, file, position, durable_position, next_slot: 1 - slot })
     }
 
     pub fn get_position(&self) -> LogPosition {
         self.position
+    }
+
+    /// Returns the positions that a replay must find.
+    pub fn get_durable_range(&self) -> Range<LogPosition> {
+        self.position..self.durable_position
+    }
+
+    /// Stores the end of `log`, so that a replay reports damage to its last batches, which would
+    /// otherwise look like a torn write. Costs an fsync.
+    pub fn record_end(&mut self, log: &LogWriter<S>) -> Result<(), LogError> {
+        self.write_slot(self.position, log.get_position())
     }
 
     /// Lets `log` reuse its segments below `position`. Costs an fsync only if there is one.
@@ -79,20 +98,38 @@ impl<S: Storage> LogStart<S> {
         if position <= self.position {
             return Ok(());
         }
-        let block = encode_block(&self.header, position);
+        self.write_slot(position, self.durable_position)?;
+        log.release_segments(position);
+        Ok(())
+    }
+
+    fn write_slot(
+        &mut self,
+        position: LogPosition,
+        durable_position: LogPosition,
+    ) -> Result<(), LogError> {
+        let block = encode_block(&self.header, [position, durable_position]);
         let offset = self.next_slot * u64::from(self.header.block_bytes);
         self.storage.write_at(&self.file, offset, &block).add_context("write", FILE_NAME)?;
         self.storage.sync_file(&self.file).add_context("fsync", FILE_NAME)?;
-        self.position = position;
+        (self.position, self.durable_position) = (position, durable_position);
         self.next_slot = 1 - self.next_slot;
-        log.release_segments(position);
         Ok(())
     }
 }
 
-fn encode_block(header: &LogHeader, position: LogPosition) -> Vec<u8> {
-    let mut block = position.0.to_le_bytes().to_vec();
-    block.extend((compute_checksum(&block) ^ header.log_id).to_le_bytes());
+fn encode_field(header: &LogHeader, position: LogPosition) -> Vec<u8> {
+    let bytes = position.0.to_le_bytes();
+    [bytes, (compute_checksum(&bytes) ^ header.log_id).to_le_bytes()].concat()
+}
+
+fn decode_field(header: &LogHeader, bytes: &[u8]) -> Option<LogPosition> {
+    let position = LogPosition(u64::from_le_bytes(*bytes.first_chunk()?));
+    bytes.starts_with(&encode_field(header, position)).then_some(position)
+}
+
+fn encode_block(header: &LogHeader, positions: [LogPosition; 2]) -> Vec<u8> {
+    let mut block = positions.map(|position| encode_field(header, position)).concat();
     block.resize(header.block_bytes as usize, 0);
     block
 }

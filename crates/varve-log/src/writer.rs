@@ -1,6 +1,7 @@
 //! Recovery, appends and segment reuse.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use varve_proto::LogPosition;
 
@@ -51,15 +52,17 @@ impl<S: Storage> LogWriter<S> {
     }
 
     /// Like [`Self::open`], but skips damaged batches, which leaves gaps in the positions. The last
-    /// batch for `replay_batch` is an empty one at the log's end.
+    /// batch for `replay_batch` is an empty one at the log's end, which is not below that of
+    /// `durable_range`.
     pub fn open_with_gaps<E: From<LogError>>(
         storage: S,
-        start: LogPosition,
+        durable_range: Range<LogPosition>,
         mut replay_batch: impl FnMut(Batch<'_>) -> Result<(), E>,
     ) -> Result<Self, E> {
         let (header, segments) = Self::open_segments(&storage)?;
-        let mut reader = LogReader::scan_segments(header, segments, start.0)?;
-        if start.0 > 0 && reader.fragments.is_empty() {
+        let mut reader = LogReader::scan_segments(header, segments, durable_range.start.0)?;
+        reader.durable_position = reader.durable_position.max(durable_range.end.0);
+        if durable_range.start.0 > 0 && reader.fragments.is_empty() {
             reader.position += MISSING_LOG_BYTES;
         }
         while let Some(batch) = reader.read_intact_batch()? {

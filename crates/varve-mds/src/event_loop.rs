@@ -247,7 +247,13 @@ impl EventLoop {
         {
             let is_rewrite = self.host.is_log_rewrite_due();
             let trim_position = self.host.take_log_batch(&mut batch);
-            self.log.send_command(LogCommand::Append { batch, trim_position, is_rewrite });
+            let is_only_copy = self.host.has_only_copy();
+            self.log.send_command(LogCommand::Append {
+                batch,
+                trim_position,
+                is_rewrite,
+                is_only_copy,
+            });
         }
         while let Some(job) = self.host.pop_job() {
             if let Job::StopShard(leadership) = job {

@@ -94,7 +94,7 @@ fn read_log(
     let mut restorer = LogRestorer::new(server, start.get_position(), BLOCK_BYTES as usize)
         .with_replica_count(replica_count);
     let mut end = start.get_position();
-    let log = LogWriter::open_with_gaps(storage, start.get_position(), |batch| {
+    let log = LogWriter::open_with_gaps(storage, start.get_durable_range(), |batch| {
         if batch.position != end && replica_count > 1 {
             tracing::error!(
                 "the update log is damaged from position {} to {}",

@@ -279,6 +279,25 @@ fn damage_log_record(cluster: &TestCluster, server: MetadataServerId, text: &[u8
 
 #[test]
 fn damage_to_the_last_acknowledged_record_of_an_only_copy_is_reported() {
+    assert_damage_to_an_only_copy_is_reported(damage_log_record);
+}
+
+#[test]
+fn erasure_of_the_last_batches_of_an_only_copy_is_reported() {
+    assert_damage_to_an_only_copy_is_reported(|cluster, server, text| {
+        for path in list_files(&cluster.get_server_directory(server).join("log"), "segment") {
+            let mut bytes = fs::read(&path).unwrap();
+            if let Some(offset) = find_text(&bytes, text) {
+                bytes[offset - offset % 4096..].fill(0);
+                fs::write(path, bytes).unwrap();
+            }
+        }
+    });
+}
+
+fn assert_damage_to_an_only_copy_is_reported(
+    damage_record: fn(&TestCluster, MetadataServerId, &[u8]),
+) {
     let (cluster, server) = (TestCluster::start(PROGRAM, 1, 0), MetadataServerId(0));
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();

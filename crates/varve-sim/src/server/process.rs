@@ -94,9 +94,10 @@ impl Process {
         let start = log_start.get_position();
         let mut restorer = LogRestorer::new(config.server, start, BLOCK_BYTES as usize)
             .with_replica_count(config.replica_count);
-        let log = LogWriter::open_with_gaps(disk.log.clone(), start, |batch| {
-            restorer.add_batch(batch.position, batch.records).map_err(Box::<dyn Error>::from)
-        })?;
+        let log =
+            LogWriter::open_with_gaps(disk.log.clone(), log_start.get_durable_range(), |batch| {
+                restorer.add_batch(batch.position, batch.records).map_err(Box::<dyn Error>::from)
+            })?;
         let end = log.get_position();
         trace!(environment.scheduler, "server {} read its log from {start:?} to {end:?}", host.id);
         let restored = restorer.match_stores(disk.list_stores(), |store| {
@@ -260,6 +261,9 @@ impl Process {
 
     fn write_log_batch(&mut self, trim_position: LogPosition) -> Result<LogPosition, LogError> {
         let position = self.log.append_batch(&self.log_batch)?;
+        if self.server.has_only_copy() {
+            self.log_start.record_end(&self.log)?;
+        }
         self.log_start.trim_prefix(&mut self.log, trim_position)?;
         Ok(position)
     }
