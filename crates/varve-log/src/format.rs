@@ -119,6 +119,12 @@ impl FragmentHeader {
         self.position + u64::from(self.payload_bytes)
     }
 
+    /// `bytes` begin with this header.
+    pub(crate) fn has_intact_payload(&self, bytes: &[u8]) -> bool {
+        let payload = bytes[FRAGMENT_HEADER_BYTES..].get(..self.payload_bytes as usize);
+        payload.map(compute_checksum) == Some(self.payload_checksum)
+    }
+
     pub(crate) fn encode_bytes(&self, log_id: u64) -> [u8; FRAGMENT_HEADER_BYTES] {
         let mut bytes = [0; FRAGMENT_HEADER_BYTES];
         bytes[0..4].copy_from_slice(FRAGMENT_MAGIC);

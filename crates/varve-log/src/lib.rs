@@ -22,6 +22,7 @@
 //! # Ok::<(), LogError>(())
 //! ```
 
+mod duplicate;
 mod error;
 mod format;
 mod reader;
@@ -34,6 +35,7 @@ mod start;
 mod storage;
 mod writer;
 
+pub use duplicate::restore_duplicates;
 pub use error::LogError;
 pub use format::{LOG_VERSION, LogHeader, compute_checksum};
 pub use reader::{Batch, LogReader};

@@ -56,9 +56,7 @@ impl<S: Storage> LogReader<S> {
         let mut buffer = Vec::new();
         for (index, segment) in segments.iter().enumerate() {
             for fragment in scan_segment(&header, segment, index, &mut buffer)? {
-                let payload = &buffer[fragment.offset + FRAGMENT_HEADER_BYTES..];
-                let payload = payload.get(..fragment.header.payload_bytes as usize);
-                if payload.map(compute_checksum) == Some(fragment.header.payload_checksum) {
+                if fragment.header.has_intact_payload(&buffer[fragment.offset..]) {
                     fragments.push(fragment);
                 }
             }

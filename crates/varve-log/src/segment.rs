@@ -18,6 +18,8 @@ pub struct Segment<S: Storage> {
     pub(crate) number: u32,
     pub(crate) name: String,
     file: S::File,
+    /// Where the [duplicate](crate::restore_duplicates) begins, if writes must reach one.
+    duplicate_offset: Option<usize>,
 }
 
 impl<S: Storage> Segment<S> {
@@ -27,7 +29,13 @@ impl<S: Storage> Segment<S> {
         for name in storage.list_files().add_context("list", ".")? {
             if let Some(Ok(number)) = name.strip_prefix(SEGMENT_PREFIX).map(str::parse) {
                 let file = storage.open_file(&name, is_writable).add_context("open", &name)?;
-                segments.push(Self { storage: storage.clone(), number, name, file });
+                segments.push(Self {
+                    storage: storage.clone(),
+                    number,
+                    name,
+                    file,
+                    duplicate_offset: None,
+                });
             }
         }
         segments.sort_by_key(|segment| segment.number);
@@ -42,8 +50,22 @@ impl<S: Storage> Segment<S> {
         self.storage.read_at(&self.file, offset as u64, buffer).add_context("read", &self.name)
     }
 
+    /// Returns whether the file has a duplicate, which [`Self::write_durably`] then also writes.
+    pub(crate) fn detect_duplicate(&mut self, header: &LogHeader) -> Result<bool, LogError> {
+        let has_duplicate = self.get_size()? >= 2 * u64::from(header.segment_bytes);
+        self.duplicate_offset = has_duplicate.then_some(header.segment_bytes as usize);
+        Ok(has_duplicate)
+    }
+
+    pub(crate) fn write_at(&self, offset: usize, bytes: &[u8]) -> Result<(), LogError> {
+        self.storage.write_at(&self.file, offset as u64, bytes).add_context("write", &self.name)
+    }
+
     pub(crate) fn write_durably(&self, offset: usize, bytes: &[u8]) -> Result<(), LogError> {
-        self.storage.write_at(&self.file, offset as u64, bytes).add_context("write", &self.name)?;
+        self.write_at(offset, bytes)?;
+        if let Some(duplicate_offset) = self.duplicate_offset {
+            self.write_at(duplicate_offset + offset, bytes)?;
+        }
         self.storage.sync_file(&self.file).add_context("fsync", &self.name)
     }
 
@@ -59,6 +81,7 @@ pub struct SegmentPlan<S: Storage> {
     pub(crate) storage: S,
     pub(crate) header: LogHeader,
     pub(crate) number: u32,
+    pub(crate) has_duplicate: bool,
 }
 
 impl<S: Storage> SegmentPlan<S> {
@@ -75,13 +98,23 @@ impl<S: Storage> SegmentPlan<S> {
 
     fn write_file(&self, name: String) -> Result<Segment<S>, LogError> {
         let file = self.storage.create_file(&name).add_context("create", &name)?;
-        let segment = Segment { storage: self.storage.clone(), number: self.number, name, file };
+        let mut segment = Segment {
+            storage: self.storage.clone(),
+            number: self.number,
+            name,
+            file,
+            duplicate_offset: None,
+        };
         let segment_bytes = self.header.segment_bytes as usize;
         let mut chunk = self.header.create_empty_block();
         chunk.resize(PREPARATION_CHUNK_BYTES.min(segment_bytes), 0);
-        for offset in (0..segment_bytes).step_by(PREPARATION_CHUNK_BYTES) {
-            segment.write_durably(offset, &chunk[..chunk.len().min(segment_bytes - offset)])?;
+        for half_offset in [0].into_iter().chain(self.has_duplicate.then_some(segment_bytes)) {
+            for offset in (0..segment_bytes).step_by(PREPARATION_CHUNK_BYTES) {
+                let bytes = &chunk[..chunk.len().min(segment_bytes - offset)];
+                segment.write_durably(half_offset + offset, bytes)?;
+            }
         }
+        segment.detect_duplicate(&self.header)?;
         self.storage.sync_directory().add_context("fsync", ".")?;
         segment.flush_cache()?;
         Ok(segment)
@@ -100,7 +133,8 @@ pub fn format_log<S: Storage>(
         return Err(LogError::NotEmpty);
     }
     for number in 0..segment_count {
-        SegmentPlan { storage: storage.clone(), header: *header, number }.prepare_segment()?;
+        SegmentPlan { storage: storage.clone(), header: *header, number, has_duplicate: false }
+            .prepare_segment()?;
     }
     // The header file comes last, so an interrupted format leaves no usable log.
     write_log_header(storage, header)

@@ -32,6 +32,7 @@ pub struct LogWriter<S: Storage> {
     next_segment_number: u32,
     position: u64,
     is_poisoned: bool,
+    creates_duplicates: bool,
     buffer: Vec<u8>,
 }
 
@@ -74,9 +75,12 @@ impl<S: Storage> LogWriter<S> {
 
     fn open_segments(storage: &S) -> Result<(LogHeader, Vec<Segment<S>>), LogError> {
         let header = read_log_header(storage)?;
-        let segments = Segment::open_all(storage, true)?;
-        // A killed process leaves its last writes in the page cache only.
-        segments.iter().try_for_each(Segment::flush_cache)?;
+        let mut segments = Segment::open_all(storage, true)?;
+        for segment in &mut segments {
+            // A killed process leaves its last writes in the page cache only.
+            segment.flush_cache()?;
+            segment.detect_duplicate(&header)?;
+        }
         storage.sync_directory().add_context("fsync", ".")?;
         Ok((header, segments))
     }
@@ -107,7 +111,7 @@ impl<S: Storage> LogWriter<S> {
         used_segments.make_contiguous().reverse();
         let mut free_segments = VecDeque::new();
         for segment in segments.into_iter().flatten() {
-            if segment.get_size()? == u64::from(header.segment_bytes) {
+            if segment.get_size()? >= u64::from(header.segment_bytes) {
                 free_segments.push_back(segment);
             } else {
                 // A crash interrupted its preparation.
@@ -122,8 +126,14 @@ impl<S: Storage> LogWriter<S> {
             next_segment_number,
             position,
             is_poisoned: false,
+            creates_duplicates: false,
             buffer: Vec::new(),
         })
+    }
+
+    /// Gives each new segment a [duplicate](crate::restore_duplicates).
+    pub fn with_duplicates(self) -> Self {
+        Self { creates_duplicates: true, ..self }
     }
 
     /// Returns the log's end, which is durable.
@@ -221,7 +231,12 @@ impl<S: Storage> LogWriter<S> {
     pub fn plan_segment(&mut self) -> SegmentPlan<S> {
         let number = self.next_segment_number;
         self.next_segment_number += 1;
-        SegmentPlan { storage: self.storage.clone(), header: self.header, number }
+        SegmentPlan {
+            storage: self.storage.clone(),
+            header: self.header,
+            number,
+            has_duplicate: self.creates_duplicates,
+        }
     }
 
     /// Adds a prepared segment. It is used first, which preserves old batches for readers.

@@ -65,7 +65,7 @@ impl<S: Storage> Journal<S> {
         let block_bytes = read_log_header(&storage)?.block_bytes.into();
         let writer = match LogWriter::open(storage, LogPosition(start - log_offset), |_| Ok(())) {
             Err(LogError::Damaged { .. } | LogError::MissingPosition(_)) => return Ok(None),
-            result => result?,
+            result => result?.with_duplicates(),
         };
         let end_position = log_offset + writer.get_position().0;
         let state = State {

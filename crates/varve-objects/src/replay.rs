@@ -1,12 +1,14 @@
-//! The replay of the journal at a start. Damage to the journal costs only the objects whose records
-//! it has destroyed.
+//! The replay of the journal at a start. Damage to both copies of a record costs only the objects of
+//! its batch.
 
 use std::io;
 use std::ops::Range;
 
 use anyhow::Context;
 use rustc_hash::{FxHashMap, FxHashSet};
-use varve_log::{LogHeader, LogReader, Storage, read_log_header, write_log_header};
+use varve_log::{
+    LogHeader, LogReader, Storage, read_log_header, restore_duplicates, write_log_header,
+};
 use varve_proto::codec::decode_next;
 use varve_proto::{LogPosition, ObjectId};
 
@@ -75,6 +77,7 @@ pub(crate) fn replay_journal<D: Disk>(
     if read_log_header(&storage).ok() != Some(log_header) {
         write_log_header(&storage, &log_header)?;
     }
+    restore_duplicates(&storage, disk.get_space()?.free_bytes / 2)?;
     // This comes first, because it makes the records durable.
     let journal = Journal::open_storage(storage.clone(), log_offset, start, checkpoint_bytes)?;
     let mut obsolete_positions = FxHashMap::<ObjectId, u64>::default();

@@ -18,6 +18,7 @@ use crate::read::copy_overlap;
 use crate::row::CheckpointRow;
 
 const TOTAL_BYTES: u64 = 1 << 40;
+const JOURNAL_SEGMENT_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Default)]
 struct ObjectFile {
@@ -58,7 +59,11 @@ impl SimulatedDisk {
         let mut random = fastrand::Rng::with_seed(seed);
         let id = DiskId(random.u32(1..));
         let journal = SimulatedStorage::default();
-        let header = LogHeader { log_id: seed, segment_bytes: 64 << 10, block_bytes: 512 };
+        let header = LogHeader {
+            log_id: seed,
+            segment_bytes: JOURNAL_SEGMENT_BYTES as u32,
+            block_bytes: 512,
+        };
         format_log(&journal, &header, 2).expect("the storage is empty");
         let state = State {
             random,
@@ -157,15 +162,23 @@ impl SimulatedDisk {
         Some(block * BLOCK_BYTES + byte_index)
     }
 
-    /// Changes one bit in a nonzero byte of one of the journal's files.
+    /// Changes one bit in a nonzero byte of one of the journal's files, and in its duplicate.
     pub fn damage_journal(&self) {
+        self.damage_journal_halves(&[0, 1]);
+    }
+
+    /// Like [`Self::damage_journal`], but only in the halves of a segment with `half_indexes`.
+    pub fn damage_journal_halves(&self, half_indexes: &[usize]) {
         let random = &mut self.state.lock().random;
         let names = self.journal.list_files().expect("the journal has no fault");
         let change_bit = |bytes: &mut Vec<u8>, random: &mut fastrand::Rng| {
-            if let Some(byte) =
-                random.choice(Vec::from_iter(bytes.iter_mut().filter(|it| **it != 0)))
-            {
-                *byte ^= 1 << random.u8(..8);
+            let offsets = (0..bytes.len().min(JOURNAL_SEGMENT_BYTES)).filter(|&it| bytes[it] != 0);
+            let Some(offset) = random.choice(Vec::from_iter(offsets)) else { return };
+            let bit = 1 << random.u8(..8);
+            for half_index in half_indexes {
+                if let Some(byte) = bytes.get_mut(half_index * JOURNAL_SEGMENT_BYTES + offset) {
+                    *byte ^= bit;
+                }
             }
         };
         let name = random.choice(names).expect("the journal has files");

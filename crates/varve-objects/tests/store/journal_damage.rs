@@ -33,7 +33,7 @@ fn change_object(
 }
 
 /// Returns whether an object was lost.
-fn run_seed(seed: u64) -> bool {
+fn run_seed(seed: u64, half_indexes: &[usize]) -> bool {
     let mut random = fastrand::Rng::with_seed(seed);
     let mut server = Server::open_disk(SimulatedDisk::format_disk(seed));
     let mut objects = vec![(create_reference(), Vec::new()); OBJECT_COUNT as usize];
@@ -45,7 +45,7 @@ fn run_seed(seed: u64) -> bool {
             server.store.write_checkpoint();
         }
     }
-    server.disk.damage_journal();
+    server.disk.damage_journal_halves(half_indexes);
     server.restart_server(random.bool());
 
     objects.retain(|(object, expected)| {
@@ -69,6 +69,13 @@ fn run_seed(seed: u64) -> bool {
 
 #[test]
 fn damaged_record_costs_only_its_object_and_gives_no_wrong_byte() {
-    let loss_count = (0..400).filter(|seed| run_seed(*seed)).count();
+    let loss_count = (0..400).filter(|seed| run_seed(*seed, &[0, 1])).count();
     assert!(loss_count > 50, "only {loss_count} seeds have damaged a record");
+}
+
+#[test]
+fn damage_to_one_copy_of_a_record_loses_nothing() {
+    for seed in 0..400 {
+        assert!(!run_seed(seed, &[usize::from(seed % 4 == 0)]), "seed {seed} has lost an object");
+    }
 }
