@@ -90,6 +90,8 @@ pub(crate) struct SharedLog {
     trim_location: BatchLocation,
     /// The start of the latest batch with records, until a later batch exists.
     unconfirmed_position: Option<LogPosition>,
+    /// The start of the batch that the driver has taken last, if that has records.
+    taken_records_position: Option<LogPosition>,
 }
 
 impl SharedLog {
@@ -104,6 +106,10 @@ impl SharedLog {
 
     pub(crate) fn get_unconfirmed_position(&self) -> Option<LogPosition> {
         self.unconfirmed_position
+    }
+
+    pub(crate) fn get_taken_records_position(&self) -> Option<LogPosition> {
+        self.taken_records_position
     }
 
     /// Starts a batch whose header shows that the previous one was durable. Damage to the last batch
@@ -127,6 +133,8 @@ impl SharedLog {
     pub(crate) fn take_batch(&mut self, batch: &mut Vec<u8>) -> LogPosition {
         batch.clear();
         std::mem::swap(&mut self.batch, batch);
+        self.taken_records_position =
+            self.unconfirmed_position.filter(|&it| it == self.next_location.position);
         self.next_location.skip_batch(batch.len(), self.block_bytes);
         self.trim_position
     }

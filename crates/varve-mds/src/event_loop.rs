@@ -246,13 +246,13 @@ impl EventLoop {
             && let Some(mut batch) = self.log_buffer.take()
         {
             let is_rewrite = self.host.is_log_rewrite_due();
+            let confirms_only_copy = self.host.confirms_only_copy();
             let trim_position = self.host.take_log_batch(&mut batch);
-            let is_only_copy = self.host.has_only_copy();
             self.log.send_command(LogCommand::Append {
                 batch,
                 trim_position,
                 is_rewrite,
-                is_only_copy,
+                confirms_only_copy,
             });
         }
         while let Some(job) = self.host.pop_job() {

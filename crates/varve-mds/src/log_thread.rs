@@ -27,8 +27,8 @@ pub(crate) enum LogCommand {
         trim_position: LogPosition,
         /// The trim is not postponed until it releases a segment.
         is_rewrite: bool,
-        /// See `Host::has_only_copy`.
-        is_only_copy: bool,
+        /// See `Host::confirms_only_copy`.
+        confirms_only_copy: bool,
     },
     SetFaults(Faults),
 }
@@ -63,7 +63,7 @@ impl LogThread {
             log,
             trim_position: start.get_position(),
             is_rewrite: false,
-            is_only_copy: false,
+            confirms_only_copy: false,
             start,
             commands: command_receiver,
             plans,
@@ -93,7 +93,7 @@ struct Appender {
     start: LogStart<DirectoryStorage>,
     trim_position: LogPosition,
     is_rewrite: bool,
-    is_only_copy: bool,
+    confirms_only_copy: bool,
     commands: Receiver<LogCommand>,
     plans: Sender<SegmentPlan<DirectoryStorage>>,
     segments: Receiver<PreparedSegment>,
@@ -114,8 +114,8 @@ impl Appender {
                 false => self.commands.recv().map_err(RecvTimeoutError::from),
             };
             match command {
-                Ok(LogCommand::Append { batch, trim_position, is_rewrite, is_only_copy }) => {
-                    self.is_only_copy = is_only_copy;
+                Ok(LogCommand::Append { batch, trim_position, is_rewrite, confirms_only_copy }) => {
+                    self.confirms_only_copy = confirms_only_copy;
                     self.is_rewrite = is_rewrite;
                     pending_batch = Some(batch);
                     self.trim_position = trim_position;
@@ -152,7 +152,7 @@ impl Appender {
             result => result?,
         };
         let (batch_bytes, sync_duration) = (batch.len(), start_time.elapsed());
-        if self.is_only_copy {
+        if self.confirms_only_copy {
             self.start.record_end(&self.log)?;
         }
         self.inbox.push_event(Event::LogDurable { position, sync_duration, buffer: batch });

@@ -126,10 +126,11 @@ impl Host {
         self.context.logs.is_rewrite_due
     }
 
-    /// Returns whether this server is the sole member of a shard. The driver must then store the end
-    /// position of each batch outside the log before it calls [`Self::handle_log_durable`].
-    pub fn has_only_copy(&self) -> bool {
-        self.context.has_only_copy()
+    /// Returns whether the next batch makes records of an only copy count as durable. The driver must
+    /// then store its end outside the log, because one run of bad blocks can erase both batches.
+    pub fn confirms_only_copy(&self) -> bool {
+        self.context.logs.physical.get_taken_records_position().is_some()
+            && self.context.has_only_copy()
     }
 
     /// Replaces the contents of `batch` with the pending entries. Once they are durable, the driver
@@ -150,7 +151,14 @@ impl Host {
 
     /// Reports that the physical log is durable through `position`.
     /// `sync_duration` is the time that the batch took on the disk, without any wait for the driver.
-    pub fn handle_log_durable(&mut self, position: LogPosition, sync_duration: Duration) {
+    pub fn handle_log_durable(&mut self, mut position: LogPosition, sync_duration: Duration) {
+        // A start cuts off a damaged last batch, so an only copy counts records once another follows.
+        if let Some(batch_start) = self.context.logs.physical.get_taken_records_position()
+            && self.context.has_only_copy()
+        {
+            position = batch_start;
+            self.context.logs.physical.confirm_last_batch();
+        }
         self.context.logs.handle_log_durable(position, sync_duration);
         self.stores.obsolete_stores.set_durable_position(position);
         self.apply_effects();

@@ -106,6 +106,7 @@ impl LogRestorer {
             trim_position: start,
             trim_location: BatchLocation::default(),
             unconfirmed_position: None,
+            taken_records_position: None,
         };
         Self {
             home: server.to_unreplicated_shard(),

@@ -63,6 +63,7 @@ pub(super) struct Process {
     log: LogWriter<SimulatedStorage>,
     log_start: LogStart<SimulatedStorage>,
     log_batch: Vec<u8>,
+    confirms_only_copy: bool,
     /// `Some` while `log_batch` is being written.
     trim_position: Option<LogPosition>,
     tick_time: SimulatedTime,
@@ -117,6 +118,7 @@ impl Process {
             log,
             log_start,
             log_batch: Vec::new(),
+            confirms_only_copy: false,
             trim_position: None,
             tick_time: SimulatedTime::NEVER,
             is_output_scheduled: false,
@@ -261,7 +263,7 @@ impl Process {
 
     fn write_log_batch(&mut self, trim_position: LogPosition) -> Result<LogPosition, LogError> {
         let position = self.log.append_batch(&self.log_batch)?;
-        if self.server.has_only_copy() {
+        if self.confirms_only_copy {
             self.log_start.record_end(&self.log)?;
         }
         self.log_start.trim_prefix(&mut self.log, trim_position)?;
@@ -372,6 +374,7 @@ impl Process {
         }
         self.connections.send_frames(&mut self.server, environment);
         if self.is_log_batch_ready() {
+            self.confirms_only_copy = self.server.confirms_only_copy();
             self.trim_position = Some(self.server.take_log_batch(&mut self.log_batch));
             environment.observe_log_write(host.id, &self.log_batch);
             host.schedule_log_write(environment);
