@@ -25,7 +25,8 @@ const STAGED_IDENTITY_FILE_NAME: &str = "identity.toml.new";
 pub(crate) const INCARNATIONS_FILE_NAME: &str = "incarnations";
 pub(crate) const JOURNAL_DIRECTORY_NAME: &str = "journal";
 pub(crate) const OBJECTS_DIRECTORY_NAME: &str = "objects";
-const JOURNAL_SEGMENT_BYTES: u32 = 4 << 20;
+/// A segment's file has twice this size, with the duplicate.
+const JOURNAL_SEGMENT_BYTES: u32 = 2 << 20;
 const JOURNAL_BLOCK_BYTES: u32 = 4096;
 /// The journal grows on demand, so an idle server stays small.
 const INITIAL_SEGMENT_COUNT: u32 = 2;

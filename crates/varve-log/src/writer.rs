@@ -76,9 +76,9 @@ impl<S: Storage> LogWriter<S> {
     fn open_segments(storage: &S) -> Result<(LogHeader, Vec<Segment<S>>), LogError> {
         let header = read_log_header(storage)?;
         let mut segments = Segment::open_all(storage, true)?;
+        // A killed process leaves its last writes in the page cache only.
+        segments.iter().try_for_each(Segment::flush_cache)?;
         for segment in &mut segments {
-            // A killed process leaves its last writes in the page cache only.
-            segment.flush_cache()?;
             segment.detect_duplicate(&header)?;
         }
         storage.sync_directory().add_context("fsync", ".")?;

@@ -46,7 +46,7 @@ impl Default for StoreSettings {
     fn default() -> Self {
         Self {
             max_journaled_write_bytes: 256 << 10,
-            checkpoint_bytes: 32 << 20,
+            checkpoint_bytes: 16 << 20,
             hold_term: DEFAULT_HOLD_TERM,
             max_reorder_delay: Duration::from_millis(50),
         }
