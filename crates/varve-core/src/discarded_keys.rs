@@ -34,26 +34,46 @@ impl DiscardedKeys {
     }
 }
 
-/// Disjoint, and in order.
 #[derive(Default)]
-pub(crate) struct DiscardedRanges(Vec<Range<Vec<u8>>>);
+pub(crate) struct DiscardedRanges {
+    /// Disjoint, and in order.
+    ranges: Vec<Range<Vec<u8>>>,
+    /// The value of the latest `LogRecord::LostLocks`.
+    pub(crate) has_logged_lost_locks: bool,
+    /// This start has skipped file locks that its checkpoint does not list.
+    has_new_lost_locks: bool,
+}
 
 impl DiscardedRanges {
     /// Adds a range of the checkpoint that `sessions` were loaded without. Later sessions stay valid.
     pub(crate) fn add_gap(&mut self, mut keys: Range<Vec<u8>>, sessions: &Sessions) {
         keys.end = keys.end.min(StoreKey::Session(SessionId(sessions.get_last_id() + 1)).encode());
         if !keys.is_empty() {
+            let (start, end) = StoreKey::get_file_lock_range();
+            let (start, end) = (start.max(keys.start.clone()), end.min(keys.end.clone()));
+            self.has_new_lost_locks |=
+                start < end && !self.ranges.iter().any(|it| it.start <= start && end <= it.end);
             self.insert_range(keys);
         }
     }
 
+    pub(crate) fn has_lost_locks(&self) -> bool {
+        self.has_logged_lost_locks || self.has_new_lost_locks
+    }
+
+    /// Returns the record that spares later starts the wait for the holders of lost locks.
+    pub(crate) fn clear_lost_locks(&mut self) -> LogRecord {
+        (self.has_logged_lost_locks, self.has_new_lost_locks) = (false, false);
+        LogRecord::LostLocks { may_be_held: false }
+    }
+
     fn insert_range(&mut self, mut keys: Range<Vec<u8>>) {
-        let first = self.0.partition_point(|other| other.end < keys.start);
-        let end = self.0.partition_point(|other| other.start <= keys.end);
-        for other in self.0.drain(first..end) {
+        let first = self.ranges.partition_point(|other| other.end < keys.start);
+        let end = self.ranges.partition_point(|other| other.start <= keys.end);
+        for other in self.ranges.drain(first..end) {
             keys = keys.start.min(other.start)..keys.end.max(other.end);
         }
-        self.0.insert(first, keys);
+        self.ranges.insert(first, keys);
     }
 
     pub(crate) fn apply_record(
@@ -68,10 +88,11 @@ impl DiscardedRanges {
     }
 
     pub(crate) fn export_records(&self, namespace: &Namespace) -> impl Iterator<Item = LogRecord> {
-        self.0.iter().map(|keys| {
+        let discards = self.ranges.iter().map(|keys| {
             let file_locks = namespace.list_file_locks(keys);
             LogRecord::KeysDiscarded(Box::new(DiscardedKeys { keys: keys.clone(), file_locks }))
-        })
+        });
+        discards.chain(self.has_lost_locks().then_some(LogRecord::LostLocks { may_be_held: true }))
     }
 }
 

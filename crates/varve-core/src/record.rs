@@ -111,4 +111,8 @@ pub enum LogRecord {
     KeysDiscarded(Box<crate::DiscardedKeys>),
     /// The shard refuses layouts that these settings do not allow.
     DataSettings(Box<varve_proto::DataSettings>),
+    /// Whether clients may still hold file locks that `KeysDiscarded` has removed.
+    LostLocks {
+        may_be_held: bool,
+    },
 }

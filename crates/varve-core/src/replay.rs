@@ -192,6 +192,9 @@ impl Replay {
             }
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
             LogRecord::DataSettings(settings) => database.namespace.data_settings = *settings,
+            LogRecord::LostLocks { may_be_held } => {
+                discarded_ranges.has_logged_lost_locks = may_be_held
+            }
             LogRecord::KeysDiscarded(record) => {
                 discarded_ranges.apply_record(*record, &mut self.sessions, &mut database.namespace)
             }

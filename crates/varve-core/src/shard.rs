@@ -89,6 +89,9 @@ impl ShardStateMachine {
             context.settings.previous_hold_term,
             now,
         );
+        if context.discarded_ranges.has_lost_locks() {
+            context.database.namespace.holds.track_lost_locks();
+        }
         context.database.engine.start_incarnation(incarnation);
         context.tasks.start_incarnation(incarnation);
         context.leases.start_incarnation(context.id, ShardIncarnation(incarnation));
@@ -176,6 +179,11 @@ impl ShardStateMachine {
         crate::recall::request_contact(&mut self.context);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
+            if self.context.database.namespace.holds.expire_lost_locks() {
+                self.context
+                    .outbox
+                    .append_record(&self.context.discarded_ranges.clear_lost_locks());
+            }
             self.executor.coordinator.sessions.expire_sessions(&mut self.context, self.start_time);
             self.context.leases.remove_expired(now, &mut self.context.outbox);
             self.executor.reads.recalls.remove_expired(now);

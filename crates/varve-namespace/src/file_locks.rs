@@ -150,6 +150,8 @@ impl Namespace {
     ) -> Result<LockConflicts, Errno> {
         if request.start > request.end {
             return Err(Errno::EINVAL);
+        } else if request.mode.is_some() && self.holds.may_have_lost_lock(inode, holder) {
+            return Err(Errno::EIO);
         }
         let mut expired_holders = BTreeSet::new();
         let mut closing_lock = None;

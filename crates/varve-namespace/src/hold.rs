@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use varve_proto::limits::{add_drift_margin, get_renewal_check_period, get_renewal_period};
 use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend};
 
+use crate::lost_locks::LostLockHolders;
 use crate::serving_clock::{ServingClock, ServingState};
 
 /// How often a shard without contact asks the holders for a message.
@@ -24,6 +25,7 @@ pub struct OpenFileLeases {
     start_time: MonotonicTime,
     grace_end: MonotonicTime,
     next_purge: MonotonicTime,
+    lost_lock_holders: Option<LostLockHolders>,
     file_expiries: FxHashMap<InodeId, MonotonicTime>,
     holder_expiries: FxHashMap<ClientId, MonotonicTime>,
     append_expiries: FxHashMap<(InodeId, ClientId), MonotonicTime>,
@@ -95,6 +97,11 @@ impl OpenFileLeases {
             self.holder_expiries.retain(|_, expiry| now < *expiry);
             self.append_expiries.retain(|_, expiry| now < *expiry);
         }
+        if let Some(holders) = &mut self.lost_lock_holders {
+            for &inode in inodes {
+                holders.record_renewal(holder, inode, expiry, now < self.grace_end);
+            }
+        }
         self.holder_expiries.insert(holder, expiry);
         self.file_expiries.extend(inodes.iter().map(|&inode| (inode, expiry)));
     }
@@ -126,6 +133,27 @@ impl OpenFileLeases {
         let time = self.clock.get_confirmed_time();
         self.get_time() < self.grace_end
             || self.file_expiries.get(&inode).is_some_and(|it| time < *it)
+    }
+
+    /// States that clients may hold file locks that this start lacks.
+    pub fn track_lost_locks(&mut self) {
+        self.lost_lock_holders = Some(LostLockHolders::default());
+    }
+
+    /// Returns true once, when no client can rely on a lost lock any more.
+    pub fn expire_lost_locks(&mut self) -> bool {
+        let now = self.clock.get_confirmed_time();
+        self.lost_lock_holders
+            .take_if(|holders| now >= self.grace_end && !holders.remove_expired_holders(now))
+            .is_some()
+    }
+
+    /// Returns whether a client other than `client` may rely on a lost lock on `inode`.
+    pub(crate) fn may_have_lost_lock(&self, inode: InodeId, client: ClientId) -> bool {
+        self.lost_lock_holders.as_ref().is_some_and(|holders| {
+            self.clock.get_confirmed_time() < self.grace_end
+                || holders.has_other_holder(inode, client)
+        })
     }
 
     pub fn is_holder_alive(&self, holder: ClientId) -> bool {

@@ -10,6 +10,7 @@ mod hold;
 mod key;
 mod lease;
 mod listing;
+mod lost_locks;
 mod name_filter;
 mod namespace;
 mod operation;

@@ -38,6 +38,39 @@ fn start_default_cluster() -> Cluster {
     cluster
 }
 
+#[test]
+fn unreadable_lock_is_not_granted_to_another_client() {
+    let mut cluster = start_default_cluster();
+    let open_and_lock = |cluster: &mut Cluster, client_index| {
+        cluster.run_task(client_index, async |client| {
+            let file = client.open("/file", OpenOptions::READ).await.unwrap();
+            file.set_lock(EXCLUSIVE_LOCK).await.map(|()| file)
+        })
+    };
+    let file = open_and_lock(&mut cluster, 0).unwrap();
+    let home = file.get_handle().inode.get_home();
+    let server = home.to_unreplicated_server();
+    let restart_with_bad_block = |cluster: &mut Cluster| {
+        cluster.apply_fault(Fault::RequestCheckpoint(server));
+        cluster.run_for(5 * SECOND);
+        let (start, end) = varve_namespace::StoreKey::get_file_lock_range();
+        cluster.add_bad_block(server, home, start..end);
+        cluster.apply_fault(Fault::KillServer(server));
+        cluster.apply_fault(Fault::StartServer(server));
+    };
+    restart_with_bad_block(&mut cluster);
+    for duration in [5 * SECOND, 3 * DEFAULT_HOLD_TERM] {
+        cluster.run_for(duration);
+        assert_eq!(open_and_lock(&mut cluster, 1).err(), Some(Errno::EIO.into()));
+        restart_with_bad_block(&mut cluster);
+    }
+    cluster.run_task(0, async move |_| file.close().await.unwrap());
+    cluster.run_for(15 * DEFAULT_HOLD_TERM);
+    restart_with_bad_block(&mut cluster);
+    let file = open_and_lock(&mut cluster, 1).unwrap();
+    cluster.run_task(1, async move |_| file.close().await.unwrap());
+}
+
 /// Client 0 opens and unlinks `/file`. Then a reclaim worker starts on client 1.
 fn open_unlinked_file() -> (Cluster, [Rc<File>; 1], Rc<SimulatedShardAccess>) {
     let mut cluster = start_default_cluster();
