@@ -305,7 +305,7 @@ fn assert_damage_to_an_only_copy_is_reported(
     let client = varve_client::Client::from_cluster_file(cluster.get_config_path()).unwrap();
     runtime.block_on(client.create("/damaged-record", 0o644)).unwrap();
     cluster.kill_server(server).unwrap();
-    damage_log_record(&cluster, server, b"damaged-record");
+    damage_record(&cluster, server, b"damaged-record");
     let error = format!("{:#}", cluster.start_server(server).unwrap_err());
     assert!(error.contains("the log is damaged"), "{error}");
 }
