@@ -1,5 +1,6 @@
 //! The system call behind a request, for the arguments that FUSE omits.
 
+mod compat;
 mod transfer;
 
 use std::fs::File;
@@ -31,10 +32,13 @@ pub enum RenameKind {
     Exchange,
 }
 
+#[derive(Clone)]
 pub(crate) struct SystemCall {
     thread_id: u32,
     number: i64,
     arguments: [u64; 6],
+    /// The pointers and `iovec` fields in the caller's memory have 4 bytes.
+    is_32_bit: bool,
 }
 
 impl SystemCall {
@@ -59,12 +63,16 @@ impl SystemCall {
     fn parse_call(thread_id: u32, text: &str) -> Option<Self> {
         let mut fields = text.split_whitespace();
         let number = fields.next()?.parse().ok()?;
+        let mut parse_word = || u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok();
         let mut arguments = [0; 6];
         for argument in &mut arguments {
-            *argument = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()?;
+            *argument = parse_word()?;
         }
         // A worker of `io_uring` has no stack, and shows the registers of the thread that created it.
-        (fields.next()? != "0x0").then_some(Self { thread_id, number, arguments })
+        let stack_pointer = parse_word().filter(|address| *address != 0)?;
+        let call = Self { thread_id, number, arguments, is_32_bit: false };
+        let is_32_bit = compat::is_32_bit_caller(thread_id, stack_pointer)?;
+        Some(if is_32_bit { call.convert_32_bit_call() } else { call })
     }
 
     /// Returns `None` for a call that is no known rename, such as one of `io_uring`.

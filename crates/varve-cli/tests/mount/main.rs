@@ -5,6 +5,8 @@ mod bench;
 mod byte_model;
 mod coherence;
 mod command;
+#[cfg(target_arch = "x86_64")]
+mod compat_calls;
 mod containers;
 mod data;
 mod direct_io;

@@ -18,10 +18,10 @@ const WRITE_OPCODES: [u16; 2] = [1, 8];
 /// Bound on the buffers of a call, and on the control blocks of an `io_submit` that are searched.
 const MAX_ARRAY_LENGTH: u64 = libc::UIO_MAXIOV as u64;
 #[cfg(target_arch = "x86_64")]
-const SENDFILE_NUMBER: i64 = libc::SYS_sendfile;
+pub(super) const SENDFILE_NUMBER: i64 = libc::SYS_sendfile;
 /// That of the generic table.
 #[cfg(not(target_arch = "x86_64"))]
-const SENDFILE_NUMBER: i64 = 71;
+pub(super) const SENDFILE_NUMBER: i64 = 71;
 const KERNEL_BUFFER_NUMBERS: [i64; 6] = [
     libc::SYS_execve,
     libc::SYS_execveat,
@@ -39,7 +39,13 @@ pub(crate) struct ReadCall {
     pub(crate) buffers: Vec<Range<u64>>,
 }
 
-fn read_words(memory: CallerMemory, address: u64, word_count: u64) -> Option<Vec<u64>> {
+fn read_words(call: &SystemCall, address: u64, word_count: u64) -> Option<Vec<u64>> {
+    let memory = CallerMemory { thread_id: call.thread_id };
+    if call.is_32_bit {
+        let mut words = vec![[0; 4]; word_count as usize];
+        memory.read_bytes(address, words.as_flattened_mut()).ok()?;
+        return Some(words.into_iter().map(|word| u32::from_ne_bytes(word).into()).collect());
+    }
     let mut words = vec![[0; 8]; word_count as usize];
     memory.read_bytes(address, words.as_flattened_mut()).ok()?;
     Some(words.into_iter().map(u64::from_ne_bytes).collect())
@@ -47,30 +53,29 @@ fn read_words(memory: CallerMemory, address: u64, word_count: u64) -> Option<Vec
 
 /// Returns the buffer of `count` bytes at `address`, or with `is_vector` those of `count` `iovec`s.
 fn list_buffers(
-    memory: CallerMemory,
+    call: &SystemCall,
     address: u64,
     count: u64,
     is_vector: bool,
 ) -> Option<Vec<Range<u64>>> {
     let words = match is_vector {
-        true => read_words(memory, address, 2 * count.min(MAX_ARRAY_LENGTH))?,
+        true => read_words(call, address, 2 * count.min(MAX_ARRAY_LENGTH))?,
         false => vec![address, count],
     };
     Some(words.chunks(2).map(|pair| pair[0]..pair[0].saturating_add(pair[1])).collect())
 }
 
-/// Returns those of an `io_submit` with `arguments`.
-fn list_control_blocks(
-    memory: CallerMemory,
-    [_, count, address, ..]: [u64; 6],
-) -> Option<Vec<libc::iocb>> {
+/// Returns those of `call`, which is an `io_submit`.
+fn list_control_blocks(call: &SystemCall) -> Option<Vec<libc::iocb>> {
+    let (memory, [_, count, address, ..]) =
+        (CallerMemory { thread_id: call.thread_id }, call.arguments);
     let read_block = |address| {
         let mut bytes = [0; size_of::<libc::iocb>()];
         memory.read_bytes(address, &mut bytes).ok()?;
         // SAFETY: all fields are integers.
         Some(unsafe { bytes.as_ptr().cast::<libc::iocb>().read_unaligned() })
     };
-    let addresses = read_words(memory, address, (count <= MAX_ARRAY_LENGTH).then_some(count)?)?;
+    let addresses = read_words(call, address, (count <= MAX_ARRAY_LENGTH).then_some(count)?)?;
     Some(addresses.into_iter().filter_map(read_block).collect())
 }
 
@@ -80,7 +85,7 @@ fn parse_append_flag(flags: u64) -> Option<bool> {
 }
 
 /// Returns `None` unless `block` is a read.
-fn convert_control_block(memory: CallerMemory, block: libc::iocb) -> Option<ReadCall> {
+fn convert_control_block(call: &SystemCall, block: libc::iocb) -> Option<ReadCall> {
     let is_vector = match block.aio_lio_opcode {
         IOCB_CMD_PREAD => false,
         IOCB_CMD_PREADV => true,
@@ -89,7 +94,7 @@ fn convert_control_block(memory: CallerMemory, block: libc::iocb) -> Option<Read
     Some(ReadCall {
         descriptor: block.aio_fildes.cast_signed(),
         offset: Some(block.aio_offset.cast_unsigned()),
-        buffers: list_buffers(memory, block.aio_buf, block.aio_nbytes, is_vector)?,
+        buffers: list_buffers(call, block.aio_buf, block.aio_nbytes, is_vector)?,
     })
 }
 
@@ -101,10 +106,9 @@ impl SystemCall {
 
     /// Returns the reads that this call makes, except those of `io_uring`. It reads the caller's memory.
     pub(crate) fn list_reads(&self) -> Option<Vec<ReadCall>> {
-        let memory = CallerMemory { thread_id: self.thread_id };
         if self.number == libc::SYS_io_submit {
-            let blocks = list_control_blocks(memory, self.arguments)?.into_iter();
-            return Some(blocks.filter_map(|it| convert_control_block(memory, it)).collect());
+            let blocks = list_control_blocks(self)?.into_iter();
+            return Some(blocks.filter_map(|it| convert_control_block(self, it)).collect());
         }
         let (is_vector, has_offset) = match self.number {
             libc::SYS_read => (false, false),
@@ -117,7 +121,7 @@ impl SystemCall {
         Some(vec![ReadCall {
             descriptor: descriptor as i32,
             offset: (has_offset && offset != u64::MAX).then_some(offset),
-            buffers: list_buffers(memory, address, count, is_vector)?,
+            buffers: list_buffers(self, address, count, is_vector)?,
         }])
     }
 
@@ -129,8 +133,8 @@ impl SystemCall {
                 parse_append_flag(self.arguments[5]).filter(|_| self.number == libc::SYS_pwritev2)
             );
         }
-        let (memory, arguments) = (CallerMemory { thread_id: self.thread_id }, self.arguments);
-        let list_blocks = move || run_on_own_thread(|_| list_control_blocks(memory, arguments));
+        let call = self.clone();
+        let list_blocks = move || run_on_own_thread(|_| list_control_blocks(&call));
         let result = tokio::task::spawn_blocking(list_blocks).await;
         let blocks = result.ok().and_then(Result::ok).ok_or(Errno::EIO)?.into_iter().flatten();
         let writes = blocks.filter(|block| WRITE_OPCODES.contains(&block.aio_lio_opcode));

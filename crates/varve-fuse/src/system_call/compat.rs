@@ -1,0 +1,61 @@
+//! System calls of 32-bit programs, whose numbers, offsets and pointers differ from the native ones.
+
+use super::SystemCall;
+use super::transfer::SENDFILE_NUMBER;
+
+/// Matches no native call.
+const UNKNOWN_NUMBER: i64 = -1;
+
+/// A 64-bit program can have a stack below 4 GiB too, but the keys of its auxiliary vector are small.
+pub(super) fn is_32_bit_caller(thread_id: u32, stack_pointer: u64) -> Option<bool> {
+    if stack_pointer > u32::MAX.into() {
+        return Some(false);
+    }
+    let vector = std::fs::read(format!("/proc/{thread_id}/auxv")).ok()?;
+    let mut keys = vector.as_chunks().0.iter().step_by(2).map(|bytes| u64::from_ne_bytes(*bytes));
+    Some(keys.any(|key| key > u32::MAX.into()))
+}
+
+fn convert_i386_number(number: i64) -> i64 {
+    match number {
+        3 => libc::SYS_read,
+        4 => libc::SYS_write,
+        11 => libc::SYS_execve,
+        38 | 302 => super::FLAGLESS_RENAME_NUMBERS[0],
+        93 | 194 => libc::SYS_ftruncate,
+        145 => libc::SYS_readv,
+        146 => libc::SYS_writev,
+        180 => libc::SYS_pread64,
+        181 => libc::SYS_pwrite64,
+        187 | 239 => SENDFILE_NUMBER,
+        248 => libc::SYS_io_submit,
+        295 => libc::SYS_openat,
+        300 => libc::SYS_newfstatat,
+        313 => libc::SYS_splice,
+        333 => libc::SYS_preadv,
+        334 => libc::SYS_pwritev,
+        353 => libc::SYS_renameat2,
+        358 => libc::SYS_execveat,
+        377 => libc::SYS_copy_file_range,
+        378 => libc::SYS_preadv2,
+        379 => libc::SYS_pwritev2,
+        383 => libc::SYS_statx,
+        426 => libc::SYS_io_uring_enter,
+        _ => UNKNOWN_NUMBER,
+    }
+}
+
+impl SystemCall {
+    /// Returns the native form of a 32-bit program's call. Only the numbers of i386 are known.
+    pub(super) fn convert_32_bit_call(self) -> Self {
+        let number = match cfg!(target_arch = "x86_64") {
+            true => convert_i386_number(self.number),
+            false => UNKNOWN_NUMBER,
+        };
+        let mut arguments = self.arguments.map(|argument| u64::from(argument as u32));
+        if [libc::SYS_pread64, libc::SYS_preadv, libc::SYS_preadv2].contains(&number) {
+            arguments[3] |= arguments[4] << 32;
+        }
+        Self { number, arguments, is_32_bit: true, ..self }
+    }
+}
