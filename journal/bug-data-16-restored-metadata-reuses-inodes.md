@@ -16,3 +16,4 @@ Epochs now advance in steps of 4,096, plus 1 for each reduction of the size, so 
 **Limits.** Objects keep no old versions, so discarded overwrites within the size stay visible. A file whose objects are ahead gives `EIO` until its epoch skips or `fsck --repair` runs.
 
 **Test.** `restored_metadata::*` (`data` suite).
+`restored_file_has_no_discarded_overwrite` is an expected failure. No fix was built: it could only give `EIO` for bytes that their writer had synced.

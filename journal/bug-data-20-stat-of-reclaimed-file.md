@@ -8,4 +8,4 @@
 
 **Fix.** That call gives `ESTALE`.
 
-**Test.** `files::quick_file_seeds_pass` (simulator), while that seed keeps its schedule.
+**Test.** `hold_terms::stat_that_outlasts_its_file_returns_no_old_size` (simulator).

@@ -8,4 +8,4 @@
 
 **Fix.** A connection whose timer is overdue by a second restarts that time.
 
-**Test.** `mirroring::paused_client_removes_no_copy` (simulator).
+**Test.** `mirroring::client_that_is_paused_while_it_reconnects_removes_no_copy` (simulator).

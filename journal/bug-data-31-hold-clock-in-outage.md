@@ -11,4 +11,8 @@ and the others have had a sixth of a term to reconnect. An idle shard asks its h
 Applying that rule to the grace period and to appends too failed: the simulator's idle clusters neither reclaimed nor repaired.
 With the first version, the script for the hung log still had one failed append, whose cause is unknown. Five later runs had none.
 
-**Test.** The last three tests of `hold_terms` (simulator).
+**A mount on the server's machine** still counted as contact. A server is now cut off while it hears no metadata server and no client of another machine. Local clients then
+keep the clock running for their own calls, but confirm no time, and no file is reclaimed. A holder that renews meanwhile is local, and expires as usual.
+A machine with all metadata servers is never cut off, or the death of its only other node would keep that node's locks. A container with its own address counts as another machine.
+
+**Test.** In `hold_terms` (simulator): `home_that_no_client_reaches_*`, `waiter_that_reconnects_first_*`, `shared_append_outlasts_a_long_hang_*` and `client_on_the_machine_of_a_cut_off_home_*`.

@@ -8,4 +8,4 @@
 
 **Fix.** The wait is repeated, up to three times.
 
-**Test.** None is directed, and the seed has another schedule now.
+**Test.** `mirroring::client_that_is_paused_during_placement_gives_a_new_file_two_copies` (simulator).

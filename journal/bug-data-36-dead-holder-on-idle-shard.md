@@ -8,6 +8,9 @@
 
 **Fix.** It also asks up to 16 other connected clients.
 
-**Still open.** A shard without any connected client cannot tell that from a partition, in which the holder may be alive. It keeps the lock until the holder has had time to reconnect. The tester's script still fails, apparently because its second mount has never used that shard.
+A shard without any connected client cannot tell that from a partition, in which the holder may be alive. It keeps the lock until the holder has had 12 s to reconnect.
+A non-blocking request waits for that decision, instead of giving `EAGAIN`.
 
-**Test.** `hold_terms::lock_of_a_dead_holder_expires_on_a_shard_with_an_idle_client` (simulator). `lock_of_a_dead_holder_expires_on_a_shard_without_clients` is an expected failure.
+**Changed test.** `waiter_that_reconnects_first_does_not_take_a_lock` never let its holder return, and so required the `EAGAIN` that is this bug. Its holder now returns 6 s after the waiter.
+
+**Test.** `hold_terms::lock_of_a_dead_holder_expires_*` (simulator).

@@ -12,3 +12,4 @@ The first version also waited for a holder without buffered writes, which a test
 **Limit.** A node that answers no shard looks like a dead one, so P6's exception remains for it.
 
 **Test.** `silent_nodes::marker_of_a_partitioned_client_follows_its_earlier_write` and `read_does_not_wait_for_a_partitioned_client_without_buffered_writes` (simulator).
+`marker_of_a_paused_client_follows_its_earlier_write` is an expected failure. [data-38](bug-data-38-long-silence.md) has the alternatives.

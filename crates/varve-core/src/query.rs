@@ -232,7 +232,13 @@ impl Reads {
             }
             Ok(QueryStep::Done(QueryOutput::FileUse(file_use))) => {
                 let policy = context.get_read_policy(&locks);
-                return self.recalls.answer_query(context, task, file_use, policy);
+                return self.recalls.answer_query(
+                    context,
+                    &self.subscriptions,
+                    task,
+                    file_use,
+                    policy,
+                );
             }
             Ok(QueryStep::Done(QueryOutput::Entry {
                 node: Node::Directory(directory), ..

@@ -20,6 +20,7 @@ use crate::ConnectionId;
 use crate::context::Context;
 use crate::message::ReadFailure;
 use crate::query::{Origin, QueryTask};
+use crate::subscription::Subscriptions;
 use crate::task::Task;
 
 /// For this long after a start or takeover, a holder without a connection is not silent: it may
@@ -37,6 +38,7 @@ struct WaitingQuery {
     file_use: Option<Box<FileUse>>,
     /// The lease to recall, or `None` for a stat.
     recalled_generation: Option<FileGeneration>,
+    may_have_subscribers: bool,
     /// `SendPolicy` of the query that read the inode.
     policy: SendPolicy,
     /// The holder's connection that carried the notices.
@@ -79,7 +81,11 @@ pub(crate) fn compute_report_deadline(context: &Context) -> Duration {
 
 /// Makes idle holders send a report that no query waits for, which shows that they reach the shard.
 pub(crate) fn request_contact(context: &mut Context) {
-    let notice = ShardMessage::Notice(Notice::RequestReport { inode: InodeId::ROOT, tag: 0 });
+    let notice = ShardMessage::Notice(Notice::RequestReport {
+        inode: InodeId::ROOT,
+        tag: 0,
+        may_have_subscribers: false,
+    });
     /// All holders may be dead, so this many other clients are asked too.
     const MAX_OTHER_CLIENT_COUNT: usize = 16;
     let holders = context.database.namespace.holds.take_holders_to_probe();
@@ -99,6 +105,7 @@ impl Recalls {
     pub(crate) fn answer_query(
         &mut self,
         context: &mut Context,
+        subscriptions: &Subscriptions,
         task: QueryTask,
         mut file_use: Box<FileUse>,
         policy: SendPolicy,
@@ -119,7 +126,12 @@ impl Recalls {
         if file_use.can_end_writing || file_use.is_holder_silent {
             return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy);
         }
-        let subject = (inode, Some(file_use), recalled_generation);
+        let subject = (
+            inode,
+            Some(file_use),
+            recalled_generation,
+            subscriptions.has_subscribers(inode, holder),
+        );
         self.start_wait(context, origin, holder, subject, policy);
     }
 
@@ -135,7 +147,7 @@ impl Recalls {
         if context.leases.find_connection(holder).is_none() || self.is_silent(context, holder) {
             return origin.send_response(context, Err(ReadFailure::Errno(Errno::ESTALE)), policy);
         }
-        self.start_wait(context, origin, holder, (inode, None, None), policy);
+        self.start_wait(context, origin, holder, (inode, None, None, true), policy);
     }
 
     fn start_wait(
@@ -143,10 +155,11 @@ impl Recalls {
         context: &mut Context,
         origin: Origin,
         holder: ClientId,
-        (inode, file_use, recalled_generation): (
+        (inode, file_use, recalled_generation, may_have_subscribers): (
             InodeId,
             Option<Box<FileUse>>,
             Option<FileGeneration>,
+            bool,
         ),
         policy: SendPolicy,
     ) {
@@ -157,6 +170,7 @@ impl Recalls {
             inode,
             file_use,
             recalled_generation,
+            may_have_subscribers,
             policy,
             connection: None,
             deadline: compute_report_deadline(context).max(RECONNECTION_TIME),
@@ -266,6 +280,10 @@ impl Recalls {
                 removal_time: context.now.monotonic + 2 * context.settings.hold_term,
             };
             self.silences.insert(holder, silence);
+            if let Some(connection) = query.connection {
+                let notice = ShardMessage::Notice(Notice::DeclaredSilent);
+                context.outbox.send_to_client(connection, &notice, SendPolicy::Immediate);
+            }
             let keys = (holder, 0)..=(holder, u64::MAX);
             let probes = self.queries.extract_if(keys, |_, query| query.file_use.is_none());
             for (_, probe) in Vec::from_iter(probes) {
@@ -288,11 +306,14 @@ impl WaitingQuery {
             return;
         }
         self.deadline = compute_report_deadline(context);
-        let inode = self.inode;
+        let Self { inode, may_have_subscribers, .. } = *self;
         let mut send_notice = |notice, policy| {
             context.outbox.send_to_client(connection, &ShardMessage::Notice(notice), policy);
         };
-        send_notice(Notice::RequestReport { inode, tag }, SendPolicy::Immediate);
+        send_notice(
+            Notice::RequestReport { inode, tag, may_have_subscribers },
+            SendPolicy::Immediate,
+        );
         if let Some(generation) = self.recalled_generation {
             // This notice must not name a lease that a crash could undo.
             let tag = tag | RECALL_TAG_BIT;

@@ -191,10 +191,14 @@ impl Subscriptions {
             self.publications.insert((inode, tag), publication);
             return;
         }
-        let mut holders = self.subscriptions.get(&inode).into_iter().flat_map(BTreeMap::keys);
-        let has_subscribers = holders.any(|holder| *holder != publication.publisher);
+        let has_subscribers = self.has_subscribers(inode, publication.publisher);
         let output = QueryOutput::Published { has_subscribers };
         publication.origin.send_response(context, Ok(output), SendPolicy::Immediate);
+    }
+
+    /// Returns whether a client other than `writer` subscribes to `inode`.
+    pub(crate) fn has_subscribers(&self, inode: InodeId, writer: ClientId) -> bool {
+        self.subscriptions.get(&inode).is_some_and(|it| it.keys().any(|holder| *holder != writer))
     }
 
     pub(crate) fn remove_expired(&mut self, context: &Context) {

@@ -16,6 +16,7 @@ const FORWARDED_REPORTS_PER_TERM: u32 = 20;
 /// A server without shards gets no connections, so only their return shows whether the fault lasts.
 const MIN_ISOLATION_TIME: Duration = Duration::from_secs(30);
 const MAX_ISOLATION_TIME: Duration = Duration::from_secs(600);
+const STALL_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct ClientContact {
     /// Of the last frame from a client that is no server or administrator, or of the start.
@@ -24,6 +25,8 @@ pub(crate) struct ClientContact {
     is_isolated: bool,
     backoff: Backoff,
     next_forward_time: MonotonicTime,
+    next_stall_warning_time: MonotonicTime,
+    needs_path_test: bool,
 }
 
 impl ClientContact {
@@ -34,6 +37,8 @@ impl ClientContact {
             is_isolated: false,
             backoff: Backoff::default(),
             next_forward_time: now,
+            next_stall_warning_time: now,
+            needs_path_test: false,
         }
     }
 
@@ -56,10 +61,30 @@ impl ClientContact {
         }
     }
 
+    /// Returns whether a client has reported a fault since the last call.
+    #[inline]
+    pub(crate) fn take_path_test_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_path_test)
+    }
+
+    pub(crate) fn handle_stall_report(&mut self, client: ClientId, context: &mut Context) {
+        self.needs_path_test = true;
+        if context.now >= self.next_stall_warning_time {
+            self.next_stall_warning_time = context.now + STALL_WARNING_INTERVAL;
+            context.notices.push_back(Notice::Warning(format!(
+                "a new connection of client {:x} has stalled, so no file is reclaimed for one hold term: \
+                 if this repeats, check the MTU of its path",
+                client.0
+            )));
+        }
+    }
+
     /// The reports of one client alone do not count, because the fault may be its own.
     pub(crate) fn handle_report(&mut self, client: ClientId, context: &mut Context) {
         let (now, timeout) =
             (context.now, context.config.settings.replication.lease_term * SILENCE_TERM_COUNT);
+        // The handshake may have large packets.
+        self.needs_path_test = true;
         let previous_report = self.last_report.replace((client, now));
         if previous_report.is_some_and(|(other, time)| other != client && now - time < timeout)
             && now - self.receive_time >= timeout

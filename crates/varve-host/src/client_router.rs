@@ -22,6 +22,7 @@ use self::socket::{Channel, ClientSocket};
 use crate::client_contact::ClientContact;
 use crate::context::Context;
 use crate::led_shards::{LedShard, LedShards};
+use crate::remote_contact::RemoteContact;
 use crate::shard::{ChannelId, ClientEvent, Input};
 use crate::{Endpoint, SocketId};
 
@@ -31,6 +32,7 @@ const MAX_OVERFLOW_BYTES: usize = 16 << 20;
 
 pub(crate) struct ClientRouter {
     pub(crate) contact: ClientContact,
+    pub(crate) remote_contact: RemoteContact,
     sockets: FxHashMap<SocketId, ClientSocket>,
     last_socket: u64,
     redirects: BTreeMap<ShardId, PendingRedirect>,
@@ -54,6 +56,7 @@ impl ClientRouter {
     pub(crate) fn new(queue_bytes: usize, now: MonotonicTime) -> Self {
         Self {
             contact: ClientContact::new(now),
+            remote_contact: RemoteContact::default(),
             sockets: FxHashMap::default(),
             last_socket: 0,
             redirects: BTreeMap::new(),
@@ -65,10 +68,10 @@ impl ClientRouter {
         self.sockets.len()
     }
 
-    pub(crate) fn add_socket(&mut self, is_administrator: bool) -> SocketId {
+    pub(crate) fn add_socket(&mut self, is_administrator: bool, is_remote: bool) -> SocketId {
         self.last_socket += 1;
         let socket = SocketId(self.last_socket);
-        self.sockets.insert(socket, ClientSocket::new(socket, is_administrator));
+        self.sockets.insert(socket, ClientSocket::new(socket, is_administrator, is_remote));
         socket
     }
 
@@ -94,6 +97,11 @@ impl ClientRouter {
         let client = self.sockets.get_mut(&socket).expect("the client is connected");
         if !client.is_administrator {
             self.contact.record_frame(context.now);
+        }
+        if client.is_remote {
+            self.remote_contact.record_client_frame(context.now);
+            // The shards must know that before they get this frame.
+            shards.update_conditions(&mut context.conditions, |it| it.is_cut_off = false);
         }
         let is_open = client.find_channel(shard, number).is_some();
         match (kind, shards.find_shard(shard)) {
@@ -130,6 +138,14 @@ impl ClientRouter {
                 }
             }
             (SectionKind::Relay, _) => relay::forward_request(socket, decode_value(body)?, context),
+            (SectionKind::StallReport, _) => {
+                if std::mem::replace(&mut client.has_reported_stall, true) {
+                    return Err(ProtocolError::Invalid("a connection carried two stall reports"));
+                }
+                let holder = decode_value(body)?;
+                self.contact.handle_stall_report(holder, context);
+                shards.call_servers(move |server| server.extend_holds(holder));
+            }
             (SectionKind::Open, None) => client.send_close(shard, number, context),
             (SectionKind::Open, Some(led)) => {
                 check_overflow(led, self.queue_bytes)?;

@@ -102,6 +102,8 @@ pub struct Conditions {
     /// For fault injection: see [`ShardStateMachine::set_withholding_outcomes`].
     pub is_withholding_outcomes: bool,
     pub(crate) shard_count: usize,
+    /// No other machine reaches the server.
+    pub(crate) is_cut_off: bool,
 }
 
 impl Conditions {
@@ -112,6 +114,7 @@ impl Conditions {
             server.set_closed(self.is_closed);
         }
         server.set_withholding_outcomes(self.is_withholding_outcomes);
+        server.set_cut_off(self.is_cut_off);
         server.raise_shard_count(self.shard_count);
     }
 }

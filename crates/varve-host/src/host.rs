@@ -193,6 +193,11 @@ impl Host {
         }
         let is_isolated = self.clients.contact.is_isolated(self.context.now);
         self.context.logs.replicator.set_isolated_from_clients(is_isolated);
+        let is_cut_off = self.clients.remote_contact.is_cut_off(&self.context);
+        self.update_conditions(|conditions| conditions.is_cut_off = is_cut_off);
+        if self.clients.contact.take_path_test_request() {
+            self.path_probe.handle_client_report(&mut self.context);
+        }
         self.update_replicator(Replicator::handle_tick);
         self.monitor.check_shards(&self.peers, &mut self.shards, &mut self.context);
         self.apply_effects();
@@ -373,14 +378,7 @@ impl Host {
 
     /// Applies `update` to the conditions of all present and future shards.
     pub fn update_conditions(&mut self, update: impl FnOnce(&mut Conditions)) {
-        let previous = self.context.conditions;
-        update(&mut self.context.conditions);
-        let conditions = self.context.conditions;
-        for led in self.shards.0.values_mut().filter(|_| conditions != previous) {
-            let call =
-                move |server: &mut ShardStateMachine| conditions.apply_changes(previous, server);
-            led.input.push_message(Input::Call(Box::new(call)));
-        }
+        self.shards.update_conditions(&mut self.context.conditions, update);
     }
 
     /// Reports the failure domain of each server that the driver knows of, added ones included.
@@ -390,9 +388,14 @@ impl Host {
         self.clients.announce_map(&mut self.context);
     }
 
-    /// An administrator has a server's credentials.
-    pub fn connect_client(&mut self, is_administrator: bool) -> SocketId {
-        let socket = self.clients.add_socket(is_administrator);
+    /// Reports the metadata servers that run on other machines.
+    pub fn set_remote_servers(&mut self, servers: varve_proto::MetadataServerSet) {
+        self.clients.remote_contact.servers = servers;
+    }
+
+    /// An administrator has a server's credentials. A remote client runs on another machine.
+    pub fn connect_client(&mut self, is_administrator: bool, is_remote: bool) -> SocketId {
+        let socket = self.clients.add_socket(is_administrator, is_remote);
         self.context.queues.open_queue(Endpoint::Client(socket));
         socket
     }
@@ -499,6 +502,9 @@ impl Host {
                 self.peers.remove_route(shard, peer, &mut self.shards);
             }
             HostMessage::Padding(_) => {}
+            HostMessage::PaddingRequest => {
+                send_padding(peer, PeerTraffic::Commit, &mut self.context)
+            }
             HostMessage::UnreachableFor(client) => {
                 self.clients.contact.handle_report(client, &mut self.context)
             }

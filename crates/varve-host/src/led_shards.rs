@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use varve_core::{Reachability, ShardReport};
+use varve_core::{Reachability, ShardReport, ShardStateMachine};
 use varve_proto::{LeaderEpoch, LogPosition, MonotonicTime, ShardId};
 
-use crate::Leadership;
 use crate::direct_ack::EarlySender;
 use crate::shard::{ChannelId, ClientEvent, Input, LeaderLease, MessageBatch};
+use crate::{Conditions, Leadership};
 
 /// A shorter extension of the lease is not worth an iteration of the shard.
 const LEASE_UPDATE_STEP: Duration = Duration::from_millis(20);
@@ -113,6 +113,30 @@ impl LedShards {
     #[inline]
     pub(crate) fn find_leadership(&mut self, leadership: Leadership) -> Option<&mut LedShard> {
         self.find_shard(leadership.shard).filter(|led| led.epoch == leadership.epoch)
+    }
+
+    /// Applies `update` to the server's `conditions`, and tells the shards of a change.
+    #[inline]
+    pub(crate) fn update_conditions(
+        &mut self,
+        conditions: &mut Conditions,
+        update: impl FnOnce(&mut Conditions),
+    ) {
+        let previous = *conditions;
+        update(conditions);
+        let conditions = *conditions;
+        if conditions != previous {
+            self.call_servers(move |server| conditions.apply_changes(previous, server));
+        }
+    }
+
+    pub(crate) fn call_servers(
+        &mut self,
+        call: impl FnOnce(&mut ShardStateMachine) + Copy + Send + 'static,
+    ) {
+        for led in self.0.values_mut() {
+            led.input.push_message(Input::Call(Box::new(call)));
+        }
     }
 
     pub(crate) fn iterate_running(&mut self) -> impl Iterator<Item = (ShardId, &mut LedShard)> {

@@ -26,6 +26,7 @@ mod path_probe;
 mod peer_message;
 mod peer_router;
 mod rebuilds;
+mod remote_contact;
 mod scrub;
 mod shard;
 mod shard_logs;

@@ -55,6 +55,8 @@ pub enum HostMessage<'a> {
     Padding(#[serde(with = "serde_bytes")] &'a [u8]),
     /// This client of the sender cannot reach the receiver.
     UnreachableFor(ClientId),
+    /// Asks for `Padding` on the `Commit` connection.
+    PaddingRequest,
 }
 
 /// Moves the contents of stores.
@@ -136,7 +138,10 @@ impl HostMessage<'_> {
             | Self::ShardStarted { .. }
             | Self::ShardStopped { .. } => PeerTraffic::Commit,
             Self::Replication(message) => message.get_traffic(),
-            Self::Progress(_) | Self::Padding(_) | Self::UnreachableFor(_) => PeerTraffic::Control,
+            Self::Progress(_)
+            | Self::Padding(_)
+            | Self::PaddingRequest
+            | Self::UnreachableFor(_) => PeerTraffic::Control,
             Self::Transfer(_) => PeerTraffic::Bulk,
         }
     }

@@ -23,7 +23,7 @@ fn start_host() -> (Host, Endpoint) {
         shard_settings: Settings::default(),
     };
     let mut host = Host::new(config, restored, MonotonicTime(0)).unwrap();
-    let client = Endpoint::Client(host.connect_client(false));
+    let client = Endpoint::Client(host.connect_client(false, true));
     (host, client)
 }
 

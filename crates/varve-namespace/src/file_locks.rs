@@ -39,6 +39,8 @@ pub(crate) enum LockConflicts {
     Held(FileLock),
     /// Only locks whose release may be in flight, such as this one.
     Closing(FileLock),
+    /// A holder's term has passed without any client, and it may still reconnect.
+    ExpiryPending,
     /// Only the locks of these expired clients, if any.
     Expired(BTreeSet<ClientId>),
 }
@@ -108,7 +110,7 @@ impl Namespace {
                     {
                         Ok(QueryOutput::Lock(Some(lock)))
                     }
-                    LockConflicts::Closing(_) => Err(Errno::EBUSY),
+                    LockConflicts::Closing(_) | LockConflicts::ExpiryPending => Err(Errno::EBUSY),
                     LockConflicts::Expired(_) => Ok(QueryOutput::Lock(None)),
                 };
             }
@@ -155,14 +157,20 @@ impl Namespace {
         }
         let mut expired_holders = BTreeSet::new();
         let mut closing_lock = None;
+        let mut is_expiry_pending = false;
         for lock in self.file_locks.iterate_conflicts(inode, holder, request) {
             if !self.holds.is_holder_alive(lock.holder) {
                 expired_holders.insert(lock.holder);
+            } else if self.holds.is_expiry_pending(lock.holder) {
+                is_expiry_pending = true;
             } else if self.file_locks.is_closing(inode, lock.get_owner(), self.holds.get_time()) {
                 closing_lock = Some(lock);
             } else {
                 return Ok(LockConflicts::Held(lock));
             }
+        }
+        if is_expiry_pending {
+            return Ok(LockConflicts::ExpiryPending);
         }
         Ok(closing_lock.map_or(LockConflicts::Expired(expired_holders), LockConflicts::Closing))
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use varve_proto::limits::{add_drift_margin, get_renewal_check_period, get_renewal_period};
 use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend};
 
@@ -21,6 +21,12 @@ pub struct OpenFileLeases {
     clock: ServingClock,
     /// The shard's own workers, which reach it in any partition.
     pub local_client: Option<ClientId>,
+    /// Only clients on the shard's own machine reach it.
+    pub is_cut_off: bool,
+    /// The holders whose last renewal arrived while `is_cut_off`. No partition can delay their next.
+    local_holders: FxHashSet<ClientId>,
+    /// Until then every file counts as held, because a running node may be unable to name its own.
+    reclaim_pause_end: MonotonicTime,
     next_probe: MonotonicTime,
     start_time: MonotonicTime,
     grace_end: MonotonicTime,
@@ -54,6 +60,19 @@ impl OpenFileLeases {
     #[inline]
     pub fn set_time(&mut self, now: MonotonicTime, state: ServingState) {
         self.clock.set_time(now, state);
+        if self.is_cut_off && !self.clock.has_contact() {
+            self.pause_reclaim(self.clock.get_reconnection_timeout());
+        }
+    }
+
+    fn pause_reclaim(&mut self, duration: Duration) {
+        self.reclaim_pause_end = self.reclaim_pause_end.max(self.get_time() + duration);
+    }
+
+    /// Like a renewal by `holder` that names all files.
+    pub fn extend_holds(&mut self, holder: ClientId) {
+        self.renew_open_leases(holder, &[]);
+        self.pause_reclaim(self.term);
     }
 
     /// Records a message from the client that `find_client` returns.
@@ -62,7 +81,11 @@ impl OpenFileLeases {
         if !self.clock.has_current_contact()
             && find_client().is_some_and(|client| Some(client) != self.local_client)
         {
-            self.clock.record_contact();
+            if self.is_cut_off {
+                self.clock.record_local_contact()
+            } else {
+                self.clock.record_contact()
+            }
         }
     }
 
@@ -96,6 +119,12 @@ impl OpenFileLeases {
             self.file_expiries.retain(|_, expiry| now < *expiry);
             self.holder_expiries.retain(|_, expiry| now < *expiry);
             self.append_expiries.retain(|_, expiry| now < *expiry);
+            self.local_holders.retain(|holder| self.holder_expiries.contains_key(holder));
+        }
+        if self.is_cut_off {
+            self.local_holders.insert(holder);
+        } else {
+            self.local_holders.remove(&holder);
         }
         if let Some(holders) = &mut self.lost_lock_holders {
             for &inode in inodes {
@@ -131,7 +160,7 @@ impl OpenFileLeases {
     pub(crate) fn is_file_held(&self, inode: InodeId) -> bool {
         // A shard that has had no client since its start must still free space.
         let time = self.clock.get_confirmed_time();
-        self.get_time() < self.grace_end
+        self.get_time() < self.grace_end.max(self.reclaim_pause_end)
             || self.file_expiries.get(&inode).is_some_and(|it| time < *it)
     }
 
@@ -157,7 +186,15 @@ impl OpenFileLeases {
     }
 
     pub fn is_holder_alive(&self, holder: ClientId) -> bool {
-        self.is_valid(self.holder_expiries.get(&holder), self.clock.get_confirmed_time())
+        let is_local = self.local_holders.contains(&holder);
+        let time = if is_local { self.get_time() } else { self.clock.get_confirmed_time() };
+        self.is_valid(self.holder_expiries.get(&holder), time)
+    }
+
+    /// Returns whether the term of `holder` has passed, and only its time to reconnect is running.
+    pub(crate) fn is_expiry_pending(&self, holder: ClientId) -> bool {
+        self.clock.is_awaiting_reconnections()
+            && !self.is_valid(self.holder_expiries.get(&holder), self.get_time())
     }
 
     /// An append has not returned, so its expiry loses nothing, and the worker's repair waits for it.

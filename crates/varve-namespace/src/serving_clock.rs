@@ -35,6 +35,8 @@ pub(crate) struct ServingClock {
     /// Clients are known to have been able to renew after the leases that ended up to this time.
     confirmed_time: MonotonicTime,
     contact_time: MonotonicTime,
+    /// Until then the clock runs for clients on this machine, whose messages confirm no time.
+    local_contact_end: MonotonicTime,
     /// The first contact after a timeout, until the other clients have had time to reconnect too.
     resumption_time: Option<MonotonicTime>,
 }
@@ -63,7 +65,15 @@ impl ServingClock {
         MIN_CONTACT_TIMEOUT.max(self.term / 6)
     }
 
-    fn has_contact(&self) -> bool {
+    pub(crate) fn get_reconnection_timeout(&self) -> Duration {
+        self.term / 6
+    }
+
+    pub(crate) fn is_awaiting_reconnections(&self) -> bool {
+        self.resumption_time.is_some()
+    }
+
+    pub(crate) fn has_contact(&self) -> bool {
         self.now - self.contact_time <= self.get_contact_timeout()
     }
 
@@ -75,6 +85,11 @@ impl ServingClock {
     #[inline]
     pub(crate) fn has_current_contact(&self) -> bool {
         self.contact_time == self.now
+    }
+
+    /// Records a message from a client on this machine, while no other machine reaches the shard.
+    pub(crate) fn record_local_contact(&mut self) {
+        self.local_contact_end = self.now + self.get_contact_timeout();
     }
 
     /// Records a message from a client outside this process.
@@ -91,12 +106,13 @@ impl ServingClock {
             self.log_wait = state.waiting_position.map(|position| (position, reading));
         }
         let log_end = self.log_wait.map_or(reading, |(_, start)| start + MAX_LOG_DELAY);
-        if !state.is_isolated || self.has_contact() {
+        if !state.is_isolated || self.has_contact() || self.now < self.local_contact_end {
             let step = reading.min(state.leader_lease_end).min(log_end) - self.last_reading;
             self.now = self.now + step.min(MAX_TIME_STEP);
         }
         self.last_reading = reading;
-        if let Some(time) = self.resumption_time.take_if(|time| self.now - *time >= self.term / 6) {
+        let timeout = self.get_reconnection_timeout();
+        if let Some(time) = self.resumption_time.take_if(|time| self.now - *time >= timeout) {
             self.confirmed_time = self.confirmed_time.max(time);
         }
         let max_delay = match self.resumption_time {

@@ -86,6 +86,14 @@ pub struct ServerEntry {
 }
 
 impl ServerEntry {
+    /// Returns the host of `address`, or `localhost` for any loopback address.
+    fn get_host(&self) -> &str {
+        match self.address.parse::<std::net::SocketAddr>() {
+            Ok(address) if address.ip().is_loopback() => "localhost",
+            _ => self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host),
+        }
+    }
+
     pub fn new(address: impl Into<String>) -> Self {
         Self {
             address: address.into(),
@@ -258,6 +266,16 @@ impl ClusterConfig {
     pub fn get_lease_term(&self) -> std::time::Duration {
         self.lease_term_milliseconds
             .map_or(varve_proto::limits::LEASE_TERM, std::time::Duration::from_millis)
+    }
+
+    /// Returns the metadata servers whose address has another host than that of `server`.
+    pub fn list_remote_servers(&self, server: MetadataServerId) -> varve_proto::MetadataServerSet {
+        let own_host = self.metadata_servers[server.to_index()].get_host();
+        let entries = self.metadata_servers.iter().enumerate();
+        entries
+            .filter(|(_, entry)| !entry.is_removed && entry.get_host() != own_host)
+            .map(|(index, _)| MetadataServerId(index as u8))
+            .collect()
     }
 
     pub fn get_data_rebuild_delay(&self) -> std::time::Duration {

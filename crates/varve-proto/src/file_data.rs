@@ -559,7 +559,10 @@ pub enum Notice {
     /// `Query::ReportWrites` with `tag`.
     RecallLease { inode: InodeId, generation: FileGeneration, tag: u64 },
     /// The client sends `Query::ReportWrites` with `tag` at once.
-    RequestReport { inode: InodeId, tag: u64 },
+    /// With `may_have_subscribers`, the holder's next write sends `Query::PublishChange`.
+    RequestReport { inode: InodeId, tag: u64, may_have_subscribers: bool },
+    /// The shard sends no `RequestReport` until the next contact, so any file may get a subscriber.
+    DeclaredSilent,
     /// The subscriber refreshes its kernel's size and pages, and sends `Query::ConfirmChange`.
     FileChanged { inode: InodeId, tag: u64 },
 }

@@ -30,6 +30,9 @@ pub enum SectionKind {
     MapSummary,
     /// A client's [`RelayRequest`], or a server's [`RelayedRenewal`]. It needs no channel.
     Relay,
+    /// The first section of a client whose previous connection stalled soon after its handshake, as
+    /// on a path that loses large packets. The body is the encoded [`ClientId`].
+    StallReport,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

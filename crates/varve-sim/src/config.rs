@@ -32,6 +32,8 @@ pub struct ClusterConfig {
     pub host_settings: HostSettings,
     /// One for each client.
     pub client_options: Vec<ClientOptions>,
+    /// A client that runs on the machine of a metadata server.
+    pub colocated_client: Option<(usize, varve_proto::MetadataServerId)>,
     /// The least one-way latency. The actual one is up to twice this, as for the next two.
     pub network_latency: Duration,
     pub disk_latency: Duration,
@@ -67,6 +69,7 @@ impl ClusterConfig {
             pacing_delay: Duration::ZERO,
             max_drift_ppm: 0,
             segment_bytes: 16 << 10,
+            colocated_client: None,
             is_auditing: true,
             is_tracing: false,
         }

@@ -183,24 +183,11 @@ async fn reader_at_the_end_of_a_growing_file_sees_each_write_and_no_gap() {
 async fn exclusive_lease_survives_a_restart_of_the_home() {
     let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 1, 1);
     let [(_, writer), (_, reader)] = open_on_two_clients(&cluster).await;
-    // The first write after another client's open asks the home for subscribers.
-    writer.write_at(0, b"x").await.unwrap();
     cluster.kill_server(writer.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
     writer.write_at(0, b"before").await.unwrap();
     cluster.start_all().unwrap();
     writer.append(b" after").await.unwrap();
     assert_eq!(read_contents(&reader).await.unwrap(), b"before after");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn lease_holder_writes_without_its_home_after_another_clients_open() {
-    let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 1, 1);
-    let [(_, writer), _reader] = open_on_two_clients(&cluster).await;
-    cluster.kill_server(writer.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
-    let result = tokio::time::timeout(SHORT_TIMEOUT, writer.write_at(0, b"before")).await;
-    varve_cluster::testing::expect_failure("bytes-30", || {
-        result.map(Result::unwrap).map_err(|_| anyhow::anyhow!("the write waits for the home"))
-    });
 }
 
 #[test]

@@ -108,3 +108,21 @@ async fn repair_keeps_a_file_whose_epoch_alone_was_discarded_and_lists_a_changed
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_file_has_no_discarded_overwrite() {
+    let cluster = start_cluster(1);
+    write_file(&connect_client(&cluster).await, "/file", b"saved").await.unwrap();
+    discard_changes(&cluster, async {
+        let file = connect_client(&cluster).await.open("/file", OpenOptions::WRITE).await.unwrap();
+        file.write_at(0, b"later write").await.unwrap();
+        file.close().await.unwrap();
+    })
+    .await;
+    let result = read_file(&connect_client(&cluster).await, "/file").await;
+    // A retry on a loaded machine can raise the object's epoch, which gives `EIO`.
+    varve_cluster::testing::expect_intermittent_failure("data-16", || {
+        anyhow::ensure!(!result.is_ok_and(|bytes| bytes != b"saved"), "the file has later bytes");
+        Ok(())
+    });
+}

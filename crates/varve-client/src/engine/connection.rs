@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use varve_proto::codec::append_encoded;
 use varve_proto::{
-    ChannelHeader, MonotonicTime, Renewal, RenewalRequest, SectionKind, ShardId, UnreachableServer,
+    ChannelHeader, ClientId, MonotonicTime, Renewal, RenewalRequest, SectionKind, ShardId,
+    UnreachableServer,
 };
 
 use super::ConnectionId;
@@ -45,6 +46,9 @@ pub(super) enum NextSection {
 pub(super) struct Connection {
     pub(super) id: ConnectionId,
     state: State,
+    start_time: MonotonicTime,
+    /// The body of a `StallReport` section to send.
+    pub(super) stall_report: Option<ClientId>,
     silence_timeout: Duration,
     /// When the attempt, or the connection whose probe is unanswered, is given up.
     silence_deadline: MonotonicTime,
@@ -83,6 +87,8 @@ impl Connection {
         Self {
             id,
             state: State::Connecting,
+            start_time: now,
+            stall_report: None,
             silence_timeout,
             silence_deadline: now + silence_timeout,
             is_sender_woken: false,
@@ -150,6 +156,11 @@ impl Connection {
     pub(super) fn has_contact(&self, max_age: Duration, now: MonotonicTime) -> bool {
         matches!(self.state, State::Handshaking)
             || self.has_received_frame && now - self.receive_time < max_age
+    }
+
+    /// Returns whether a probe is unanswered, and the connection is younger than `max_age`.
+    pub(super) fn has_stalled_early(&self, max_age: Duration, now: MonotonicTime) -> bool {
+        self.has_unanswered_probe() && now - self.start_time < max_age
     }
 
     pub(super) fn has_unanswered_probe(&self) -> bool {
@@ -261,6 +272,11 @@ impl Connection {
     ) -> Option<NextSection> {
         if !self.is_sender_woken {
             return None;
+        }
+        if let Some(client) = self.stall_report.take() {
+            ChannelHeader::from_kind(SectionKind::StallReport).append_encoded(output);
+            append_encoded(&client, output);
+            return Some(NextSection::Appended);
         }
         if let Some(header) = self.headers.pop_front() {
             header.append_encoded(output);

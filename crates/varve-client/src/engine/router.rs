@@ -21,6 +21,9 @@ use super::leader_search::LeaderSearch;
 use super::pacing::Pacer;
 use super::{ConnectionId, Disconnection, DriverEvent, EngineConfig};
 
+/// A connection that stalls within this many lease terms may have carried no renewal of the holds.
+const EARLY_STALL_TERM_COUNT: u32 = 20;
+
 /// What a shard's link has to be told.
 pub(super) enum ChannelEvent {
     Opened,
@@ -69,6 +72,8 @@ pub(super) struct Router {
     pub(super) connection_count: u64,
     /// The servers whose latest connection has failed, since a working connection last ended.
     failed_servers: MetadataServerSet,
+    /// The servers whose latest working connection stalled early.
+    stalled_servers: MetadataServerSet,
     search: LeaderSearch,
     /// When to connect to each server that is about to receive a shard which this client uses.
     planned_connections: BTreeMap<MetadataServerId, MonotonicTime>,
@@ -91,6 +96,7 @@ impl Router {
             connections: Vec::new(),
             connection_count: 0,
             failed_servers: MetadataServerSet::EMPTY,
+            stalled_servers: MetadataServerSet::EMPTY,
             search: LeaderSearch::new(config.lease_term),
             planned_connections: BTreeMap::new(),
             events: VecDeque::new(),
@@ -168,7 +174,10 @@ impl Router {
             self.connection_count += 1;
             let id = ConnectionId { server, number: self.connection_count };
             let pacer = Pacer::new(self.max_frame_delay);
-            let connection = Connection::new(id, pacer, self.silence_timeout, self.lease_term, now);
+            let mut connection =
+                Connection::new(id, pacer, self.silence_timeout, self.lease_term, now);
+            // No request shares its packet, because channels wait for the server's first frame.
+            connection.stall_report = self.stalled_servers.contains(server).then_some(self.client);
             self.driver.push_event(DriverEvent::Connect(id));
             self.driver.schedule_tick(connection.get_silence_deadline());
             Box::new(connection)
@@ -508,14 +517,20 @@ impl Router {
         cause: &Disconnection,
         now: MonotonicTime,
     ) {
-        let Some(has_worked) =
-            self.update_connection(id, |connection, _| connection.has_received_frame)
-        else {
+        let max_age = self.silence_timeout.saturating_add(self.lease_term * EARLY_STALL_TERM_COUNT);
+        let Some((has_worked, has_stalled)) = self.update_connection(id, |connection, _| {
+            (connection.has_received_frame, connection.has_stalled_early(max_age, now))
+        }) else {
             return;
         };
         self.connections[id.server.to_index()] = None;
         if has_worked {
             self.failed_servers = MetadataServerSet::EMPTY;
+            if has_stalled {
+                self.stalled_servers.insert(id.server);
+            } else {
+                self.stalled_servers.remove(id.server);
+            }
         }
         self.failed_servers.insert(id.server);
         for shard in self.find_shards(|route| route.leader.server == id.server).iter() {

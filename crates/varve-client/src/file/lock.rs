@@ -48,7 +48,7 @@ impl FileLocks<'_> {
         }
     }
 
-    /// Gives `EBUSY` if the holders of all conflicting locks are closing their descriptors.
+    /// Gives `EBUSY` if the holders of all conflicting locks are closing their descriptors, or are about to expire.
     async fn try_set_lock(self, request: LockRequest) -> Result<(), Error> {
         if request.start > request.end {
             return Err(Errno::EINVAL.into());

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use varve_proto::{FileGeneration, InodeId, Query, QueryOutput};
+use varve_proto::{FileGeneration, InodeId, Query, QueryOutput, ShardId};
 
 use super::service::DataService;
 use super::state::{ExclusiveLease, State};
@@ -44,6 +44,13 @@ impl DataService {
         }
         // A create may have registered the file in between.
         self.find_file(inode).inspect(|file| file.state.lock().publication.notice_count += 1);
+    }
+
+    /// Notes that any file of `shard` may have a new subscriber.
+    pub(super) fn end_exemptions(&self, shard: ShardId) {
+        self.unmatched_notice_count.fetch_add(1, SeqCst);
+        let inodes = self.list_files().into_iter().map(|file| file.inode);
+        inodes.filter(|inode| inode.get_home() == shard).for_each(|it| self.end_exemption(it));
     }
 
     /// See [`Client::publish_change`].

@@ -72,8 +72,11 @@ impl DataService {
             Some(Notice::FileChanged { inode, tag }) => {
                 self.handle_file_change(client, inode, tag).await
             }
-            Some(Notice::RequestReport { inode, tag }) => {
-                self.end_exemption(inode);
+            Some(Notice::DeclaredSilent) => self.end_exemptions(shard),
+            Some(Notice::RequestReport { inode, tag, may_have_subscribers }) => {
+                if may_have_subscribers {
+                    self.end_exemption(inode);
+                }
                 let report =
                     self.find_file(inode).and_then(|it| it.state.lock().get_write_report());
                 self.send_report(client, shard, tag, report).await;
@@ -157,8 +160,7 @@ impl DataService {
                 self.engine.sleep(RETRY_DELAY).await;
             }
             // The previous connection may have lost a notice.
-            let inodes = self.list_files().into_iter().map(|file| file.inode);
-            inodes.filter(|inode| inode.get_home() == shard).for_each(|it| self.end_exemption(it));
+            self.end_exemptions(shard);
         }
     }
 

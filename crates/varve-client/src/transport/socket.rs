@@ -2,18 +2,25 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use varve_net::{Connection, Hello, Purpose, ServerIdentity, ServerTable, append_frame_with};
+use varve_net::{
+    Connection, Hello, Purpose, ServerIdentity, ServerTable, append_frame_with, read_tcp_info,
+};
 
 use crate::engine::{ConnectionId, Disconnection, Engine};
 
 /// A write takes no further frame once it has this size.
 const WRITE_BYTES: usize = 64 << 10;
+/// After this many consecutive timeouts of one TCP segment, which take 3 s or more, the connection ends.
+const MAX_RETRANSMISSION_COUNT: u8 = 4;
+const OUTPUT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the engine's connection `id` until it fails.
 pub(super) async fn run_socket(id: ConnectionId, engine: Arc<Engine>, servers: Arc<ServerTable>) {
@@ -23,8 +30,14 @@ pub(super) async fn run_socket(id: ConnectionId, engine: Arc<Engine>, servers: A
             servers.record_hold_term(connection.hold_term);
             let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
             engine.handle_connected(id, waker);
-            let mut pump =
-                Pump { id, engine: &engine, connection, output: Vec::new(), written_count: 0 };
+            let mut pump = Pump {
+                id,
+                engine: &engine,
+                connection,
+                output: Vec::new(),
+                written_count: 0,
+                output_check_time: Instant::now(),
+            };
             let Err(error) = poll_fn(|context| pump.poll_until_error(context)).await;
             Disconnection::Failed(error.to_string().into())
         }
@@ -73,6 +86,7 @@ struct Pump<'a> {
     output: Vec<u8>,
     /// Bytes of `output` that TLS has accepted.
     written_count: usize,
+    output_check_time: Instant,
 }
 
 impl Pump<'_> {
@@ -82,7 +96,22 @@ impl Pump<'_> {
     ) -> Poll<io::Result<std::convert::Infallible>> {
         let _ = self.poll_receive(context)?;
         let _ = self.poll_send(context)?;
+        self.check_output()?;
         Poll::Pending
+    }
+
+    /// Fails if no request reaches the server. The engine misses that while the server's notices arrive.
+    fn check_output(&mut self) -> io::Result<()> {
+        if self.output_check_time.elapsed() >= OUTPUT_CHECK_INTERVAL {
+            self.output_check_time = Instant::now();
+            let socket = self.connection.stream.get_ref().0.as_raw_fd();
+            if read_tcp_info(socket).tcpi_retransmits >= MAX_RETRANSMISSION_COUNT {
+                return Err(io::Error::other(
+                    "packets to the server are lost: check the path's MTU",
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -231,7 +231,7 @@ impl Harness {
                 let header = ChannelHeader { kind: SectionKind::Close, ..header };
                 self.send_section(server, header, &encode_value(&Some(leader)));
             }
-            SectionKind::Relay => {}
+            SectionKind::Relay | SectionKind::StallReport => {}
             SectionKind::Renewal => match decode_value(body).unwrap() {
                 RenewalRequest { is_probe: false, .. } => {}
                 probe if self.silent.contains(MetadataServerId(server)) => {

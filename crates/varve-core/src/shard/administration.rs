@@ -166,6 +166,16 @@ impl ShardStateMachine {
         self.context.database.namespace.down_data_servers = servers;
     }
 
+    /// Keeps the locks, leases and open files of `holder` for one term, because its renewals may be lost.
+    pub fn extend_holds(&mut self, holder: varve_proto::ClientId) {
+        self.context.database.namespace.holds.extend_holds(holder);
+    }
+
+    /// Sets whether only clients on this machine reach the shard.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.context.database.namespace.holds.is_cut_off = is_cut_off;
+    }
+
     /// The messages of `worker` do not show that other clients reach this shard.
     pub fn read_hold_clock(&mut self, worker: varve_proto::ClientId) -> HoldClock {
         let holds = &mut self.context.database.namespace.holds;

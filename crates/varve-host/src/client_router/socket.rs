@@ -30,6 +30,9 @@ pub(super) struct Channel {
 pub(super) struct ClientSocket {
     id: SocketId,
     pub(super) is_administrator: bool,
+    /// The client runs on another machine.
+    pub(super) is_remote: bool,
+    pub(super) has_reported_stall: bool,
     pub(super) channels: SmallVec<[Channel; 4]>,
     /// The shards that wait for the socket to take their frames.
     pub(super) blocked_shards: ShardSet,
@@ -45,10 +48,12 @@ pub(super) struct ClientSocket {
 }
 
 impl ClientSocket {
-    pub(super) fn new(id: SocketId, is_administrator: bool) -> Self {
+    pub(super) fn new(id: SocketId, is_administrator: bool, is_remote: bool) -> Self {
         Self {
             id,
             is_administrator,
+            is_remote,
+            has_reported_stall: false,
             channels: SmallVec::new(),
             blocked_shards: ShardSet::EMPTY,
             unread_reply_count: 0,

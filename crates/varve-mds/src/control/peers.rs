@@ -67,6 +67,10 @@ impl Control {
             let server_count = latest.metadata_servers.len();
             let domains = latest.metadata_servers.iter().map(|entry| entry.failure_domain.clone());
             self.inbox.push_event(Event::Servers { failure_domains: domains.collect() });
+            let remote_servers = latest.list_remote_servers(self.server);
+            self.inbox.push_event(Event::CallHost(Box::new(move |host| {
+                host.set_remote_servers(remote_servers)
+            })));
             for peer in (started_count..server_count).map(|index| MetadataServerId(index as u8)) {
                 for traffic in PeerTraffic::ALL {
                     if peer < self.server {

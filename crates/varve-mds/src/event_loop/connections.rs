@@ -68,7 +68,8 @@ impl Connections {
     }
 
     pub(super) fn add_client(&mut self, host: &mut Host, socket: Box<TlsSocket>) {
-        let connection = host.connect_client(socket.get_peer_role() == varve_net::Role::Server);
+        let connection = host
+            .connect_client(socket.get_peer_role() == varve_net::Role::Server, socket.is_remote());
         self.add_connection(host, Endpoint::Client(connection), socket, None);
     }
 

@@ -38,6 +38,14 @@ impl TlsSocket {
         get_peer_role(&self.tls)
     }
 
+    /// Returns whether the other end is on another machine.
+    pub(super) fn is_remote(&self) -> bool {
+        let addresses = self.stream.peer_addr().ok().zip(self.stream.local_addr().ok());
+        addresses.is_none_or(|(peer, own)| {
+            peer.ip() != own.ip() && !peer.ip().to_canonical().is_loopback()
+        })
+    }
+
     /// Returns the kernel's smoothed round trip time, or zero if it reports none.
     pub(super) fn read_round_trip(&self) -> Duration {
         let info = varve_net::read_tcp_info(self.stream.as_raw_fd());

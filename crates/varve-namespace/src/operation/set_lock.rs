@@ -27,7 +27,9 @@ impl Planner<'_> {
         self.namespace.holds.renew_open_leases(holder, &[]);
         let evicted_holders = match self.namespace.find_lock_conflicts(id, holder, request)? {
             LockConflicts::Held(_) => return Err(Errno::EAGAIN.into()),
-            LockConflicts::Closing(_) => return Err(Errno::EBUSY.into()),
+            LockConflicts::Closing(_) | LockConflicts::ExpiryPending => {
+                return Err(Errno::EBUSY.into());
+            }
             LockConflicts::Expired(holders) => holders,
         };
         self.namespace.file_locks.compute_locks(id, holder, &request)?;

@@ -157,10 +157,14 @@ impl Connections {
         server: &mut Server,
         environment: &mut Environment,
     ) {
-        let Environment { scheduler, network, .. } = environment;
+        let Environment { scheduler, network, config, .. } = environment;
         match packet {
             Packet::Connect => {
-                let connection = server.connect_client(false);
+                let machines = (network.get_remote_machine(socket), network.get_machine(socket));
+                let is_remote = config.colocated_client.is_none_or(|(index, server)| {
+                    machines != (Machine::Client(index), Machine::Server(server))
+                });
+                let connection = server.connect_client(false, is_remote);
                 self.clients.insert(socket, connection);
                 self.client_sockets.insert(connection, socket);
                 network.send_packet(socket, Packet::Accept, scheduler);

@@ -123,6 +123,8 @@ impl Process {
             tick_time: SimulatedTime::NEVER,
             is_output_scheduled: false,
         };
+        let servers = varve_proto::MetadataServerSet::from_count(environment.config.server_count);
+        process.server.set_remote_servers(servers - host.id.into());
         process.update_disk_space(host);
         // As in the real runtime, the start includes the replay of the shards that need no takeover.
         while let Some(job) = process.server.pop_job() {

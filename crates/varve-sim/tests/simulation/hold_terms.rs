@@ -5,7 +5,8 @@ use std::rc::Rc;
 use varve_client::{File, OpenOptions, run_reclaim_worker, run_repair_worker};
 use varve_proto::limits::{DEFAULT_HOLD_TERM, add_drift_margin};
 use varve_proto::{
-    DataChange, DataServerId, Errno, LockClass, LockMode, LockRequest, MetadataServerId,
+    Change, DataChange, DataServerId, Errno, LockClass, LockMode, LockRequest, MetadataServerId,
+    NewFile,
 };
 use varve_sim::{Cluster, ClusterConfig, DataFault, Fault, Machine, SimulatedShardAccess};
 
@@ -13,7 +14,7 @@ use crate::file_support::{
     HOLD_TERM, change_data, create_config, open_on_both_clients, open_shared_file, read_bytes,
     run_with_workers,
 };
-use crate::support::{MILLISECOND, SECOND};
+use crate::support::*;
 
 const EXCLUSIVE_LOCK: LockRequest = LockRequest {
     class: LockClass::Flock,
@@ -26,7 +27,10 @@ const EXCLUSIVE_LOCK: LockRequest = LockRequest {
 
 /// Returns a cluster with the default term, after its grace period, in which `/file` exists.
 fn start_default_cluster() -> Cluster {
-    let mut config: ClusterConfig = create_config(1, 1, 1);
+    start_with_file(create_config(1, 1, 1))
+}
+
+fn start_with_file(mut config: ClusterConfig) -> Cluster {
     config.settings.checkpoint_interval = SECOND;
     let mut cluster = Cluster::start_cluster(config);
     cluster.run_task(0, async |client| {
@@ -79,18 +83,28 @@ fn open_unlinked_file() -> (Cluster, [Rc<File>; 1], Rc<SimulatedShardAccess>) {
         client.unlink("/file").await.unwrap();
         Rc::new(file)
     });
+    let shard = start_reclaim_worker(&mut cluster, &file, 1);
+    (cluster, [file], shard)
+}
+
+/// Starts the worker of the home of `file` on the client with `index`.
+fn start_reclaim_worker(
+    cluster: &mut Cluster,
+    file: &File,
+    index: usize,
+) -> Rc<SimulatedShardAccess> {
     let home = file.get_handle().inode.get_home();
     cluster.apply_fault(Fault::RequestCheckpoint(home.to_unreplicated_server()));
     cluster.run_for(100 * MILLISECOND);
     let shard = Rc::new(SimulatedShardAccess::new(home));
-    shard.serve_calls(&mut cluster);
+    shard.serve_calls(cluster);
     let worker_shard = shard.clone();
-    cluster.spawn_task(1, async move |client| {
+    cluster.spawn_task(index, async move |client| {
         // Only the events of its client run the worker, and this starts the heartbeats.
         client.get_data_server_statuses().await;
         run_reclaim_worker(&client, &*worker_shard).await
     });
-    (cluster, [file], shard)
+    shard
 }
 
 #[test]
@@ -210,8 +224,10 @@ fn waiter_that_reconnects_first_does_not_take_a_lock() {
     (0..2).for_each(|index| cluster.apply_fault(block_client(index, true)));
     cluster.run_for(3 * DEFAULT_HOLD_TERM);
     cluster.apply_fault(block_client(1, false));
-    let result = cluster.run_task(1, async move |_| waiter.set_lock(EXCLUSIVE_LOCK).await);
-    assert_eq!(result, Err(Errno::EAGAIN.into()));
+    let request = cluster.spawn_task(1, async move |_| waiter.set_lock(EXCLUSIVE_LOCK).await);
+    cluster.run_for(6 * SECOND);
+    cluster.apply_fault(block_client(0, false));
+    assert_eq!(cluster.finish_task(&request), Err(Errno::EAGAIN.into()));
 }
 
 #[test]
@@ -259,6 +275,106 @@ fn lock_of_a_dead_holder_expires_on_a_shard_with_an_idle_client() {
 
 #[test]
 fn lock_of_a_dead_holder_expires_on_a_shard_without_clients() {
-    let result = request_lock_of_dead_holder(false);
-    varve_cluster::testing::expect_failure("data-36", || Ok(result?));
+    assert_eq!(request_lock_of_dead_holder(false), Ok(()));
+}
+
+/// A removed file that clients 0 and 1 have open. Client 1 runs on the machine of the file's `home`,
+/// and client 2 is the reclaim worker.
+struct RemovedFile {
+    cluster: Cluster,
+    files: [Rc<File>; 2],
+    shard: Rc<SimulatedShardAccess>,
+    home: MetadataServerId,
+}
+
+impl RemovedFile {
+    fn new() -> Self {
+        let [file, _] = open_on_both_clients(&mut start_default_cluster());
+        let home = file.get_handle().inode.get_home().to_unreplicated_server();
+        let mut config = create_config(1, 1, 1);
+        config.colocated_client = Some((1, home));
+        config.client_options.push(config.client_options[0].clone());
+        let mut cluster = start_with_file(config);
+        let files = open_on_both_clients(&mut cluster);
+        assert_eq!(files[0].get_handle().inode.get_home().to_unreplicated_server(), home);
+        cluster.run_task(0, async |client| client.unlink("/file").await.unwrap());
+        let shard = start_reclaim_worker(&mut cluster, &files[0], 2);
+        Self { cluster, files, shard, home }
+    }
+
+    fn request_lock(&mut self, index: usize) -> Result<(), varve_client::Error> {
+        let file = self.files[index].clone();
+        self.cluster.run_task(index, async move |_| file.set_lock(EXCLUSIVE_LOCK).await)
+    }
+
+    /// Panics if client 0 loses its lock or the file during a fault of three terms.
+    fn check_holds_survive(mut self, set_fault: impl Fn(&mut Self, bool)) {
+        self.request_lock(0).unwrap();
+        set_fault(&mut self, true);
+        run_with_workers(&mut self.cluster, &self.shard, 3 * DEFAULT_HOLD_TERM);
+        assert_eq!(self.request_lock(1), Err(Errno::EAGAIN.into()));
+        set_fault(&mut self, false);
+        assert_eq!(self.request_lock(1), Err(Errno::EAGAIN.into()));
+        assert_eq!(read_bytes(&mut self.cluster, &self.files, 0), b"first");
+    }
+}
+
+#[test]
+fn client_on_the_machine_of_a_cut_off_home_ends_no_hold_of_another_node() {
+    RemovedFile::new().check_holds_survive(|RemovedFile { cluster, home, .. }, is_blocked| {
+        for machine in
+            [Machine::Client(0), Machine::Client(2), Machine::Server(MetadataServerId(1 - home.0))]
+        {
+            cluster.set_blocked(machine, Machine::Server(*home), is_blocked);
+        }
+    });
+}
+
+#[test]
+fn node_whose_large_request_is_lost_keeps_its_holds() {
+    RemovedFile::new().check_holds_survive(|RemovedFile { cluster, home, .. }, is_active| {
+        let parent = is_active.then(|| cluster.create_directory("/parent", &[home.0]));
+        let (source, destination) = (Machine::Client(0), Machine::Server(*home));
+        let byte_count = is_active.then_some(1400);
+        cluster.apply_fault(Fault::SetMaxFrameBytes { source, destination, byte_count });
+        let Some(parent) = parent else { return };
+        let file = NewFile::Symlink { target: vec![b'a'; 3000] };
+        let change = Change::Create { parent, name: create_name("link"), file, mode: 0 };
+        cluster.spawn_task(0, async move |client| client.with_timeout(None).change(change).await);
+    });
+}
+
+#[test]
+fn stat_that_outlasts_its_file_returns_no_old_size() {
+    let mut stale_count = 0;
+    for delay_microseconds in (0..1000).step_by(50) {
+        let (mut cluster, [writer, other_file]) = open_shared_file();
+        let shard = start_reclaim_worker(&mut cluster, &writer, 0);
+        cluster.run_task(1, async move |_| drop(other_file));
+        let file = writer.clone();
+        cluster.run_task(0, async move |_| file.write_at(5, b"later").await.unwrap());
+        // The first write waits for the shard's subscribers, and is flushed meanwhile.
+        let file = writer.clone();
+        cluster.run_task(0, async move |_| file.write_at(10, b"later").await.unwrap());
+        let stat =
+            cluster.spawn_task(1, async |client| client.with_timeout(None).stat("/file").await);
+        cluster.run_for(std::time::Duration::from_micros(delay_microseconds));
+        cluster.apply_fault(Fault::PauseClient(1));
+        let home = writer.get_handle().inode.get_home().to_unreplicated_server();
+        cluster.run_task(0, async move |client| {
+            drop(writer);
+            client.unlink("/file").await.unwrap();
+        });
+        cluster.apply_fault(Fault::RequestCheckpoint(home));
+        run_with_workers(&mut cluster, &shard, 20 * HOLD_TERM);
+        cluster.apply_fault(Fault::ResumeClient(1));
+        match cluster.finish_task(&stat) {
+            Ok(attributes) => assert_eq!(attributes.size, 15, "delay of {delay_microseconds} us"),
+            Err(error) => {
+                assert!(error == Errno::ESTALE || error == Errno::ENOENT, "{error}");
+                stale_count += 1;
+            }
+        }
+    }
+    assert!(stale_count > 0);
 }

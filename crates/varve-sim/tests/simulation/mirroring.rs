@@ -144,3 +144,47 @@ fn paused_client_removes_no_copy() {
         assert_eq!(read_data_state(&mut cluster, &file).removed_copies, []);
     }
 }
+
+#[test]
+fn client_that_is_paused_while_it_reconnects_removes_no_copy() {
+    for delay_microseconds in (0..20_000).step_by(1000) {
+        let (mut cluster, [file, _]) = open_mirrored_file();
+        let crash = DataFault::Crash { loses_power: false, downtime: SECOND / 20 };
+        cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
+        let writer = file.clone();
+        let write = cluster.spawn_task(0, async move |_| write_stripes(&writer, 1).await);
+        cluster.run_for(Duration::from_micros(delay_microseconds));
+        pause_first_client(&mut cluster);
+        cluster.finish_task(&write);
+        assert_eq!(read_data_state(&mut cluster, &file).removed_copies, []);
+    }
+}
+
+fn pause_first_client(cluster: &mut Cluster) {
+    cluster.apply_fault(Fault::PauseClient(0));
+    cluster.run_for(10 * SECOND);
+    cluster.apply_fault(Fault::ResumeClient(0));
+}
+
+#[test]
+fn client_that_is_paused_during_placement_gives_a_new_file_two_copies() {
+    for delay_microseconds in (0..20_000).step_by(1000) {
+        let mut cluster =
+            Cluster::start_cluster(crate::file_support::create_config(delay_microseconds, 2, 2));
+        cluster.run_task(0, async |client| client.get_data_server_statuses().await);
+        let crash = DataFault::Crash { loses_power: false, downtime: SECOND / 20 };
+        cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
+        cluster.run_for(SECOND / 100);
+        let create = cluster
+            .spawn_task(0, async |client| client.create_and_open("/new", 0o666).await.unwrap());
+        cluster.run_for(Duration::from_micros(delay_microseconds));
+        pause_first_client(&mut cluster);
+        let file = cluster.finish_task(&create);
+        let layout = read_data_state(&mut cluster, &file).layout;
+        assert_eq!(
+            layout.stripes[0].list_in_sync_copies().count(),
+            2,
+            "delay of {delay_microseconds} us"
+        );
+    }
+}

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::ensure;
 use varve_client::File;
 use varve_cluster::testing::expect_failure;
-use varve_proto::{DataServerId, STRIPE_UNIT_BYTES};
+use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Space};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
-use crate::file_support::open_shared_file;
+use crate::file_support::{HOLD_TERM, open_shared_file, read_bytes};
 use crate::shared_files::open_write_shared_file;
 use crate::support::{MILLISECOND, SECOND};
 
@@ -48,4 +48,74 @@ fn read_ends_soon_after_the_death_of_an_appender() {
     let file = reader.clone();
     cluster.run_task(1, async move |_| file.append(b"+").await.unwrap());
     expect_failure("files-29", || check_read_ends(&mut cluster, reader, 20 * SECOND));
+}
+
+/// Client 0 writes `later` without a sync, creates `/marker`, and is paused.
+fn pause_writer() -> (Cluster, [Rc<File>; 2]) {
+    let (mut cluster, files) = open_shared_file();
+    let writer = files[0].clone();
+    cluster.run_for(2 * HOLD_TERM);
+    cluster.run_task(0, async move |client| {
+        writer.write_at(0, b"later").await.unwrap();
+        client.create_and_open("/marker", 0o666).await.unwrap().close().await.unwrap();
+    });
+    cluster.apply_fault(Fault::PauseClient(0));
+    (cluster, files)
+}
+
+#[test]
+fn marker_of_a_paused_client_follows_its_earlier_write() {
+    let (mut cluster, files) = pause_writer();
+    cluster.run_task(1, async |client| client.stat("/marker").await.unwrap());
+    let bytes = read_bytes(&mut cluster, &files, 1);
+    expect_failure("files-17", || {
+        ensure!(bytes == b"later", "the read returns {}", bytes.escape_ascii());
+        Ok(())
+    });
+}
+
+#[test]
+fn unsynced_write_survives_a_pause_beyond_the_hold_term() {
+    let (mut cluster, [writer, appender]) = pause_writer();
+    let append = cluster.spawn_task(1, async move |_| appender.append(b"+").await);
+    cluster.run_for(3 * HOLD_TERM);
+    cluster.apply_fault(Fault::ResumeClient(0));
+    cluster.finish_task(&append).unwrap();
+    let result = cluster.run_task(0, async move |_| writer.sync().await);
+    expect_failure("data-38", || Ok(result?));
+}
+
+#[test]
+fn lease_holder_writes_without_its_home_while_a_mount_has_the_file_open() {
+    let (mut cluster, [writer, _]) = open_shared_file();
+    let (file, inode) = (writer.clone(), writer.get_handle().inode);
+    let _subscription =
+        cluster.run_task(1, async move |client| client.subscribe_to_file(inode).await.unwrap());
+    cluster.run_task(0, async move |_| file.write_at(0, b"1").await.unwrap());
+    cluster.apply_fault(Fault::PauseServer(inode.get_home().to_unreplicated_server()));
+    let write = cluster.spawn_task(0, async move |_| writer.write_at(0, b"2").await);
+    expect_failure("bytes-30", || {
+        ensure!(
+            cluster.run_until(2 * SECOND, |_| write.is_finished()),
+            "the write waits for the home"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn refused_write_at_leaves_no_prefix() {
+    let (mut cluster, [file, _reader], data) = open_write_shared_file(1);
+    let server = data.layout.stripes[1].get_primary().server;
+    cluster.apply_fault(Fault::DataServer(server, DataFault::SetFreeSpace(Some(Space::ZERO))));
+    cluster.apply_fault(Fault::DataServer(server, DataFault::SetFull(true)));
+    let prefix = cluster.run_task(0, async move |_| {
+        let offset = STRIPE_UNIT_BYTES - 100;
+        assert_eq!(file.write_at(offset, &[1; 200]).await, Err(Errno::ENOSPC.into()));
+        file.read_at(offset, 100).await.unwrap()
+    });
+    expect_failure("files-33", || {
+        ensure!(prefix.is_empty(), "{} bytes are in the file", prefix.len());
+        Ok(())
+    });
 }

@@ -84,3 +84,29 @@ fn leader_that_no_client_reaches_hands_over_and_keeps_its_copy() {
         assert_eq!(get_entry(&cluster).leader, MetadataServerId(FAULTY_SERVER));
     }
 }
+
+#[test]
+fn leader_that_receives_no_large_packet_of_any_machine_is_replaced() {
+    let (mut cluster, parent) = start_replicated_cluster();
+    let (destination, byte_count) = (get_machine(FAULTY_SERVER), Some(1400));
+    for source in [0, 2, 3, 4, 5].map(get_machine).into_iter().chain([Machine::Client(0)]) {
+        cluster.apply_fault(Fault::SetMaxFrameBytes { source, destination, byte_count });
+    }
+    // The client's connection stalls first, and then those of the peers.
+    create_links(&mut cluster, parent, &[0]);
+    assert!(create_links(&mut cluster, parent, &[0]));
+}
+
+#[test]
+fn large_request_ends_while_only_its_clients_path_loses_large_packets() {
+    let (mut cluster, parent) = start_replicated_cluster();
+    let (source, destination) = (Machine::Client(0), get_machine(FAULTY_SERVER));
+    cluster.apply_fault(Fault::SetMaxFrameBytes { source, destination, byte_count: Some(1400) });
+    varve_cluster::testing::expect_failure("data-37", || {
+        anyhow::ensure!(
+            (0..3).any(|_| create_links(&mut cluster, parent, &[0])),
+            "each call times out"
+        );
+        Ok(())
+    });
+}

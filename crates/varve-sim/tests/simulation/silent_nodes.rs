@@ -307,3 +307,22 @@ fn read_does_not_wait_for_a_partitioned_client_without_buffered_writes() {
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
     assert!(cluster.get_time() - start_time < 1500 * MILLISECOND);
 }
+
+#[test]
+fn holder_learns_of_a_subscription_that_began_during_its_silence() {
+    let (mut cluster, [writer, _]) = crate::file_support::open_shared_file();
+    let (file, inode) = (writer.clone(), writer.get_handle().inode);
+    cluster.run_task(0, async move |_| file.write_at(0, b"1").await.unwrap());
+    cluster.run_task(1, async |client| client.stat("/file").await.unwrap());
+    assert!(!writer.needs_publication());
+    cluster.apply_fault(Fault::PauseClient(0));
+    let _subscription = cluster.run_task(1, async move |client| {
+        client.stat("/file").await.unwrap();
+        let subscription = client.subscribe_to_file(inode).await.unwrap();
+        client.stat("/file").await.unwrap();
+        subscription
+    });
+    cluster.apply_fault(Fault::ResumeClient(0));
+    cluster.run_for(SECOND / 100);
+    assert!(writer.needs_publication());
+}

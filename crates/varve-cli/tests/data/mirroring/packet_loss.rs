@@ -1,9 +1,9 @@
-//! A data server that sends heartbeats, but receives no large packets.
+//! A server that sends heartbeats or notices, but receives no large packets.
 
 use std::os::fd::AsRawFd;
 
 use tokio::net::{TcpListener, TcpStream};
-use varve_client::{ClientOptions, Connector};
+use varve_client::{ClientOptions, Connector, OpenOptions};
 
 use super::*;
 
@@ -29,14 +29,10 @@ fn drop_large_packets(socket: &TcpStream) {
     assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn write_continues_on_the_other_copy_if_a_server_receives_no_large_packets() {
-    let cluster = start_mirrored_cluster(2, 600);
+/// Replaces `address` with that of a proxy that loses large packets. Returns its connection events.
+async fn start_proxy(address: &mut String) -> std::sync::mpsc::Receiver<()> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut config = cluster.load_config().unwrap();
-    let proxy_address = listener.local_addr().unwrap().to_string();
-    let address = std::mem::replace(&mut config.data_servers[0].address, proxy_address);
-    config.file_path = None;
+    let address = std::mem::replace(address, listener.local_addr().unwrap().to_string());
     let (connection_sender, connections) = std::sync::mpsc::channel();
     tokio::spawn(async move {
         loop {
@@ -49,10 +45,47 @@ async fn write_continues_on_the_other_copy_if_a_server_receives_no_large_packets
             );
         }
     });
+    connections
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_continues_on_the_other_copy_if_a_server_receives_no_large_packets() {
+    let cluster = start_mirrored_cluster(2, 600);
+    let mut config = cluster.load_config().unwrap();
+    config.file_path = None;
+    let connections = start_proxy(&mut config.data_servers[0].address).await;
     let writer = Connector::new(config).unwrap().create_client(ClientOptions::default());
     let contents = generate_bytes(1, 2 * MIB);
     write_file(&writer, "/file", &contents).await.unwrap();
     connections.try_recv().expect("the writer has used the proxy");
     let bytes = read_file(&connect_client(&cluster).await, "/file").await.unwrap();
     assert_same_bytes(&bytes, &contents, "/file");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lease_holder_replaces_a_blocked_connection_on_which_notices_arrive() {
+    let cluster = start_mirrored_cluster(2, 600);
+    let other_client = connect_client(&cluster).await;
+    write_file(&other_client, "/file", b"").await.unwrap();
+    let mut config = cluster.load_config().unwrap();
+    (config.file_path, config.inline_file_bytes) = (None, None);
+    let mut proxies = Vec::new();
+    for server in &mut config.metadata_servers {
+        proxies.push(start_proxy(&mut server.address).await);
+    }
+    let holder = Connector::new(config).unwrap().create_client(ClientOptions::default());
+    let file = holder.open("/file", OpenOptions::READ_WRITE).await.unwrap();
+    file.write_at(0, &[1; 3 * MAX_PACKET_BYTES as usize]).await.unwrap();
+    let proxy = &proxies[file.get_handle().inode.get_home().to_unreplicated_server().to_index()];
+    let mut connection_count = 0;
+    let has_reconnected = async || {
+        connection_count += proxy.try_iter().count();
+        connection_count >= 2
+    };
+    tokio::select! {
+        () = wait_until("the holder has reconnected", has_reconnected) => {}
+        result = async { other_client.open("/file", OpenOptions::READ_WRITE).await?.append(b"+").await } => {
+            panic!("the holder has lost its lease: {:?}", result.map(drop))
+        }
+    }
 }
