@@ -91,3 +91,35 @@ fn writer_whose_requests_keep_arriving_is_not_silent() {
     cluster.spawn_change(build_create(parent, create_name("second")));
     assert_eq!(cluster.finish_task(&stat), 8);
 }
+
+#[test]
+fn root_changes_while_server_1_is_down() {
+    let mut cluster = start_cluster(3);
+    cluster.create_file("/first");
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(1)));
+    cluster.wait_until_down(collect_servers(&[1]));
+    let result = cluster.run_task(0, async |client| client.create("/file", 0o644).await.map(drop));
+    varve_cluster::testing::expect_failure("shards-40", || Ok(result?));
+}
+
+#[test]
+fn two_failed_servers_lock_no_key_on_others() {
+    let mut cluster = start_cluster(4);
+    let parent = cluster.create_directory("/parent", &[2]);
+    cluster.create_file("/parent/first");
+    for server in [0, 1, 3] {
+        cluster.set_blocked(get_machine(server), get_machine(2), true);
+    }
+    let _task = cluster.spawn_change(build_mkdir(parent, "striped", &[0, 1, 2]));
+    cluster.run_for(MILLISECOND * 50);
+    for server in [0, 1] {
+        cluster.apply_fault(Fault::CutPower(MetadataServerId(server)));
+    }
+    cluster.set_blocked(get_machine(3), get_machine(2), false);
+    cluster.run_for(SECOND * 30);
+    let in_doubt_count = cluster.get_status(ShardId(2)).in_doubt_count;
+    varve_cluster::testing::expect_failure("shards-41", || {
+        anyhow::ensure!(in_doubt_count == 0, "{in_doubt_count} transactions are undecided");
+        Ok(())
+    });
+}
