@@ -14,3 +14,5 @@
 - **Tests.** In `crates/varve-cli/tests/mount/permissions.rs`: `mode_from_another_mount_applies_while_this_mount_writes`,
   `new_owner_can_change_an_open_file_without_a_lookup`, `buffered_write_clears_no_bit_that_another_mount_sets_afterwards` and
   `unprivileged_write_clears_setuid_before_it_returns`. The open part: `new_owner_is_refused_on_a_descriptor` in `open_name_bugs.rs`.
+- **No complete fix exists** with `default_permissions`. `fuse_do_setattr` in `fs/fuse/dir.c` calls `setattr_prepare` before its request, so a
+  silent mount's kernel refuses by itself. Making `chown` wait for subscribers, as a write does, would cover open files on other mounts. That was not attempted.

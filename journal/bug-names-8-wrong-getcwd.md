@@ -12,3 +12,5 @@
   that rename until every node has moved its dentry can deadlock ([mount-moved-directories.md](mount-moved-directories.md)).
 - **Tests.** The `getcwd_*` tests and `moved_directory_keeps_its_lock_and_its_working_directories` in
   `crates/varve-cli/tests/mount/moved_directories.rs`. The open part: `getcwd_lags_behind_a_rename` in `open_name_bugs.rs`.
+- **No complete fix exists.** The kernel answers `getcwd` also while the mount's process is paused or cut off, and only a reply of that process
+  moves a dentry. So another node's rename either waits for a silent node without limit, or returns while that node has the old path.
