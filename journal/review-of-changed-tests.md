@@ -59,3 +59,21 @@ A reviewer, a model, read these changes.
 | `old_copy_with_followers_on_new_disks_is_recovered` | A narrower scenario | The former one, with `fsck --repair`, has no test |
 | `failed_fsync_stops_the_server_and_acknowledges_nothing` leaves 512 KiB for the journal | As strict | |
 | The hung read's lease signal; two tests of moved trees | As strict; stricter | |
+
+## From cdcc0f5 to ba70ca6
+
+A reviewer, a model, who wrote none of these changes, read them and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The mount's fixture, `fencing.rs`, `paused_mounts.py` | Add `--buffer-writes` | As strict: it is the former behaviour. Few fault tests cover the new default |
+| SQLite, `real_clients.rs`, `parallel_io.rs`, `fuse_limits.rs`, two mounts of one byte model | Keep the default options, which now make writes durable | As strict in assertions. They no longer cover buffered writes |
+| `waiter_that_reconnects_first_does_not_take_a_lock` | The holder's partition ends after 6 s. It used to last | **Weaker**: the fault is shorter, and `EAGAIN` is no longer required while the holder is cut off |
+| `require_shared_mappings` | Skips below Linux 6.16 instead of 6.6 | **Weaker** on those kernels, forced by the new refusal |
+| Expected failures for `syncfs`, data-36, a waiting `link` and a replaced file | Plain assertions | Stricter. `syncfs` with `--buffer-writes` loses its test |
+| Expected failure for an `io_uring` read into a mapping | Requires `EOPNOTSUPP`. Another case shows bytes-6 | As strict about bytes, **weaker** in availability |
+| `exclusive_lease_survives_a_restart_of_the_home` | Loses its extra write. The rest of bytes-30 is shown in the simulator | Stricter |
+| `mount/byte_model.rs` | Same seeds and limits. The form without `stat` is an expected failure | As strict |
+| `damage_journal` and its test | Change the bit in both copies, with the same seeds and limit | As strict |
+| Damage to an only copy, `b30aac8` | The new erasure test had ignored its damage function | Stricter. The older test keeps its damage |
+| Simulator, client harness, `channels.rs`, `packet_loss.rs`, `tree_races.rs`, the log's unit tests | Follow the source, or share their set-up | As strict |
