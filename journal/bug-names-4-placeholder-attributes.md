@@ -14,3 +14,5 @@
 - **Rejected.** A permissive placeholder would pass the checks that only the kernel makes, such as that of `inotify`.
 - **Tests.** `users_wait_for_the_permissions_of_an_unreachable_directory` and `stat_beside_a_removal_gives_true_attributes_or_enoent` in
   `crates/varve-cli/tests/mount/name_races.rs`.
+- **Still open.** At 1471261, on a loaded machine, the tester's script gave `EACCES` to 10 of 96 users in one of four runs. It passed four of four at cdcc0f5,
+  which is too few to tell a regression from a remaining race. The cause is not known, and no test shows it.
