@@ -359,19 +359,15 @@ fn record_history(
 }
 
 fn check_random_calls(kinds: &[CallKind]) {
-    check_histories(MountedCluster::start, kinds, false).unwrap();
+    check_histories(kinds, false).unwrap();
 }
 
 /// Returns the first violation of the model. Any other failure panics.
-fn check_histories(
-    start_mounts: fn() -> Option<MountedCluster>,
-    kinds: &[CallKind],
-    refreshes_sizes: bool,
-) -> anyhow::Result<()> {
+fn check_histories(kinds: &[CallKind], refreshes_sizes: bool) -> anyhow::Result<()> {
     if kinds.contains(&Store) && !require_shared_mappings() {
         return Ok(());
     }
-    let Some(mounts) = start_mounts() else { return Ok(()) };
+    let Some(mounts) = MountedCluster::start() else { return Ok(()) };
     let third = mounts.cluster.get_scratch_path("third");
     std::fs::create_dir(&third).unwrap();
     mounts.cluster.run_successfully(["mount", "--buffer-writes", third.to_str().unwrap()]);
@@ -411,11 +407,10 @@ fn truncations_match_the_model() {
 
 #[test]
 fn mappings_and_appends_match_the_model() {
-    let kinds = [
+    check_random_calls(&[
         Store, Store, Load, Load, Msync, Sendfile, Read, Overwrite, Append, Append, Stat, SeekEnd,
         Chmod, Reopen, Sleep,
-    ];
-    check_histories(MountedCluster::start_with_defaults, &kinds, false).unwrap();
+    ]);
 }
 
 const MAPPED_TRUNCATION_KINDS: &[CallKind] = &[
@@ -437,15 +432,13 @@ const MAPPED_TRUNCATION_KINDS: &[CallKind] = &[
 
 #[test]
 fn mappings_truncations_and_asynchronous_calls_match_the_model() {
-    check_histories(MountedCluster::start, MAPPED_TRUNCATION_KINDS, true).unwrap();
+    check_histories(MAPPED_TRUNCATION_KINDS, true).unwrap();
 }
 
 /// A truncation beside dirty pages may return before other kernels have its size.
 #[test]
 fn tail_reads_follow_truncations_of_a_mapped_file_without_a_stat() {
-    expect_intermittent_failure("bytes-9", || {
-        check_histories(MountedCluster::start, MAPPED_TRUNCATION_KINDS, false)
-    });
+    expect_intermittent_failure("bytes-9", || check_histories(MAPPED_TRUNCATION_KINDS, false));
 }
 
 /// Random reads seldom meet the end of the file while another call raises the kernel's size.

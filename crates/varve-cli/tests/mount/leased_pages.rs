@@ -276,9 +276,7 @@ print(list(read_file("file")))
 
 #[test]
 fn sqlite_keeps_all_commits_of_two_mounts() {
-    let mounts =
-        crate::fixture::require_shared_mappings().then(MountedCluster::start_with_defaults);
-    let Some(mounts) = mounts.flatten() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(
         r#"
 import sqlite3
