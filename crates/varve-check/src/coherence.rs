@@ -5,7 +5,7 @@
 //! replaced before the call started. Calls are not atomic across offsets.
 //!
 //! There are two exceptions. A change that failed may be applied at any later time, or never. A
-//! write that no sync confirmed may be lost once its node is silent, and for no other reason.
+//! write that no sync confirmed may be lost once its node is unresponsive, and for no other reason.
 //! Neither may be applied after another node has taken a lock from its node.
 
 mod locks;
@@ -60,7 +60,7 @@ pub enum FileOperation {
     /// A lock request that returned `EAGAIN`.
     LockConflict(LockRequest),
     /// Not a call: the node was paused, cut off or dead during this interval.
-    Silence,
+    UnresponsivePeriod,
 }
 
 /// What a successful check covered.
@@ -70,7 +70,7 @@ pub struct CoherenceReport {
     pub observation_count: usize,
     /// The comparisons in which the model allowed exactly one update.
     pub exact_observation_count: usize,
-    /// Pairs of conflicting locks of which one was taken from a silent node.
+    /// Pairs of conflicting locks of which one was taken from an unresponsive node.
     pub eviction_count: usize,
 }
 
@@ -105,11 +105,14 @@ impl CoherenceViolation {
     }
 }
 
-/// Returns the earliest start of a silence of `node` that ends at or after `time`.
-fn find_silence_start(calls: &[FileCall], node: usize, time: u64) -> Option<u64> {
-    let silences = calls.iter().filter(|call| call.operation == FileOperation::Silence);
-    let silences = silences.filter(|silence| silence.node == node && silence.end_time >= time);
-    silences.map(|silence| silence.start_time).min()
+/// Returns the earliest start of an unresponsive period of `node` that ends at or after `time`.
+fn find_unresponsive_period_start(calls: &[FileCall], node: usize, time: u64) -> Option<u64> {
+    let unresponsive_periods =
+        calls.iter().filter(|call| call.operation == FileOperation::UnresponsivePeriod);
+    let unresponsive_periods = unresponsive_periods.filter(|unresponsive_period| {
+        unresponsive_period.node == node && unresponsive_period.end_time >= time
+    });
+    unresponsive_periods.map(|unresponsive_period| unresponsive_period.start_time).min()
 }
 
 /// Splits all offsets into consecutive ranges at `boundaries`.

@@ -27,7 +27,7 @@ pub struct ClientOptions {
     /// long. It also fails when servers have refused it for this long, or when a responsive server
     /// has left it unanswered for 5 s longer than this.
     pub unreachable_timeout: Option<Duration>,
-    /// How long a connection attempt, or a probe of a silent server, may go unanswered before the
+    /// How long a connection attempt, or a probe of an unresponsive server, may go unanswered before the
     /// connection is replaced. A handshake continues while the server's machine responds.
     pub silence_timeout: Duration,
     /// Maximum count of cached entries, inodes and stripes. 0 disables the cache and leases.
@@ -325,7 +325,7 @@ impl Client {
                 if service.pause_detector.has_unreported_pause(|| service.engine.get_time()) =>
             {
                 Either::Left(Box::pin(async move {
-                    // An unreachable home must not make a change on another shard time out.
+                    // An unreachable owner shard must not make a change on another shard time out.
                     let now = service.engine.get_time();
                     let report_deadline = now + (deadline - now) / 2;
                     service.engine.run_until(report_deadline, report_pause(service.clone())).await;

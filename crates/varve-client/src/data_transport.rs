@@ -43,7 +43,7 @@ pub(crate) fn create_data_engine(
     let driver = Arc::new(TokioDriver {
         engine: OnceLock::new(),
         servers: connector.get_server_table().clone(),
-        silence_timeout: options.silence_timeout,
+        response_timeout: options.silence_timeout,
         runtime: Handle::current(),
         connection_runtime: connector.data_runtime.clone().unwrap_or_else(Handle::current),
         connections: Mutex::default(),
@@ -61,7 +61,7 @@ pub(crate) fn create_data_engine(
 struct TokioDriver {
     engine: OnceLock<Weak<DataEngine>>,
     servers: Arc<ServerTable>,
-    silence_timeout: Duration,
+    response_timeout: Duration,
     runtime: Handle,
     connection_runtime: Handle,
     /// The latest connection of each server.
@@ -110,20 +110,20 @@ impl DataDriver for TokioDriver {
         self.servers.get_config().data_replica_count as u8
     }
 
-    fn get_hold_term(&self) -> Duration {
-        self.servers.get_hold_term()
+    fn get_open_lease_term(&self) -> Duration {
+        self.servers.get_open_lease_term()
     }
 
     fn connect(&self, id: DataConnectionId) {
         let (frames, frame_receiver) = mpsc::unbounded_channel();
         let engine = self.get_engine();
         let servers = self.servers.clone();
-        let timeout = self.silence_timeout;
+        let timeout = self.response_timeout;
         let task = spawn_owned_task(&self.connection_runtime, async move {
             let server = ServerAddress::from_data_index(id.server.0);
             let error = match servers.connect_server(server, Purpose::Data, timeout).await {
                 Ok(connection) => {
-                    servers.record_hold_term(connection.hold_term);
+                    servers.record_open_lease_term(connection.open_lease_term);
                     ConnectError::Io(
                         transfer_frames(&engine, id, connection.stream, frame_receiver).await,
                     )

@@ -52,7 +52,7 @@ impl Client {
     }
 
     /// Like [`Self::open_file`]. If a lookup that started at `link_time` found the file, it can be
-    /// opened for one hold term from then, even if it has been removed or replaced since.
+    /// opened for one open lease term from then, even if it has been removed or replaced since.
     pub async fn open_linked_file(
         &self,
         file: FileHandle,
@@ -86,7 +86,7 @@ impl Client {
     }
 
     /// Makes other clients' writes and truncations of `inode` wait for the change listener, unless this
-    /// client is silent. That holds once the caller has read the file's attributes after this call.
+    /// client is unresponsive. That holds once the caller has read the file's attributes after this call.
     pub async fn subscribe_to_file(&self, inode: InodeId) -> Result<FileSubscription, Error> {
         self.get_data_service()?.subscribe_to_file(self, inode).await
     }

@@ -225,7 +225,7 @@ impl<'a> Resolver<'a> {
                 let mut walk = Walk::new(self.client, source, self.deadline)?;
                 let last = walk.resolve_parent().await?;
                 self.deadline = Some(walk.get_deadline());
-                // In a striped directory, a rename usually moves the entry off the file's home, and
+                // In a striped directory, a rename usually moves the entry off the file's owner shard, and
                 // `SourceFound` costs a log write. A lookup in the root needs only one replica.
                 if let LastComponent::Name(name) = &last
                     && !walk.has_trailing_slash()

@@ -11,7 +11,7 @@ use varve_proto::{
 use crate::engine::CallRequest;
 use crate::{Client, Error};
 
-/// Bound on the wait for one silent shard when all are asked.
+/// Bound on the wait for one unresponsive shard when all are asked.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Sums over the metadata servers that answered.
@@ -70,7 +70,7 @@ impl Client {
     }
 
     /// Asks all metadata servers at once, and returns their results in index order. A shard fails
-    /// when one connection attempt does, or after two seconds of silence.
+    /// when one connection attempt does, or after two seconds without a response.
     pub async fn get_cluster_status(&self) -> Vec<Result<ShardStatus, Error>> {
         let probe_shard = |shard| self.probe_shard(shard);
         let mut results = Vec::new();

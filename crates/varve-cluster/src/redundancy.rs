@@ -8,7 +8,7 @@ use varve_proto::codec::decode_value;
 use varve_proto::{MetadataServerId, MetadataServerSet, SectionKind};
 use varve_replica::{ClusterMap, GroupId, ReplicaRole, ReplicaStatus, ReplicationStatus};
 
-/// Bound on the wait for one silent server.
+/// Bound on the wait for one unresponsive server.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns `None` if the server does not replicate. Client credentials suffice.

@@ -73,7 +73,7 @@ impl Participant {
             >= limit.max(self.queue.get_client_count() / PARTICIPANT_LIMIT_DIVISOR)
     }
 
-    fn get_silence(&self, now: MonotonicTime) -> Duration {
+    fn get_unresponsive_time(&self, now: MonotonicTime) -> Duration {
         if self.awaited_vote_count == 0 { Duration::ZERO } else { now - self.progress_time }
     }
 }
@@ -134,8 +134,8 @@ impl Admission {
         let reachable = context.membership.get_reachable();
         let is_slow = |peer: &ShardId| {
             let participant = &self.participants[peer.to_index()];
-            let silence = participant.get_silence(context.now.monotonic);
-            silence.max(participant.mean_vote_latency) > slow_latency
+            let unresponsive_period = participant.get_unresponsive_time(context.now.monotonic);
+            unresponsive_period.max(participant.mean_vote_latency) > slow_latency
         };
         let mut slow_peers: ShardSet = reachable.iter().filter(is_slow).collect();
         // The cause is then this shard, or the load on all.
@@ -246,7 +246,7 @@ impl Admission {
             } else if !context.membership.is_reachable(peer) {
                 let is_overdue = now >= context.membership.get_failover_deadline(peer);
                 is_overdue.then_some((peer, Verdict::Refuse(peer)))
-            } else if participant.get_silence(now) >= context.settings.request_timeout {
+            } else if participant.get_unresponsive_time(now) >= context.settings.request_timeout {
                 Some((peer, Verdict::Refuse(peer)))
             } else {
                 (!participant.is_full(&self.limit)).then_some((peer, Verdict::Start))

@@ -77,7 +77,7 @@ pub fn create_initial_writes(
     if has_root {
         batch.push_write(&StoreKey::Stripe(InodeId::ROOT), Some(&root));
     }
-    let directory_count = u64::from(has_root && shard == InodeId::ROOT.get_home());
+    let directory_count = u64::from(has_root && shard == InodeId::ROOT.get_owner_shard());
     let state = ShardState {
         counts: InodeCounts { file_count: 0, directory_count },
         ..ShardState::create_empty()
@@ -108,7 +108,7 @@ pub fn create_replacement_writes(
             batch.push_write(&StoreKey::Entry(InodeId::ROOT, name.clone()), Some(node));
         }
         batch.push_write(&StoreKey::Stripe(InodeId::ROOT), Some(stripe));
-        state.counts.directory_count = u64::from(shard == InodeId::ROOT.get_home());
+        state.counts.directory_count = u64::from(shard == InodeId::ROOT.get_owner_shard());
     }
     batch.push_write(&StoreKey::ShardState, Some(&state));
     batch

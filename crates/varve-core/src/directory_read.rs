@@ -1,4 +1,4 @@
-//! Reads of all stripes of a directory at one instant, on the directory's home.
+//! Reads of all stripes of a directory at one instant, on the directory's owner shard.
 //!
 //! One round gets each stripe's version, and the next collects each stripe if it still has that
 //! version and no pending transaction. Then all stripes held their contents between the rounds.

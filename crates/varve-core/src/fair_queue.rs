@@ -1,4 +1,4 @@
-//! A queue that serves clients in turn, and each client's requests in order.
+//! A queue that serves clients round-robin, and each client's requests in order.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,8 +22,8 @@ struct ClientQueue<T> {
 pub(crate) struct FairQueue<T> {
     /// No queue in it is empty.
     clients: FxHashMap<ConnectionId, ClientQueue<T>>,
-    /// Each key of `clients`, with the time since which it has waited for its turn.
-    turns: VecDeque<(ConnectionId, MonotonicTime)>,
+    /// Each key of `clients`, with the time since which it has waited to be served.
+    round_robin: VecDeque<(ConnectionId, MonotonicTime)>,
     request_count: usize,
     byte_count: usize,
 }
@@ -32,7 +32,7 @@ impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         Self {
             clients: FxHashMap::default(),
-            turns: VecDeque::new(),
+            round_robin: VecDeque::new(),
             request_count: 0,
             byte_count: 0,
         }
@@ -51,12 +51,12 @@ impl<T> FairQueue<T> {
 
     #[inline]
     pub(crate) fn get_client_count(&self) -> usize {
-        self.turns.len()
+        self.round_robin.len()
     }
 
     /// Returns how long a client with one request waits.
     pub(crate) fn get_delay(&self, now: MonotonicTime) -> Duration {
-        self.turns.front().map_or(Duration::ZERO, |&(_, start_time)| now - start_time)
+        self.round_robin.front().map_or(Duration::ZERO, |&(_, start_time)| now - start_time)
     }
 
     /// Beyond `capacity_bytes`, refuses the clients that have at least an equal share of the queue.
@@ -109,7 +109,7 @@ impl<T> FairQueue<T> {
         self.request_count += 1;
         self.byte_count += byte_count;
         let queue = self.clients.entry(connection).or_insert_with(|| {
-            self.turns.push_back((connection, now));
+            self.round_robin.push_back((connection, now));
             ClientQueue { requests: VecDeque::new(), byte_count: 0 }
         });
         queue.byte_count += byte_count;
@@ -117,8 +117,8 @@ impl<T> FairQueue<T> {
     }
 
     pub(crate) fn pop_front(&mut self, now: MonotonicTime) -> Option<T> {
-        let (connection, _) = self.turns.pop_front()?;
-        let queue = self.clients.get_mut(&connection).expect("each turn has a queue");
+        let (connection, _) = self.round_robin.pop_front()?;
+        let queue = self.clients.get_mut(&connection).expect("each waiting client has a queue");
         let (request, byte_count) = queue.requests.pop_front().expect("no queue is empty");
         queue.byte_count -= byte_count;
         self.byte_count -= byte_count;
@@ -126,7 +126,7 @@ impl<T> FairQueue<T> {
         if queue.requests.is_empty() {
             self.clients.remove(&connection);
         } else {
-            self.turns.push_back((connection, now));
+            self.round_robin.push_back((connection, now));
         }
         Some(request)
     }
@@ -149,7 +149,7 @@ mod tests {
     }
 
     #[test]
-    fn clients_take_turns() {
+    fn clients_are_served_round_robin() {
         let mut queue = create_queue();
         assert_eq!(
             Vec::from_iter(std::iter::from_fn(|| queue.pop_front(NOW))),

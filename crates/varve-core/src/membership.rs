@@ -46,8 +46,8 @@ pub struct ShardReport {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Reachability {
     /// These count as down, until a frame arrives from them.
-    pub silent: ShardSet,
-    /// These have been silent for a shorter time. They get no new directory.
+    pub unresponsive: ShardSet,
+    /// These have been unresponsive for a shorter time. They get no new directory.
     pub suspect: ShardSet,
     /// Another server will lead a shard that is down.
     pub has_replicas: bool,
@@ -260,7 +260,7 @@ impl Membership {
         if !self.connected.contains(peer) {
             return Err(ProtocolError::Invalid("a frame came from a peer that is not connected"));
         }
-        self.reachability.silent.remove(peer);
+        self.reachability.unresponsive.remove(peer);
         Ok(())
     }
 
@@ -269,7 +269,7 @@ impl Membership {
         let was_reachable = self.is_reachable(peer);
         let is_reachable = self.is_serving()
             && self.serving.contains(peer)
-            && !self.reachability.silent.contains(peer);
+            && !self.reachability.unresponsive.contains(peer);
         if is_reachable {
             self.reachable.insert(peer);
         } else if was_reachable {

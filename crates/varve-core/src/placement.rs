@@ -33,7 +33,7 @@ impl Placer<'_> {
 
     /// A directory with a stripe on a slow shard makes its whole job wait. If many shards are slow,
     /// the cause is load or a shared disk, and avoiding them would only overload the others. A
-    /// silent peer counts as slow well before it counts as down, so that fewer jobs wait for it.
+    /// unresponsive peer counts as slow well before it counts as down, so that fewer jobs wait for it.
     fn exclude_slow_shards(&self, candidates: ShardSet, stripe_count: i16) -> ShardSet {
         let is_slow = |&shard: &ShardId| {
             self.membership.get_usage(shard).is_slow || self.membership.is_suspect(shard)

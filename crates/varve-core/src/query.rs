@@ -144,10 +144,10 @@ impl QueryTask {
     }
 }
 
-/// A stat by name that waits for the inode's home.
+/// A stat by name that waits for the inode's owner shard.
 pub(crate) struct RemoteStat {
     task: QueryTask,
-    pub(crate) home: ShardId,
+    pub(crate) owner_shard: ShardId,
     /// On the entry and on its directory's permissions.
     watch: Watch,
 }
@@ -155,7 +155,7 @@ pub(crate) struct RemoteStat {
 /// The result of `evaluate_query`. It is valid only if the keys that were read are unlocked.
 enum QueryStep {
     Done(QueryOutput),
-    /// The entry's inode must be read at its home.
+    /// The entry's inode must be read at its owner shard.
     FetchAttributes(Node),
     /// The stripes must be read at one instant.
     ReadDirectory(DirectoryHandle),
@@ -426,9 +426,9 @@ impl Reads {
         stat: RemoteStat,
         result: Option<Result<Attributes, ReadFailure>>,
     ) {
-        let RemoteStat { task, home, watch } = stat;
+        let RemoteStat { task, owner_shard, watch } = stat;
         let is_entry_stable = context.database.end_watch(&watch);
-        let result = match result.unwrap_or(Err(ReadFailure::Unavailable(home))) {
+        let result = match result.unwrap_or(Err(ReadFailure::Unavailable(owner_shard))) {
             Err(ReadFailure::Unavailable(shard)) => Err(ReadFailure::Unavailable(shard)),
             _ if !is_entry_stable && context.now.monotonic >= task.deadline => {
                 Err(ReadFailure::Unavailable(context.id))
@@ -444,7 +444,7 @@ impl Reads {
     }
 }
 
-/// Passes on the grant of the home for which the stat `waiter` waits.
+/// Passes on the grant of the owner shard for which the stat `waiter` waits.
 pub(crate) fn relay_attributes_grant(
     context: &mut Context,
     waiter: WaiterId,
@@ -465,7 +465,7 @@ fn evaluate_stat(
     locks: &mut LockSet,
 ) -> Result<QueryStep, ReadError> {
     match node {
-        Node::File(file) if file.inode.get_home() == context.id => {
+        Node::File(file) if file.inode.get_owner_shard() == context.id => {
             locks.insert(get_inode_lock(file.inode), LockMode::Read);
             match context.database.namespace.get_inode(file) {
                 Ok(inode) => {
@@ -480,26 +480,26 @@ fn evaluate_stat(
 }
 
 fn start_remote_stat(context: &mut Context, task: QueryTask, node: Node, locks: LockSet) {
-    let home = node.get_inode().get_home();
-    if !context.membership.is_reachable(home) {
-        let deadline = task.deadline.min(context.membership.get_failover_deadline(home));
+    let owner_shard = node.get_inode().get_owner_shard();
+    if !context.membership.is_reachable(owner_shard) {
+        let deadline = task.deadline.min(context.membership.get_failover_deadline(owner_shard));
         if context.now.monotonic < deadline {
             let waiter = context.tasks.suspend_task(Task::Query(Box::new(task)), deadline);
-            return context.tasks.add_failover_waiter(home, waiter);
+            return context.tasks.add_failover_waiter(owner_shard, waiter);
         }
         return task.origin.send_response(
             context,
-            Err(ReadFailure::Unavailable(home)),
+            Err(ReadFailure::Unavailable(owner_shard)),
             SendPolicy::Immediate,
         );
     }
-    // The home times out first, because it knows better which shard blocks the read.
+    // The owner shard times out first, because it knows better which shard blocks the read.
     let deadline = context.now.monotonic + context.settings.request_timeout * 5 / 4;
     let lease_client = task.origin.find_lease_client(context);
-    let stat = RemoteStat { task, home, watch: context.database.start_watch(locks) };
+    let stat = RemoteStat { task, owner_shard, watch: context.database.start_watch(locks) };
     let tag = context.tasks.suspend_task(Task::RemoteStat(Box::new(stat)), deadline).0;
     context.outbox.send_to_peers(
-        home,
+        owner_shard,
         &PeerMessage::AttributesRequest { tag, node, lease_client },
         SendPolicy::Immediate,
     );

@@ -1,4 +1,4 @@
-//! Runs a rename's `RankRepair` over the network: the coordinator's side, and each called home's.
+//! Runs a rename's `RankRepair` over the network: the coordinator's side, and each called owner shard's.
 
 use varve_namespace::{
     Action, RankProgress, RankRepair, RankRequest, RankResponse, ReadError, get_inode_lock,

@@ -3,7 +3,7 @@
 //!
 //! Every query sends `Notice::RequestReport`, which a running holder answers at once. A recall also
 //! sends `Notice::RecallLease`, whose answer follows the flush. Only a holder that misses the first
-//! answer, and sends nothing else meanwhile, is silent.
+//! answer, and sends nothing else meanwhile, is unresponsive.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,7 +23,7 @@ use crate::query::{Origin, QueryTask};
 use crate::subscription::Subscriptions;
 use crate::task::Task;
 
-/// For this long after a start or takeover, a holder without a connection is not silent: it may
+/// For this long after a start or takeover, a holder without a connection is not unresponsive: it may
 /// still be looking for this shard.
 const RECONNECTION_TIME: Duration = Duration::from_secs(5);
 /// Bounds the rate at which a timer is set again while the serving time stands still.
@@ -47,14 +47,14 @@ struct WaitingQuery {
     deadline: Duration,
     timer: Option<WaiterId>,
     is_acknowledged: bool,
-    /// A request of the holder has arrived since this query, so a timeout starts no `Silence`.
+    /// A request of the holder has arrived since this query, so a timeout starts no `UnresponsivePeriod`.
     has_holder_contact: bool,
     /// The holder has reported that it has no buffered writes.
     is_flushed: bool,
 }
 
 /// A holder has not answered a notice in time. That lasts until `record_contact` or a reconnection.
-struct Silence {
+struct UnresponsivePeriod {
     connection: Option<ConnectionId>,
     /// A renewal or a new lease changes it.
     holder_expiry: Option<MonotonicTime>,
@@ -68,7 +68,7 @@ pub(crate) struct Recalls {
     /// The tag of the query of each `Task::Recall`.
     timer_tags: BTreeMap<WaiterId, u64>,
     last_tag: u64,
-    silences: BTreeMap<ClientId, Silence>,
+    unresponsive_periods: BTreeMap<ClientId, UnresponsivePeriod>,
 }
 
 pub(crate) fn get_serving_time(context: &Context) -> Duration {
@@ -121,9 +121,10 @@ impl Recalls {
             Sharing::Exclusive(holder) if holder != client || intent == FileIntent::Stat => holder,
             _ => return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy),
         };
-        // A writer waits here even for a silent holder, which limits the rate of its queries.
-        file_use.is_holder_silent = intent != FileIntent::Write && self.is_silent(context, holder);
-        if file_use.can_end_writing || file_use.is_holder_silent {
+        // A writer waits here even for an unresponsive holder, which limits the rate of its queries.
+        file_use.is_holder_unresponsive =
+            intent != FileIntent::Write && self.is_unresponsive(context, holder);
+        if file_use.can_end_writing || file_use.is_holder_unresponsive {
             return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy);
         }
         let subject = (
@@ -144,7 +145,8 @@ impl Recalls {
         holder: ClientId,
     ) {
         let policy = SendPolicy::Immediate;
-        if context.leases.find_connection(holder).is_none() || self.is_silent(context, holder) {
+        if context.leases.find_connection(holder).is_none() || self.is_unresponsive(context, holder)
+        {
             return origin.send_response(context, Err(ReadFailure::Errno(Errno::ESTALE)), policy);
         }
         self.start_wait(context, origin, holder, (inode, None, None, true), policy);
@@ -191,22 +193,22 @@ impl Recalls {
         self.queries.insert(key, WaitingQuery { timer: Some(timer), ..query });
     }
 
-    fn is_silent(&self, context: &Context, holder: ClientId) -> bool {
+    fn is_unresponsive(&self, context: &Context, holder: ClientId) -> bool {
         let holds = &context.database.namespace.holds;
         let connection = context.leases.find_connection(holder);
-        let is_current = |silence: &Silence| {
-            silence.holder_expiry == holds.get_holder_expiry(holder)
-                && (connection.is_none() || connection == silence.connection)
+        let is_current = |unresponsive_period: &UnresponsivePeriod| {
+            unresponsive_period.holder_expiry == holds.get_holder_expiry(holder)
+                && (connection.is_none() || connection == unresponsive_period.connection)
         };
-        self.silences.get(&holder).is_some_and(is_current)
+        self.unresponsive_periods.get(&holder).is_some_and(is_current)
             || (connection.is_none() && !holds.is_holder_alive(holder))
     }
 
-    /// Ends the silence of the client on `connection`. Whoever sees its change then waits for its
+    /// Ends the unresponsive period of the client on `connection`. Whoever sees its change then waits for its
     /// earlier writes.
     #[inline]
     pub(crate) fn record_change(&mut self, context: &Context, connection: ConnectionId) {
-        if !(self.silences.is_empty() && self.queries.is_empty())
+        if !(self.unresponsive_periods.is_empty() && self.queries.is_empty())
             && let Some(client) = context.leases.find_client(connection)
         {
             self.record_contact(context, client);
@@ -214,7 +216,7 @@ impl Recalls {
     }
 
     fn record_contact(&mut self, context: &Context, holder: ClientId) {
-        self.silences.remove(&holder);
+        self.unresponsive_periods.remove(&holder);
         for (_, query) in self.queries.range_mut((holder, 0)..=(holder, u64::MAX)) {
             query.has_holder_contact = true;
             // The answer may be queued behind the holder's other requests.
@@ -271,17 +273,17 @@ impl Recalls {
             return self.suspend_query(context, key, query);
         }
         // After an acknowledgement, the holder is still flushing, and the sender asks again.
-        query.file_use.iter_mut().for_each(|it| it.is_holder_silent = !query.is_acknowledged);
+        query.file_use.iter_mut().for_each(|it| it.is_holder_unresponsive = !query.is_acknowledged);
         if !query.has_holder_contact {
-            record_mark("lease_holder_silent");
-            let silence = Silence {
+            record_mark("lease_holder_unresponsive");
+            let unresponsive_period = UnresponsivePeriod {
                 connection: query.connection,
                 holder_expiry: context.database.namespace.holds.get_holder_expiry(holder),
-                removal_time: context.now.monotonic + 2 * context.settings.hold_term,
+                removal_time: context.now.monotonic + 2 * context.settings.open_lease_term,
             };
-            self.silences.insert(holder, silence);
+            self.unresponsive_periods.insert(holder, unresponsive_period);
             if let Some(connection) = query.connection {
-                let notice = ShardMessage::Notice(Notice::DeclaredSilent);
+                let notice = ShardMessage::Notice(Notice::DeclaredUnresponsive);
                 context.outbox.send_to_client(connection, &notice, SendPolicy::Immediate);
             }
             let keys = (holder, 0)..=(holder, u64::MAX);
@@ -294,7 +296,8 @@ impl Recalls {
     }
 
     pub(crate) fn remove_expired(&mut self, now: MonotonicTime) {
-        self.silences.retain(|_, silence| now < silence.removal_time);
+        self.unresponsive_periods
+            .retain(|_, unresponsive_period| now < unresponsive_period.removal_time);
     }
 }
 

@@ -27,7 +27,7 @@ pub struct Settings {
     pub lease_term: Duration,
     /// The longest time between two iterations, each of which updates the shard's report.
     pub report_interval: Duration,
-    /// How long a starting shard waits for silent peers to report an old disk.
+    /// How long a starting shard waits for unresponsive peers to report an old disk.
     pub start_timeout: Duration,
     /// How long a request waits for locks, leases and peers before it is refused as retryable.
     pub request_timeout: Duration,
@@ -62,10 +62,10 @@ pub struct Settings {
     pub grant_count: usize,
     /// Below this much free space, growth is refused with `ENOSPC`.
     pub reserve_bytes: u64,
-    /// The cluster file's hold term, which the server announces to its clients.
-    pub hold_term: Duration,
-    /// The hold term with which clients may have renewed before this process started.
-    pub previous_hold_term: Duration,
+    /// The cluster file's open lease term, which the server announces to its clients.
+    pub open_lease_term: Duration,
+    /// The open lease term with which clients may have renewed before this process started.
+    pub previous_open_lease_term: Duration,
 }
 
 impl Default for Settings {
@@ -105,8 +105,8 @@ impl Settings {
             session_timeout: Duration::from_secs(3600),
             grant_count: 750_000,
             reserve_bytes: 512 << 20,
-            hold_term: varve_proto::limits::DEFAULT_HOLD_TERM,
-            previous_hold_term: Duration::ZERO,
+            open_lease_term: varve_proto::limits::DEFAULT_OPEN_LEASE_TERM,
+            previous_open_lease_term: Duration::ZERO,
         }
     }
 }

@@ -85,8 +85,8 @@ impl ShardStateMachine {
     ) -> Self {
         let now = context.now.monotonic;
         context.database.namespace.holds = OpenFileLeases::new(
-            context.settings.hold_term,
-            context.settings.previous_hold_term,
+            context.settings.open_lease_term,
+            context.settings.previous_open_lease_term,
             now,
         );
         if context.discarded_ranges.has_lost_locks() {

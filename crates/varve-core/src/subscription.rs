@@ -52,7 +52,7 @@ pub(crate) struct Subscriptions {
     subscriptions: BTreeMap<InodeId, BTreeMap<ClientId, Subscription>>,
     /// By file and tag.
     publications: BTreeMap<(InodeId, u64), Publication>,
-    /// For each subscriber that is not silent, the time until which its last message excuses it.
+    /// For each subscriber that is not unresponsive, the time until which its last message excuses it.
     contact_deadlines: BTreeMap<ClientId, Duration>,
     next_sweep_time: Duration,
 }

@@ -84,7 +84,7 @@ impl Tasks {
     /// Wakes the tasks that wait for a response from `peer`, which has become unreachable.
     pub(crate) fn wake_callers(&mut self, peer: ShardId) {
         let callers = self.waiting.iter().filter(|(_, (task, _))| match task {
-            Task::RemoteStat(stat) => stat.home == peer,
+            Task::RemoteStat(stat) => stat.owner_shard == peer,
             Task::RankUpdate(update) => update.callee == peer,
             Task::DirectoryRead(directory) => directory.shards.contains(peer),
             _ => false,

@@ -31,7 +31,7 @@ const MIN_REQUEST_BYTES: usize = 64 << 10;
 const REQUEST_DESCRIPTOR_COUNT: u64 = 3;
 const MAX_UNSENT_STATUS_COUNT: usize = 64;
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
-/// Clients send a request at least every 20 s, so a silent one is gone.
+/// Clients send a request at least every 20 s, so an unresponsive one is gone.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Each reply holds a permit until it is written, which bounds the queue.

@@ -53,7 +53,8 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
     let credentials = config.load_credentials(Role::Server)?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-    let settings = StoreSettings { hold_term: config.get_hold_term(), ..StoreSettings::default() };
+    let settings =
+        StoreSettings { open_lease_term: config.get_open_lease_term(), ..StoreSettings::default() };
     let store =
         LocalDisk::open_directory(config.cluster_id, DataServerId(args.server), &args.directory)
             .and_then(|disk| Store::open_disk(disk, settings))

@@ -55,7 +55,7 @@ pub(crate) fn analyze_root(
 ) {
     let replicas: Vec<_> = replicas.iter().collect();
     let new_root = summarize_stripe(
-        root.inode.get_home(),
+        root.inode.get_owner_shard(),
         Stripe::create_root(root.shards.len(), Timestamp(0)),
     );
     let reference = choose_reference_stripe(&replicas).unwrap_or(&new_root);
@@ -63,10 +63,10 @@ pub(crate) fn analyze_root(
     compare_stripes(&expected, &replicas, InodeId::ROOT, faults);
 }
 
-/// The home stripe decides, or else the first that survives.
+/// The owner shard's stripe decides, or else the first that survives.
 fn choose_reference_stripe<'a>(stripes: &[&'a StoredStripe]) -> Option<&'a StoredStripe> {
     let get_order =
-        |it: &&StoredStripe| (it.shard != it.attributes.handle.inode.get_home(), it.shard);
+        |it: &&StoredStripe| (it.shard != it.attributes.handle.inode.get_owner_shard(), it.shard);
     stripes.iter().copied().min_by_key(get_order)
 }
 
@@ -108,8 +108,8 @@ fn analyze_directory(
     faults: &mut Vec<Fault>,
 ) {
     let directory = reference.attributes.handle;
-    let has_home = reference.shard == directory.inode.get_home();
-    let position = reference.position.filter(|_| has_home);
+    let has_owner_shard = reference.shard == directory.inode.get_owner_shard();
+    let position = reference.position.filter(|_| has_owner_shard);
     let is_in_parent =
         |entry: &&StoredEntry| position.is_some_and(|it| it.parent == entry.directory.inode);
     let entry = entries.iter().copied().find(is_in_parent).or(entries.first().copied());
@@ -119,7 +119,7 @@ fn analyze_directory(
     let Some(entry) = entry else {
         return faults.push(Fault::OrphanDirectory { directory, position });
     };
-    if has_home && !is_in_parent(&entry) {
+    if has_owner_shard && !is_in_parent(&entry) {
         faults.push(Fault::WrongParent { entry: entry.clone(), position });
     }
     for duplicate in entries.iter().filter(|other| **other != entry) {

@@ -30,7 +30,7 @@ pub(crate) struct ShardConnection {
 }
 
 impl ShardConnection {
-    /// A shard's own error is final; a broken or silent connection is retryable.
+    /// A shard's own error is final; a broken or unresponsive connection is retryable.
     async fn send_admin_request(
         &mut self,
         request: &AdminRequest,

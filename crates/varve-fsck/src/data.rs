@@ -139,8 +139,8 @@ impl Checker<'_> {
     }
 
     /// A shard beyond `shard_count` may have been added since the check began.
-    fn has_home(&self, inode: InodeId) -> bool {
-        inode.get_home().to_index() < self.shard_count
+    fn has_owner_shard(&self, inode: InodeId) -> bool {
+        inode.get_owner_shard().to_index() < self.shard_count
     }
 
     /// Applies `change`, unless the file has changed since it was read.
@@ -153,7 +153,7 @@ impl Checker<'_> {
 
     /// Returns the present data state of `inode` with its size, if it has one.
     async fn read_data_state(&self, inode: InodeId) -> Result<Option<(DataState, u64)>> {
-        if !self.has_home(inode) {
+        if !self.has_owner_shard(inode) {
             return Ok(None);
         }
         match self.client.get_file_state(inode, 0).await {
@@ -294,7 +294,9 @@ impl Checker<'_> {
                 None | Some(Suspicion::LacksEpoch(_)) => {}
                 // A deleted copy leaves its epoch, and one that has joined since has a later one.
                 Some(Suspicion::Unlisted(epoch)) if object.size == 0 || object.epoch > epoch => {}
-                Some(_) if !self.options.deletes_orphans || !self.has_home(object.id.inode) => {
+                Some(_)
+                    if !self.options.deletes_orphans || !self.has_owner_shard(object.id.inode) =>
+                {
                     self.add_fault(results, Fault::OrphanObject { server, object })
                 }
                 Some(Suspicion::NoInode) => orphans.push(object.id),

@@ -144,7 +144,10 @@ fn plan_parent(
     position: Option<ParentLink>,
 ) -> (ShardId, Action) {
     let move_count = position.map_or(0, |position| position.move_count);
-    plan_repair(directory.inode.get_home(), Repair::SetParent { directory, parent, move_count })
+    plan_repair(
+        directory.inode.get_owner_shard(),
+        Repair::SetParent { directory, parent, move_count },
+    )
 }
 
 fn plan_attributes(shard: ShardId, attributes: &SharedAttributes) -> Plan {
@@ -171,13 +174,16 @@ fn plan_stripe_repairs(fault: &Fault) -> Plan {
         Fault::StrayEntry { shard, directory, ref name } => {
             (shard, Repair::RemoveEntryKey { directory, name: name.clone() })
         }
-        Fault::WrongQueueEntry { inode } => (inode.get_home(), Repair::UpdateQueueEntry { inode }),
+        Fault::WrongQueueEntry { inode } => {
+            (inode.get_owner_shard(), Repair::UpdateQueueEntry { inode })
+        }
         Fault::WrongStripeCounts { shard, directory, version, actual, .. } => {
             (shard, Repair::SetCounts { directory, version, counts: actual })
         }
         Fault::MissingStripe { shard, ref attributes, parent } => {
             let SharedAttributes { handle, permissions, default_stripe_count, .. } = *attributes;
-            let has_position = shard == handle.inode.get_home() && handle.inode != InodeId::ROOT;
+            let has_position =
+                shard == handle.inode.get_owner_shard() && handle.inode != InodeId::ROOT;
             let time = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64);
             let stripe = Stripe {
                 default_stripe_count,
@@ -207,12 +213,12 @@ fn plan_removals(fault: &Fault) -> Plan {
     shards.iter().map(|shard| (shard, action.clone())).collect()
 }
 
-/// `root_conflicts` holds the entries that the root's home lacks.
+/// `root_conflicts` holds the entries that the root's owner shard lacks.
 fn plan_corrections(fault: &Fault, root_conflicts: &BTreeMap<&Name, Node>) -> Plan {
     match *fault {
         Fault::StripesDiffer { shard, ref expected } => plan_attributes(shard, expected),
-        // If the copies give one name to two inodes, the home's entry wins.
-        Fault::RootCopiesDiffer { ref entry } if entry.shard != InodeId::ROOT.get_home() => {
+        // If the copies give one name to two inodes, the owner shard's entry wins.
+        Fault::RootCopiesDiffer { ref entry } if entry.shard != InodeId::ROOT.get_owner_shard() => {
             vec![plan_entry(entry, root_conflicts.get(&entry.name).copied(), Some(entry.node))]
         }
         Fault::RootCopiesDiffer { ref entry } => vec![plan_entry(entry, None, Some(entry.node))],
@@ -222,7 +228,7 @@ fn plan_corrections(fault: &Fault, root_conflicts: &BTreeMap<&Name, Node>) -> Pl
             entry_count,
         } => {
             vec![plan_repair(
-                file.inode.get_home(),
+                file.inode.get_owner_shard(),
                 Repair::SetLinkCount { file, old: link_count, new: entry_count },
             )]
         }
@@ -287,7 +293,9 @@ impl Repairer<'_> {
         }));
         let root_conflicts = (faults.iter())
             .filter_map(|fault| match fault {
-                Fault::RootCopiesDiffer { entry } if entry.shard == InodeId::ROOT.get_home() => {
+                Fault::RootCopiesDiffer { entry }
+                    if entry.shard == InodeId::ROOT.get_owner_shard() =>
+                {
                     Some((&entry.name, entry.node))
                 }
                 _ => None,
@@ -343,7 +351,7 @@ impl Repairer<'_> {
     ) -> Result<bool> {
         let parent_rank = target_rank.saturating_sub(1);
         let action = Action::LowerRank { directory, parent, parent_rank, target_rank };
-        Ok(self.apply_plan(vec![(directory.get_home(), action)]).await? == [true])
+        Ok(self.apply_plan(vec![(directory.get_owner_shard(), action)]).await? == [true])
     }
 
     async fn adopt_orphans(&mut self, faults: &[&Fault]) -> Result<()> {
@@ -360,7 +368,7 @@ impl Repairer<'_> {
                 Fault::OrphanFile { file, link_count } => {
                     nodes.push(Node::File(file));
                     plan.push(plan_repair(
-                        file.inode.get_home(),
+                        file.inode.get_owner_shard(),
                         Repair::SetLinkCount { file, old: link_count, new: 1 },
                     ));
                 }

@@ -52,9 +52,10 @@ impl<C: ScanConnection> Shards<'_, C> {
         &mut self,
         directories: &[InodeId],
     ) -> Result<BTreeMap<InodeId, (DirectoryHandle, ParentLink)>> {
-        let select_by_home =
-            |shard| directories.iter().copied().filter(|it| it.get_home() == shard).collect();
-        let stripes = self.read_stripes(select_by_home).await?.into_iter();
+        let select_by_owner_shard = |shard| {
+            directories.iter().copied().filter(|it| it.get_owner_shard() == shard).collect()
+        };
+        let stripes = self.read_stripes(select_by_owner_shard).await?.into_iter();
         let pairs = stripes.filter_map(|stripe| Some((stripe.attributes.handle, stripe.position?)));
         Ok(pairs.map(|pair| (pair.0.inode, pair)).collect())
     }

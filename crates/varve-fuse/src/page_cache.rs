@@ -6,7 +6,7 @@
 //! - While a file has an `O_RDWR` handle, its pages may become dirty. They are read only under the
 //!   exclusive lease, and are written back and dropped before that is returned.
 //! - Other files' pages are dropped before another node's write returns. In case this node was
-//!   silent then, they are also checked periodically, and at an open or lock.
+//!   unresponsive then, they are also checked periodically, and at an open or lock.
 //!
 //! Page faults, `lseek`, appends and asynchronous I/O use the kernel's size. The kernel discards the
 //! attributes of a GETATTR or LOOKUP reply if a write, another reply or a notification has concerned

@@ -38,7 +38,7 @@ const WALK_PAUSE_DURATION: Duration = Duration::from_millis(500);
 const WALK_PAUSE_INTERVAL: Duration = Duration::from_millis(1500);
 /// How long after a failure a directory is moved only for a caller that needs it.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(5);
-/// A revocation precedes its rename: by milliseconds, or by a lease term if another holder is silent.
+/// A revocation precedes its rename: by milliseconds, or by a lease term if another holder is unresponsive.
 const REVOCATION_CHECK_DELAYS: [Duration; 2] =
     [Duration::from_millis(10), Duration::from_millis(1500)];
 /// The kernel functions during which a reply moves or detaches a dentry.

@@ -11,7 +11,7 @@ use crate::backoff::Backoff;
 use crate::context::{Context, Notice};
 
 /// Reports count after this many lease terms without a frame from any client, and for as long.
-const SILENCE_TERM_COUNT: u32 = 2;
+const UNRESPONSIVE_TERM_COUNT: u32 = 2;
 const FORWARDED_REPORTS_PER_TERM: u32 = 20;
 /// A server without shards gets no connections, so only their return shows whether the fault lasts.
 const MIN_ISOLATION_TIME: Duration = Duration::from_secs(30);
@@ -54,7 +54,8 @@ impl ClientContact {
     pub(crate) fn forward_report(&mut self, report: UnreachableServer, context: &mut Context) {
         let settings = &context.config.settings.replication;
         if context.now >= self.next_forward_time
-            && context.logs.replicator.get_silence(report.server) < settings.failure_timeout
+            && context.logs.replicator.get_unresponsive_time(report.server)
+                < settings.failure_timeout
         {
             self.next_forward_time = context.now + settings.lease_term / FORWARDED_REPORTS_PER_TERM;
             HostMessage::UnreachableFor(report.client).send_to(report.server, &mut context.queues);
@@ -82,7 +83,7 @@ impl ClientContact {
     /// The reports of one client alone do not count, because the fault may be its own.
     pub(crate) fn handle_report(&mut self, client: ClientId, context: &mut Context) {
         let (now, timeout) =
-            (context.now, context.config.settings.replication.lease_term * SILENCE_TERM_COUNT);
+            (context.now, context.config.settings.replication.lease_term * UNRESPONSIVE_TERM_COUNT);
         // The handshake may have large packets.
         self.needs_path_test = true;
         let previous_report = self.last_report.replace((client, now));

@@ -28,7 +28,7 @@ impl HostConfig {
             (server.tick_interval * 2, server.failure_timeout, "heartbeats prevent a failover"),
             (shard.report_interval, server.failure_timeout, "an idle shard is not stuck"),
             (server.slow_disk_latency, server.hung_disk_latency, "a disk is slow before it hangs"),
-            (server.failure_timeout, server.lag_timeout, "silence counts before lag"),
+            (server.failure_timeout, server.lag_timeout, "missing heartbeats count before lag"),
             (server.lag_timeout, server.lease_term, "a lost follower costs no leader lease"),
             (server.get_lease_wait(), server.last_follower_timeout, "a second copy goes last"),
             (server.last_follower_timeout, server.stalled_follower_timeout, "lag is no failure"),

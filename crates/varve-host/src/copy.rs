@@ -28,7 +28,7 @@ use crate::StoreId;
 /// A receiver gives up a source that owes a response for this long.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-/// A source frees its snapshot and tables when the receiver has been silent for this long.
+/// A source frees its snapshot and tables when the receiver has been unresponsive for this long.
 const RECEIVER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A copy that this server sends.

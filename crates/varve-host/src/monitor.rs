@@ -1,7 +1,7 @@
 //! Extends the replicator's failure detection from servers to shards.
 //!
 //! Each heartbeat of a server is followed by the progress of the shards that it leads. From that and
-//! from the silence of servers, the host tells its own shards which others are reachable.
+//! from missing heartbeats of servers, the host tells its own shards which others are reachable.
 
 use serde::{Deserialize, Serialize};
 use varve_core::{Reachability, ShardReport};
@@ -67,8 +67,8 @@ impl ShardMonitor {
         }
         let reachability = compute_reachability(peers, context);
         for (_, led) in shards.iterate_running() {
-            // A shard forgets that a peer is silent when a frame arrives from it.
-            if led.reachability != reachability || !reachability.silent.is_empty() {
+            // A shard forgets that a peer is unresponsive when a frame arrives from it.
+            if led.reachability != reachability || !reachability.unresponsive.is_empty() {
                 led.reachability = reachability;
                 led.input.push_message(Input::SetReachability(Box::new(reachability)));
             }
@@ -131,10 +131,10 @@ fn compute_reachability(peers: &PeerRouter, context: &Context) -> Reachability {
     let has_replicas = replicator.get_map().replica_count > 1;
     let mut reachability = Reachability { has_replicas, ..Reachability::default() };
     for (shard, server, is_stalled) in peers.iterate_routes() {
-        let silence = replicator.get_silence(server);
-        if is_stalled || silence >= failure_timeout {
-            reachability.silent.insert(shard);
-        } else if silence >= failure_timeout / 2 {
+        let unresponsive_period = replicator.get_unresponsive_time(server);
+        if is_stalled || unresponsive_period >= failure_timeout {
+            reachability.unresponsive.insert(shard);
+        } else if unresponsive_period >= failure_timeout / 2 {
             reachability.suspect.insert(shard);
         }
     }

@@ -22,13 +22,14 @@ impl RemoteContact {
         self.client_frame_time = now;
     }
 
-    /// A machine that has all metadata servers is never cut off: a node that misses it is silent.
+    /// A machine that has all metadata servers is never cut off: a node that misses it is unresponsive.
     #[inline]
     pub(crate) fn is_cut_off(&self, context: &Context) -> bool {
         let settings = &context.config.settings.replication;
-        let is_silent = |server| context.logs.replicator.get_silence(server) >= settings.lease_term;
+        let is_unresponsive =
+            |server| context.logs.replicator.get_unresponsive_time(server) >= settings.lease_term;
         context.now - self.client_frame_time >= settings.lease_term * CONTACT_TERM_COUNT
             && !self.servers.is_empty()
-            && self.servers.iter().all(is_silent)
+            && self.servers.iter().all(is_unresponsive)
     }
 }

@@ -326,8 +326,9 @@ impl Store {
         let mut settings = context.config.shard_settings.clone();
         if context.logs.replicator.is_active() {
             // The previous leader may renew leases on open files for this long after the start.
-            settings.previous_hold_term = settings.previous_hold_term.max(settings.hold_term)
-                + context.config.settings.replication.get_lease_wait();
+            settings.previous_open_lease_term =
+                settings.previous_open_lease_term.max(settings.open_lease_term)
+                    + context.config.settings.replication.get_lease_wait();
         }
         let config =
             Config { shard: self.shard, shard_count: context.conditions.shard_count, settings };

@@ -107,8 +107,8 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
     for (name, help, value) in [
         ("serving", "1 once the server answers requests", u64::from(report.is_serving)),
         ("uptime_seconds", "Time since the server started", status.uptime_milliseconds / 1000),
-        ("files", "Files whose home is this server", status.file_count),
-        ("directories", "Directories whose home is this server", status.directory_count),
+        ("files", "Files whose owner shard is this server", status.file_count),
+        ("directories", "Directories whose owner shard is this server", status.directory_count),
         ("free_bytes", "Free space of the fuller volume", status.free_bytes),
         ("capacity_bytes", "Size of the fuller volume", status.total_bytes),
         ("queued_requests", "Requests that wait for admission", status.queued_request_count),
@@ -150,7 +150,11 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
         registry.register(name, help, ConstGauge::new(microseconds as f64 / 1e6));
     }
     for (name, help, peers) in [
-        ("unreachable_peer", "1 for each peer that is down or silent", &status.unreachable_peers),
+        (
+            "unreachable_peer",
+            "1 for each peer that is down or unresponsive",
+            &status.unreachable_peers,
+        ),
         (
             "awaited_peer",
             "1 for each peer that in-doubt transactions wait for",

@@ -74,8 +74,8 @@ pub(crate) fn read_replica_count(
     let mut reader = LogReader::open_damaged(&storage, LogPosition(0))?;
     let mut states = BTreeMap::new();
     while let Some(batch) = reader.read_intact_batch()? {
-        let home = server.to_unreplicated_shard();
-        for entry in LogEntry::decode_batch(home, batch.position, batch.records)? {
+        let owner_shard = server.to_unreplicated_shard();
+        for entry in LogEntry::decode_batch(owner_shard, batch.position, batch.records)? {
             if let LogEntry::State { key, value } = entry {
                 states.insert(key, Bytes::copy_from_slice(value));
             }

@@ -13,12 +13,12 @@ use varve_proto::{LeaderEpoch, MetadataServerId};
 use crate::control::{ControlThreads, ShardHandle};
 use crate::directory::{ServerDirectory, get_server_address};
 use crate::event_loop::EventLoop;
-use crate::hold_term::adopt_hold_term;
 use crate::inbox::{Event, Inbox};
 use crate::lease_term::adopt_lease_term;
 use crate::log_fingerprint::{detect_copied_log, record_fingerprint};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
+use crate::open_lease_term::adopt_open_lease_term;
 use crate::recovery::{open_log, read_replica_count};
 use crate::store::{
     ShardHook, StoreWorkers, Worker, open_or_replace_database, start_compaction_threads,
@@ -60,15 +60,15 @@ impl ServerOptions {
         server: MetadataServerId,
         directory: impl Into<PathBuf>,
     ) -> Self {
-        let (hold_term, lease_term) = (config.get_hold_term(), config.get_lease_term());
+        let (open_lease_term, lease_term) = (config.get_open_lease_term(), config.get_lease_term());
         let defaults = Settings::from_lease_term(lease_term);
         // The reclaim worker sees an unlinked file only after a checkpoint.
-        let checkpoint_interval = defaults.checkpoint_interval.min(hold_term / 3);
+        let checkpoint_interval = defaults.checkpoint_interval.min(open_lease_term / 3);
         Self {
             config,
             server,
             directory: directory.into(),
-            settings: Settings { hold_term, checkpoint_interval, ..defaults },
+            settings: Settings { open_lease_term, checkpoint_interval, ..defaults },
             host_settings: HostSettings::from_lease_term(lease_term),
             store_cache_bytes: (DEFAULT_STORE_CACHE_MIB as usize) << 20,
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
@@ -87,7 +87,7 @@ pub struct ServerHandle {
 
 impl ServerHandle {
     /// Replays the log, and returns once the server runs. It answers clients as soon as its peers
-    /// have confirmed that its disk is current, or have been silent for a short timeout.
+    /// have confirmed that its disk is current, or have been unresponsive for a short timeout.
     pub fn start(options: ServerOptions) -> Result<Self> {
         let server = options.server;
         let (start_sender, start_receiver) = std::sync::mpsc::channel();
@@ -169,7 +169,10 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
         settings: options.host_settings.clone(),
         shard_settings: Settings {
             root_squash: options.config.root_squash,
-            previous_hold_term: adopt_hold_term(&options.directory, options.settings.hold_term),
+            previous_open_lease_term: adopt_open_lease_term(
+                &options.directory,
+                options.settings.open_lease_term,
+            ),
             ..options.settings.clone()
         },
     };

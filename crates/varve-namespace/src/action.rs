@@ -41,7 +41,7 @@ pub enum Action {
         /// The transaction has a `RequireOwner` for `old`, as a sticky directory may demand.
         is_owner_required: bool,
     },
-    /// Writes an inode that the coordinator, its home, has computed.
+    /// Writes an inode that the coordinator, its owner shard, has computed.
     PutInode {
         id: InodeId,
         inode: Inode,

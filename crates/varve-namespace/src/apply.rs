@@ -106,7 +106,8 @@ impl Namespace {
                 self.create_stripe(directory, policy.to_xattrs(), time)
             }
             Action::RemoveDirectory { directory } => {
-                self.counts.directory_count -= u64::from(directory.inode.get_home() == self.shard);
+                self.counts.directory_count -=
+                    u64::from(directory.inode.get_owner_shard() == self.shard);
                 self.cache.put_value(StripeKey(directory.inode), None, true);
             }
             Action::MoveDirectory { directory, parent, parent_rank_bound } => {
@@ -154,7 +155,7 @@ impl Namespace {
 
     fn get_position_mut(&mut self, directory: InodeId) -> &mut ParentLink {
         let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
-        stripe.position.as_mut().expect("the home stripe has a position")
+        stripe.position.as_mut().expect("the owner shard's stripe has a position")
     }
 
     /// Returns a stripe for a change that stat or readdir can see.
@@ -226,7 +227,7 @@ impl Namespace {
     fn create_stripe(&mut self, directory: &NewDirectory, xattrs: Xattrs, time: Timestamp) {
         let NewDirectory { handle, parent, parent_rank_bound, .. } = *directory;
         let mut stripe = Stripe { xattrs, ..Stripe::from_template(directory, time) };
-        if handle.inode.get_home() == self.shard {
+        if handle.inode.get_owner_shard() == self.shard {
             self.counts.directory_count += 1;
             stripe.position = Some(ParentLink {
                 parent,

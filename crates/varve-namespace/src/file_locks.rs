@@ -1,4 +1,4 @@
-//! The `flock` and `fcntl` locks of the files whose home is this shard.
+//! The `flock` and `fcntl` locks of the files whose owner shard is this shard.
 //!
 //! All locks are in memory. The log holds each request, and the store has one key for each owner of
 //! each file, so the cost of a request does not depend on the count of other owners.

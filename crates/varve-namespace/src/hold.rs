@@ -16,7 +16,7 @@ const PROBE_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub struct OpenFileLeases {
     /// Longer than the clients' term, for clocks whose rates differ, and for the time between a
-    /// client's last renewal and the start of its silence.
+    /// client's last renewal and the start of its unresponsive period.
     term: Duration,
     clock: ServingClock,
     /// The shard's own workers, which reach it in any partition.

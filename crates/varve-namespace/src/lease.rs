@@ -102,11 +102,11 @@ impl Stripe {
 
     /// Returns the grant of the directory's inode by `shard`, which holds this stripe.
     pub fn create_inode_grant(&self, shard: ShardId) -> Grant {
-        let is_home = Node::Directory(self.handle).get_home_shards().contains(shard);
+        let is_owner_shard = Node::Directory(self.handle).get_owner_shards().contains(shard);
         Grant::Directory {
             inode: self.handle.inode,
             permissions: self.permissions,
-            xattrs: copy_small_xattrs(&self.xattrs).filter(|_| is_home),
+            xattrs: copy_small_xattrs(&self.xattrs).filter(|_| is_owner_shard),
         }
     }
 

@@ -38,7 +38,7 @@ impl From<StoreKey> for ReadError {
     }
 }
 
-/// Inodes whose home is this shard.
+/// Inodes whose owner shard is this shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InodeCounts {
     pub file_count: u64,
@@ -112,7 +112,7 @@ impl Namespace {
         if inode.kind == file.kind { Ok(inode) } else { Err(Errno::ESTALE.into()) }
     }
 
-    /// Returns the handle of a directory whose home is this shard.
+    /// Returns the handle of a directory whose owner shard is this shard.
     pub fn get_handle(&mut self, directory: InodeId) -> Result<DirectoryHandle, ReadError> {
         Ok(self.cache.get_value(StripeKey(directory))?.ok_or(Errno::ENOENT)?.handle)
     }

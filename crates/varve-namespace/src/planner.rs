@@ -99,7 +99,7 @@ pub enum PlanError {
     Miss(StoreKey),
     /// The change needs this shard, which is unreachable.
     Unavailable(ShardId),
-    /// Moving `moved`, whose home is the coordinator, to `parent` needs a `RankRepair`.
+    /// Moving `moved`, whose owner shard is the coordinator, to `parent` needs a `RankRepair`.
     RankTooLow {
         moved: InodeId,
         parent: InodeId,
@@ -244,7 +244,7 @@ impl<'a> Planner<'a> {
         self.add_step(parent.get_entry_shards(name), action)?;
         match old {
             Some(node) if is_owner_required && old != new => {
-                self.add_step(node.get_home_shards(), Action::RequireOwner { node })
+                self.add_step(node.get_owner_shards(), Action::RequireOwner { node })
             }
             _ => Ok(()),
         }
@@ -253,7 +253,7 @@ impl<'a> Planner<'a> {
     /// Adds the step for an inode that loses an entry.
     pub(crate) fn release_node(&mut self, node: Node) -> Result<(), PlanError> {
         match node {
-            Node::File(file) => self.add_step(node.get_home_shards(), Action::DropLink { file }),
+            Node::File(file) => self.add_step(node.get_owner_shards(), Action::DropLink { file }),
             Node::Directory(directory) => {
                 self.add_step(directory.shards, Action::RemoveDirectory { directory })
             }

@@ -22,7 +22,7 @@ pub enum RankRequest {
 impl RankRequest {
     pub fn get_shard(&self) -> ShardId {
         match self {
-            Self::Read { directory } | Self::Lower { directory, .. } => directory.get_home(),
+            Self::Read { directory } | Self::Lower { directory, .. } => directory.get_owner_shard(),
             Self::CheckEntry { parent, name, .. } => parent.get_entry_shard(name),
         }
     }
@@ -118,7 +118,7 @@ impl RankRepair {
             Phase::Walk(directory) => {
                 self.chain.push((directory, position));
                 self.visited.insert(directory);
-                // The bound proves that the parent ranks low enough, so its home is not needed.
+                // The bound proves that the parent ranks low enough, so its owner shard is not needed.
                 if position.parent != self.moved
                     && position.parent_rank_bound <= self.get_target_rank(self.chain.len())
                 {

@@ -96,7 +96,7 @@ impl Namespace {
         match *repair {
             Repair::CreateStripe(ref stripe) => {
                 let directory = stripe.handle.inode;
-                self.counts.directory_count += u64::from(directory.get_home() == self.shard);
+                self.counts.directory_count += u64::from(directory.get_owner_shard() == self.shard);
                 self.cache.put_value(StripeKey(directory), Some(Arc::new(stripe.clone())), false);
             }
             Repair::SetCounts { directory, counts, .. } => {

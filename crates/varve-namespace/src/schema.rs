@@ -144,9 +144,9 @@ pub struct Stripe {
     pub time_offsets: TimeOffsets,
     /// `times.modify` was set by utimens, and no entry of this stripe has changed since.
     pub is_modify_time_explicit: bool,
-    /// On the home shard only, and not for the root.
+    /// On the owner shard only, and not for the root.
     pub position: Option<ParentLink>,
-    /// On the home shard only; for the root, on each replica.
+    /// On the owner shard only; for the root, on each replica.
     pub xattrs: Xattrs,
     /// The entries in `Name` order, or `None` if each has its own key. They move out when their
     /// count passes `MAX_INLINE_ENTRY_COUNT`, and the stripe is inline again when it is empty.

@@ -130,7 +130,7 @@ pub struct ClusterConfig {
     /// Whether servers treat a client's root user as `nobody`.
     #[serde(default)]
     pub root_squash: bool,
-    /// How long an open file's data and locks outlive a silent client. The default is 60. Change
+    /// How long an open file's data and locks outlive an unresponsive client. The default is 60. Change
     /// it only while no client is running.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold_term_seconds: Option<std::num::NonZeroU16>,
@@ -253,10 +253,10 @@ impl ClusterConfig {
             .map_err(|cause| ClusterFileError::Io { path: path.into(), cause })
     }
 
-    pub fn get_hold_term(&self) -> std::time::Duration {
+    pub fn get_open_lease_term(&self) -> std::time::Duration {
         let to_duration =
             |seconds: std::num::NonZeroU16| std::time::Duration::from_secs(seconds.get().into());
-        self.hold_term_seconds.map_or(varve_proto::limits::DEFAULT_HOLD_TERM, to_duration)
+        self.hold_term_seconds.map_or(varve_proto::limits::DEFAULT_OPEN_LEASE_TERM, to_duration)
     }
 
     pub fn get_inline_file_bytes(&self) -> u64 {
@@ -399,7 +399,7 @@ impl ClusterConfig {
         }
         self.validate_replication()?;
         let max_milliseconds =
-            MAX_LEASE_TERM_MILLISECONDS.min(self.get_hold_term().as_secs() * 1000);
+            MAX_LEASE_TERM_MILLISECONDS.min(self.get_open_lease_term().as_secs() * 1000);
         if let Some(term) = self.lease_term_milliseconds
             && !(MIN_LEASE_TERM_MILLISECONDS..=max_milliseconds).contains(&term)
         {

@@ -74,7 +74,7 @@ pub struct ServerIdentity {
     /// Checked only between metadata servers.
     pub lease_term: Duration,
     /// Not checked. The server sends its own in the reply.
-    pub hold_term: Duration,
+    pub open_lease_term: Duration,
 }
 
 /// The first frame from the connecting side.
@@ -112,7 +112,7 @@ impl Hello {
     }
 }
 
-/// Interprets the payload of the first frame from a server, and returns that server's hold term.
+/// Interprets the payload of the first frame from a server, and returns that server's open lease term.
 pub fn parse_hello_reply(payload: &[u8]) -> Result<Duration, HandshakeError> {
     parse_versioned(payload, |server| HandshakeError::WireVersion {
         server,
@@ -128,7 +128,7 @@ impl ServerIdentity {
             initial_server_count,
             server: server.into(),
             lease_term: config.get_lease_term(),
-            hold_term: config.get_hold_term(),
+            open_lease_term: config.get_open_lease_term(),
         }
     }
 
@@ -142,7 +142,7 @@ impl ServerIdentity {
         output: &mut Vec<u8>,
     ) -> Result<Purpose, HandshakeError> {
         let result = self.check_hello(payload, role);
-        append_versioned_frame(&result.map(|_| self.hold_term), output);
+        append_versioned_frame(&result.map(|_| self.open_lease_term), output);
         result
     }
 

@@ -75,7 +75,7 @@ pub struct ServerTable {
     credentials: TlsCredentials,
     /// When the last search ended. It is locked during a search, so concurrent callers share one.
     search_time: Mutex<Option<Instant>>,
-    hold_term_milliseconds: AtomicU64,
+    open_lease_term_milliseconds: AtomicU64,
 }
 
 fn is_stale(search_time: Option<Instant>, max_age: Duration) -> bool {
@@ -114,7 +114,9 @@ impl ServerTable {
         Arc::new(Self {
             latest_file: watch::Sender::new(config.clone()),
             read_time: Arc::new(Mutex::new(Instant::now())),
-            hold_term_milliseconds: AtomicU64::new(config.get_hold_term().as_millis() as u64),
+            open_lease_term_milliseconds: AtomicU64::new(
+                config.get_open_lease_term().as_millis() as u64
+            ),
             file: config,
             current,
             credentials,
@@ -122,14 +124,14 @@ impl ServerTable {
         })
     }
 
-    /// Returns the least of the cluster file's hold term and those that servers have announced.
-    pub fn get_hold_term(&self) -> Duration {
-        Duration::from_millis(self.hold_term_milliseconds.load(Relaxed))
+    /// Returns the least of the cluster file's open lease term and those that servers have announced.
+    pub fn get_open_lease_term(&self) -> Duration {
+        Duration::from_millis(self.open_lease_term_milliseconds.load(Relaxed))
     }
 
-    /// Records the [`Connection::hold_term`] of a server, before any of its replies is used.
-    pub fn record_hold_term(&self, term: Duration) {
-        self.hold_term_milliseconds.fetch_min(term.as_millis() as u64, Relaxed);
+    /// Records the [`Connection::open_lease_term`] of a server, before any of its replies is used.
+    pub fn record_open_lease_term(&self, term: Duration) {
+        self.open_lease_term_milliseconds.fetch_min(term.as_millis() as u64, Relaxed);
     }
 
     /// Returns the cluster file as it was read.
@@ -179,17 +181,17 @@ impl ServerTable {
         }
     }
 
-    /// Connects to `server`. Fails if its machine does not respond for `silence_timeout`.
+    /// Connects to `server`. Fails if its machine does not respond for `response_timeout`.
     pub async fn connect_server(
         &self,
         server: ServerAddress,
         purpose: Purpose,
-        silence_timeout: Duration,
+        response_timeout: Duration,
     ) -> Result<Connection, ConnectError> {
         let hello = Hello { expected: ServerIdentity::new(&self.file, server), purpose };
         let connect_socket = async { TcpStream::connect(self.find_address(server).await?).await };
-        let socket = timeout(silence_timeout, connect_socket).await.map_err(io::Error::from)??;
-        Connection::start_monitored_connection(socket, &self.credentials, hello, silence_timeout)
+        let socket = timeout(response_timeout, connect_socket).await.map_err(io::Error::from)??;
+        Connection::start_monitored_connection(socket, &self.credentials, hello, response_timeout)
             .await
     }
 

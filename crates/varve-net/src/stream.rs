@@ -59,7 +59,7 @@ pub struct Connection {
     /// May hold bytes that followed the hello frame.
     pub decoder: FrameDecoder,
     /// That of the accepting side.
-    pub hold_term: Duration,
+    pub open_lease_term: Duration,
 }
 
 impl Connection {
@@ -76,15 +76,16 @@ impl Connection {
     }
 
     /// Performs the connecting side's handshake on `socket`, within [`BUSY_HANDSHAKE_TIMEOUT`].
-    /// Fails earlier if the server's kernel does not respond for `silence_timeout`.
+    /// Fails earlier if the server's kernel does not respond for `response_timeout`.
     pub async fn start_monitored_connection(
         socket: TcpStream,
         credentials: &TlsCredentials,
         hello: Hello,
-        silence_timeout: Duration,
+        response_timeout: Duration,
     ) -> Result<Self, ConnectError> {
-        let silence_timeout = silence_timeout.clamp(MIN_KEEPALIVE_TIMEOUT, BUSY_HANDSHAKE_TIMEOUT);
-        set_connection_timeout(&socket, silence_timeout)?;
+        let response_timeout =
+            response_timeout.clamp(MIN_KEEPALIVE_TIMEOUT, BUSY_HANDSHAKE_TIMEOUT);
+        set_connection_timeout(&socket, response_timeout)?;
         let handshake = Self::start_connection(socket, credentials, hello);
         let connection = apply_handshake_timeout(BUSY_HANDSHAKE_TIMEOUT, handshake).await?;
         clear_connection_timeout(connection.stream.get_ref().0)?;
@@ -102,12 +103,15 @@ impl Connection {
         let protocols = matches!(hello.purpose, Purpose::Peer(..)).then(|| PEER_PROTOCOL.to_vec());
         let connector = connector.with_alpn(Vec::from_iter(protocols));
         let stream = connector.connect(get_tls_server_name(), socket).await?.into();
-        let mut connection =
-            Self { stream, decoder: FrameDecoder::default(), hold_term: hello.expected.hold_term };
+        let mut connection = Self {
+            stream,
+            decoder: FrameDecoder::default(),
+            open_lease_term: hello.expected.open_lease_term,
+        };
         let mut output = Vec::new();
         hello.append_frame(&mut output);
         write_bytes(&mut connection.stream, &output).await?;
-        connection.hold_term = parse_hello_reply(connection.read_required_frame().await?)?;
+        connection.open_lease_term = parse_hello_reply(connection.read_required_frame().await?)?;
         Ok(connection)
     }
 
@@ -179,7 +183,7 @@ impl StartedHandshake {
             let mut connection = Connection {
                 stream: stream.into(),
                 decoder: FrameDecoder::default(),
-                hold_term: identity.hold_term,
+                open_lease_term: identity.open_lease_term,
             };
             let mut reply = Vec::new();
             let result =

@@ -132,7 +132,7 @@ proptest! {
         mutate_bytes(payload, &mutations);
         let result = expected.answer_hello(payload, Role::Client, &mut reply);
         prop_assert!(matches!(result, Ok(Purpose::Client | Purpose::ServerList) | Err(_)));
-        prop_assert_eq!(parse_hello_reply(&reply[FRAME_HEADER_BYTES..]), result.map(|_| expected.hold_term));
+        prop_assert_eq!(parse_hello_reply(&reply[FRAME_HEADER_BYTES..]), result.map(|_| expected.open_lease_term));
     }
 
     #[test]

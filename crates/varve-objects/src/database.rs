@@ -93,7 +93,7 @@ impl<D: Disk> Database<D> {
     /// Replays the records after the checkpoint, and starts an incarnation.
     pub(crate) fn recover_disk(disk: D, settings: StoreSettings) -> anyhow::Result<Self> {
         let (index, journal) = replay_journal(&disk, settings.checkpoint_bytes)?;
-        let grants = Grants::new(settings.hold_term, index.get_grant_bound());
+        let grants = Grants::new(settings.open_lease_term, index.get_grant_bound());
         let starts = disk
             .append_incarnation(journal.get_end_position())
             .context("cannot record the incarnation")?;

@@ -37,9 +37,9 @@ pub(crate) struct Grants {
 }
 
 impl Grants {
-    pub(crate) fn new(hold_term: Duration, logged_bound: Space) -> Self {
+    pub(crate) fn new(open_lease_term: Duration, logged_bound: Space) -> Self {
         Self {
-            term: add_drift_margin(hold_term),
+            term: add_drift_margin(open_lease_term),
             grants: FxHashMap::default(),
             granted: Space::ZERO,
             inherited: logged_bound,
@@ -178,7 +178,7 @@ impl Grants {
 mod tests {
     use super::*;
 
-    const HOLD_TERM: Duration = Duration::from_secs(60);
+    const OPEN_LEASE_TERM: Duration = Duration::from_secs(60);
 
     /// Fills the disk with writes of `cost`, and returns their count.
     fn fill_disk(
@@ -203,7 +203,7 @@ mod tests {
         {
             let capacity = Space { bytes: 100 << 30, object_count: 100_000 };
             let mut free = capacity;
-            let mut grants = Grants::new(HOLD_TERM, Space::ZERO);
+            let mut grants = Grants::new(OPEN_LEASE_TERM, Space::ZERO);
             let mut bounds = Vec::new();
             let mut request_grant = |index| {
                 let desired = Some(if index % 100 == 0 { capacity } else { Space::ZERO });
@@ -220,12 +220,12 @@ mod tests {
             assert!(spaces.iter().all(|space| cost.fits_in(*space)));
             assert!(bounds.len() < 20, "{} bounds were logged", bounds.len());
 
-            let mut grants = Grants::new(HOLD_TERM, *bounds.last().unwrap());
+            let mut grants = Grants::new(OPEN_LEASE_TERM, *bounds.last().unwrap());
             assert!(fill_disk(&mut grants, None, cost, &mut free) > 0);
             for (index, space) in (0..).zip(spaces) {
                 let holder = ClientId(index);
                 if index % 2 == 0 {
-                    let grant = grants.renew_grant(holder, space, None, free, HOLD_TERM);
+                    let grant = grants.renew_grant(holder, space, None, free, OPEN_LEASE_TERM);
                     assert_eq!(grant.space, space);
                 }
                 grants.admit_write(Some((holder, space)), space, free).unwrap();
@@ -237,11 +237,12 @@ mod tests {
     }
 
     #[test]
-    fn space_of_silent_clients_returns_after_the_hold_term() {
+    fn space_of_unresponsive_clients_returns_after_the_open_lease_term() {
         let cost = Space { bytes: 1 << 20, object_count: 0 };
         let mut free = cost.multiply_by(1000);
-        let mut grants = Grants::new(HOLD_TERM, cost.multiply_by(100));
-        let grant = grants.renew_grant(ClientId(1), Space::ZERO, Some(free), free, HOLD_TERM / 2);
+        let mut grants = Grants::new(OPEN_LEASE_TERM, cost.multiply_by(100));
+        let grant =
+            grants.renew_grant(ClientId(1), Space::ZERO, Some(free), free, OPEN_LEASE_TERM / 2);
         assert_eq!(grant.space, cost.multiply_by(200));
         for (seconds, expected_count) in [(65, 700), (66, 100), (95, 0), (96, 200)] {
             grants.expire_grants(Duration::from_secs(seconds));
@@ -253,7 +254,7 @@ mod tests {
     fn sole_writer_can_use_all_space() {
         let cost = Space { bytes: 1 << 20, object_count: 1 };
         let mut free = cost.multiply_by(1000);
-        let mut grants = Grants::new(HOLD_TERM, Space::ZERO);
+        let mut grants = Grants::new(OPEN_LEASE_TERM, Space::ZERO);
         grants.renew_grant(ClientId(1), Space::ZERO, Some(free), free, Duration::ZERO);
         assert_eq!(fill_disk(&mut grants, Some(ClientId(1)), cost, &mut free), 1000);
         assert_eq!(grants.get_withheld_space(), Space::ZERO);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use varve_proto::limits::DEFAULT_HOLD_TERM;
+use varve_proto::limits::DEFAULT_OPEN_LEASE_TERM;
 use varve_proto::{
     ClientId, DataError, DataOutput, DataReply, DataRequest, DataServerStatus, DiskVersion,
     MAX_LISTED_OBJECT_COUNT, ObjectId, ObjectRange, ObjectReference, ObjectSummary, Space,
@@ -37,7 +37,7 @@ pub struct StoreSettings {
     /// Journal space after which a checkpoint is due.
     pub checkpoint_bytes: u64,
     /// How long a client may rely on a grant.
-    pub hold_term: Duration,
+    pub open_lease_term: Duration,
     /// How long a mirrored shared write waits for the write before it.
     pub max_reorder_delay: Duration,
 }
@@ -47,7 +47,7 @@ impl Default for StoreSettings {
         Self {
             max_journaled_write_bytes: 256 << 10,
             checkpoint_bytes: 16 << 20,
-            hold_term: DEFAULT_HOLD_TERM,
+            open_lease_term: DEFAULT_OPEN_LEASE_TERM,
             max_reorder_delay: Duration::from_millis(50),
         }
     }

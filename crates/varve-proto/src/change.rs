@@ -145,7 +145,7 @@ pub enum Change {
         inode: InodeId,
         change: DataChange,
     },
-    /// A `Link` to the file that the source entry names, if that entry's shard is the file's home.
+    /// A `Link` to the file that the source entry names, if that entry's shard is the file's owner shard.
     /// For any other source, it changes nothing and returns [`ChangeOutput::SourceFound`].
     LinkEntry {
         source_parent: DirectoryHandle,
@@ -244,9 +244,9 @@ impl Change {
                 parent.get_entry_shard(name)
             }
             Self::SetAttributes { node, .. } | Self::ChangeXattr { node, .. } => {
-                node.get_inode().get_home()
+                node.get_inode().get_owner_shard()
             }
-            Self::Data { inode, .. } => inode.get_home(),
+            Self::Data { inode, .. } => inode.get_owner_shard(),
         }
     }
 }
@@ -272,7 +272,7 @@ pub enum ChangeOutput {
         offset: u64,
         readable_size: u64,
     },
-    /// From a `LinkEntry` that made no link: the source is a directory, or has another home.
+    /// From a `LinkEntry` that made no link: the source is a directory, or has another owner shard.
     SourceFound {
         node: Node,
     },

@@ -172,7 +172,7 @@ pub enum DataRequest {
     /// Returns `Objects`: those of `objects` that exist, and whose version the disk contains.
     Inspect { objects: Vec<(ObjectId, Option<DiskVersion>)> },
     /// Lowers the client's grant to `retained`, raises it towards `desired` and the server's
-    /// `idle_grant`, and keeps it for one hold term. Without `desired`, it is not raised. Returns
+    /// `idle_grant`, and keeps it for one open lease term. Without `desired`, it is not raised. Returns
     /// `Grant`.
     RenewGrant { retained: Space, desired: Option<Space> },
     /// Announces writes to `range`, so that the disk can run them concurrently. Returns `Done`.
@@ -300,7 +300,7 @@ pub struct DataServerStatus {
     /// Damage has destroyed journal records or index rows at some time. An object may therefore lack
     /// a version although another has a later one.
     pub has_lost_records: bool,
-    /// The disk has stopped completing writes. Clients treat the server as silent.
+    /// The disk has stopped completing writes. Clients treat the server as unresponsive.
     pub is_stalled: bool,
     pub disk_error_count: u64,
     pub scrubbed_bytes: u64,

@@ -69,7 +69,7 @@ pub struct ProposedServer {
     pub is_draining: bool,
 }
 
-/// The data servers that a client has chosen for a file. Only the home knows the file's
+/// The data servers that a client has chosen for a file. Only the owner shard knows the file's
 /// [`DataPolicy`], so it assigns the stripes, and a create needs no query of the directory.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LayoutProposal {

@@ -352,7 +352,7 @@ impl WriteSummary {
     }
 }
 
-/// A change to a regular file, at its home. The permission check was that of the open. A reclaimed
+/// A change to a regular file, at its owner shard. The permission check was that of the open. A reclaimed
 /// file gives `ENOENT`. A state that differs from the one that the sender assumed gives `ESTALE`.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DataChange {
@@ -487,13 +487,13 @@ pub enum FileIntent {
     Write,
 }
 
-/// What a running call asks the file's home to wait for. The home does not store it durably.
+/// What a running call asks the file's owner shard to wait for. The owner shard does not store it durably.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileHold {
-    /// Extends the sender's pending append, which waits for `server`, by one hold term. Gives
+    /// Extends the sender's pending append, which waits for `server`, by one open lease term. Gives
     /// `ESTALE` if it has expired, or if only the sender cannot reach that server.
     RenewAppend { server: DataServerId },
-    /// Asks the home to refuse truncations for `duration`, because they keep restarting a call.
+    /// Asks the owner shard to refuse truncations for `duration`, because they keep restarting a call.
     /// With `is_truncation`, that call is the sender's own truncation, which is then accepted.
     DeferTruncations { duration: Duration, is_truncation: bool },
 }
@@ -507,7 +507,7 @@ pub struct FileUse {
     /// longer. The client sends `DataChange::EndWriting`.
     pub can_end_writing: bool,
     /// The holder has not answered a notice in time, so the client may read the committed bytes.
-    pub is_holder_silent: bool,
+    pub is_holder_unresponsive: bool,
     /// The holder's answer, if it gave one in time and still had the lease.
     pub report: Option<WriteReport>,
 }
@@ -521,7 +521,7 @@ pub struct WriteReport {
     pub has_buffered_writes: bool,
 }
 
-/// Why a file is in its home server's queue of background work.
+/// Why a file is in its owner shard's queue of background work.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QueueReason {
     /// It has no links, so its objects are to be deleted.
@@ -552,7 +552,7 @@ impl QueueReason {
     }
 }
 
-/// From a file's home to one client. It is lost if the client is not connected.
+/// From a file's owner shard to one client. It is lost if the client is not connected.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
     /// The client commits its writes, releases its exclusive lease of `generation`, and then sends
@@ -562,12 +562,12 @@ pub enum Notice {
     /// With `may_have_subscribers`, the holder's next write sends `Query::PublishChange`.
     RequestReport { inode: InodeId, tag: u64, may_have_subscribers: bool },
     /// The shard sends no `RequestReport` until the next contact, so any file may get a subscriber.
-    DeclaredSilent,
+    DeclaredUnresponsive,
     /// The subscriber refreshes its kernel's size and pages, and sends `Query::ConfirmChange`.
     FileChanged { inode: InodeId, tag: u64 },
 }
 
-/// What a shard's worker does to a file that has had no link for one hold term.
+/// What a shard's worker does to a file that has had no link for one open lease term.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ReclaimStep {
     /// Unless the file is held, closes it to all clients, so that its objects may be deleted. A file

@@ -93,7 +93,7 @@ pub enum LockQuery {
     BeginClose { owner: LockOwner, sequence: u64 },
     /// States that the descriptor of that `BeginClose` was not the last. Returns `Done`.
     CancelClose { owner: LockOwner, sequence: u64 },
-    /// Publishes a wait whose owner holds locks on the file's home. Returns `Done`.
+    /// Publishes a wait whose owner holds locks on the file's owner shard. Returns `Done`.
     BeginWait(LockWait),
     /// Returns `Done`.
     EndWait(LockWait),

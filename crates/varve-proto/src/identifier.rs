@@ -69,7 +69,7 @@ impl fmt::Display for TransactionId {
     }
 }
 
-/// An inode number: the ID of the creating transaction, then the home shard. Never reused.
+/// An inode number: the ID of the creating transaction, then the owner shard. Never reused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct InodeId(pub u64);
 
@@ -77,13 +77,13 @@ impl InodeId {
     /// The root directory. Sequence numbers start at 1, so no transaction yields this number.
     pub const ROOT: Self = Self(1 << SHARD_BITS);
 
-    pub fn new(creator: TransactionId, home: ShardId) -> Self {
+    pub fn new(creator: TransactionId, owner_shard: ShardId) -> Self {
         let prefix = creator.sequence << SHARD_BITS | u64::from(creator.coordinator.0);
-        Self(prefix << SHARD_BITS | u64::from(home.0))
+        Self(prefix << SHARD_BITS | u64::from(owner_shard.0))
     }
 
     #[inline]
-    pub fn get_home(self) -> ShardId {
+    pub fn get_owner_shard(self) -> ShardId {
         ShardId((self.0 % MAX_SHARD_COUNT as u64) as u8)
     }
 }

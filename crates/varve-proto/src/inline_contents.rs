@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// The default of the cluster file's `inline_file_bytes`. See `journal/small-files.md`.
 pub const DEFAULT_INLINE_FILE_BYTES: u64 = 16 << 10;
-/// A home refuses longer contents.
+/// An owner shard refuses longer contents.
 pub const MAX_INLINE_FILE_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -33,16 +33,16 @@ pub const MAX_FRAME_BYTES: usize = 16 << 20;
 /// unless the cluster file sets another term.
 pub const LEASE_TERM: Duration = Duration::from_secs(1);
 /// How long an open file outlives its last link or its client, unless the cluster file sets it.
-pub const DEFAULT_HOLD_TERM: Duration = Duration::from_secs(60);
+pub const DEFAULT_OPEN_LEASE_TERM: Duration = Duration::from_secs(60);
 
-/// Returns the age at which a client renews an open lease of `hold_term`.
-pub fn get_renewal_period(hold_term: Duration) -> Duration {
-    hold_term / 20
+/// Returns the age at which a client renews an open lease of `open_lease_term`.
+pub fn get_renewal_period(open_lease_term: Duration) -> Duration {
+    open_lease_term / 20
 }
 
 /// Returns how often, at least, a client checks for due renewals.
-pub fn get_renewal_check_period(hold_term: Duration) -> Duration {
-    (hold_term / 10).min(Duration::from_millis(500))
+pub fn get_renewal_check_period(open_lease_term: Duration) -> Duration {
+    (open_lease_term / 10).min(Duration::from_millis(500))
 }
 
 /// Returns how long to wait for `term` to pass on another machine. Clock rates may differ by 5%.

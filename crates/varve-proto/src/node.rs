@@ -26,7 +26,7 @@ pub struct FileHandle {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum LayoutKind {
-    /// All entries are on the home shard.
+    /// All entries are on the owner shard.
     Single,
     /// The name's hash selects one of the shards.
     Striped,
@@ -38,7 +38,7 @@ pub enum LayoutKind {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DirectoryHandle {
     pub inode: InodeId,
-    /// The shards that hold a stripe or a replica. The inode's home is one of them.
+    /// The shards that hold a stripe or a replica. The inode's owner shard is one of them.
     #[serde(rename = "servers")] // The key in request files.
     pub shards: ShardSet,
     /// The rank at creation. Ranks only decrease, so it is an upper bound on the current one.
@@ -78,13 +78,13 @@ impl DirectoryHandle {
         }
         // The low bits select the stripe, so each stripe spans the whole listing order.
         let index = (u64::from(name_hash as u32) * self.shards.len() as u64) >> 32;
-        self.shards.iter().nth(index as usize).unwrap_or(self.inode.get_home()).into()
+        self.shards.iter().nth(index as usize).unwrap_or(self.inode.get_owner_shard()).into()
     }
 
     /// Returns the shard that coordinates changes to the entry `name`.
     #[inline]
     pub fn get_entry_shard(&self, name: &Name) -> ShardId {
-        self.get_entry_shards(name).get_first().unwrap_or(self.inode.get_home())
+        self.get_entry_shards(name).get_first().unwrap_or(self.inode.get_owner_shard())
     }
 }
 
@@ -109,12 +109,12 @@ impl Node {
         matches!(self, Self::Directory(_))
     }
 
-    /// Returns the shards that answer reads of the inode: its home, or each replica of the root.
+    /// Returns the shards that answer reads of the inode: its owner shard, or each replica of the root.
     #[inline]
-    pub fn get_home_shards(&self) -> ShardSet {
+    pub fn get_owner_shards(&self) -> ShardSet {
         match self {
             Self::Directory(directory) if directory.inode == InodeId::ROOT => directory.shards,
-            _ => self.get_inode().get_home().into(),
+            _ => self.get_inode().get_owner_shard().into(),
         }
     }
 }

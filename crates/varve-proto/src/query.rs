@@ -50,7 +50,7 @@ pub enum Query {
     GetAttributes {
         node: Node,
     },
-    /// Reads owner and mode from a file's home, or from any stripe of a directory. Returns `Permissions`.
+    /// Reads owner and mode from a file's owner shard, or from any stripe of a directory. Returns `Permissions`.
     GetPermissions {
         node: Node,
     },
@@ -104,7 +104,7 @@ pub enum Query {
         inode: InodeId,
     },
     /// Announces that `holder` uses a file that may have a writer. Returns `FileUse`. If the file
-    /// has an exclusive lease, the home first sends a `Notice`, and waits briefly for the report.
+    /// has an exclusive lease, the owner shard first sends a `Notice`, and waits briefly for the report.
     UseFile {
         inode: InodeId,
         holder: ClientId,
@@ -118,7 +118,7 @@ pub enum Query {
         report: Option<WriteReport>,
     },
     /// Returns `Done` if `holder` tells `shard` that it has buffered writes to `inode`. Gives
-    /// `ESTALE` if it has none, or is silent or not connected.
+    /// `ESTALE` if it has none, or is unresponsive or not connected.
     ProbeHolder {
         inode: InodeId,
         shard: ShardId,
@@ -149,7 +149,7 @@ pub enum Query {
         is_subscribed: bool,
     },
     /// Sends `Notice::FileChanged` to the file's subscribers other than `holder`. Returns `Published`
-    /// once each has confirmed it or is silent.
+    /// once each has confirmed it or is unresponsive.
     PublishChange {
         inode: InodeId,
         holder: ClientId,
@@ -184,9 +184,9 @@ impl Query {
             Self::GetAttributes { node }
             | Self::GetPermissions { node }
             | Self::GetXattr { node, .. }
-            | Self::ListXattrs { node } => node.get_home_shards(),
-            Self::ReadLink { file } => file.inode.get_home().into(),
-            Self::OpenListing { directory } => Node::Directory(*directory).get_home_shards(),
+            | Self::ListXattrs { node } => node.get_owner_shards(),
+            Self::ReadLink { file } => file.inode.get_owner_shard().into(),
+            Self::OpenListing { directory } => Node::Directory(*directory).get_owner_shards(),
             Self::ReadListing { listing, .. } => listing.shard.into(),
             Self::GetFileState { inode, .. }
             | Self::UseFile { inode, .. }
@@ -194,7 +194,7 @@ impl Query {
             | Self::HoldFile { inode, .. }
             | Self::PublishChange { inode, .. }
             | Self::ConfirmChange { inode, .. }
-            | Self::LocateDirectory { inode } => inode.get_home().into(),
+            | Self::LocateDirectory { inode } => inode.get_owner_shard().into(),
             Self::GetPreferredLeaders { shards } => *shards,
             Self::GetStatus { shard }
             | Self::GetActivity { shard }

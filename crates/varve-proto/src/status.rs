@@ -46,7 +46,7 @@ pub struct ShardStatus {
     /// The shard takes no new directory.
     pub is_closed: bool,
     pub uptime_milliseconds: u64,
-    /// Inodes whose home is this shard.
+    /// Inodes whose owner shard is this shard.
     pub file_count: u64,
     pub directory_count: u64,
     pub free_bytes: u64,

@@ -43,7 +43,7 @@ pub(crate) struct Health {
     server: MetadataServerId,
     /// Includes this server.
     servers: BTreeMap<MetadataServerId, ServerHealth>,
-    /// When this server was last paused or without a quorum. Earlier silence proves nothing.
+    /// When this server was last paused or without a quorum. An earlier unresponsive period proves nothing.
     observation_start: MonotonicTime,
     slow_deadline: MonotonicTime,
     /// One recent write was slow.

@@ -507,9 +507,9 @@ impl Replica {
         match &mut self.copy {
             Some(Copy { source: Some(source), is_cancelled: is_cancelled @ false }) => {
                 let receive_time = environment.health.get_receive_time(*source);
-                let is_source_silent =
+                let is_source_unresponsive =
                     environment.measure_wait(receive_time) >= environment.settings.failure_timeout;
-                if !is_needed || (is_source_silent && self.entry.leader != *source) {
+                if !is_needed || (is_source_unresponsive && self.entry.leader != *source) {
                     *is_cancelled = true;
                     environment.effects.push_back(Effect::CancelCopy { group: self.group });
                 }
@@ -576,7 +576,7 @@ impl Replica {
         if !starts_empty && self.log.is_none() {
             return Err("this server has no copy of it");
         }
-        if self.leader.is_some() || !self.takeover.is_leader_silent(environment) {
+        if self.leader.is_some() || !self.takeover.is_leader_unresponsive(environment) {
             return Err("it has a leader");
         }
         if version != self.entry.version {

@@ -184,7 +184,7 @@ impl Replicator {
     }
 
     /// Returns the time since the last frame from `peer`.
-    pub fn get_silence(&self, peer: MetadataServerId) -> std::time::Duration {
+    pub fn get_unresponsive_time(&self, peer: MetadataServerId) -> std::time::Duration {
         self.environment.now - self.environment.health.get_receive_time(peer)
     }
 

@@ -33,11 +33,11 @@ pub struct Settings {
     pub lease_term: Duration,
     /// Period of the checks for timeouts. Heartbeats are sent at every second check.
     pub tick_interval: Duration,
-    /// Silence after which a server or a leader counts as failed.
+    /// Unresponsive time after which a server or a leader counts as failed.
     pub failure_timeout: Duration,
     /// Lag after which a leader gives up one of several followers, which reports no fault.
     pub lag_timeout: Duration,
-    /// Silence, or a hung disk, for which a leader gives up even its last follower.
+    /// Unresponsive time, or a hung disk, for which a leader gives up even its last follower.
     pub last_follower_timeout: Duration,
     /// The same for a follower that reports no fault, but acknowledges nothing at all.
     pub stalled_follower_timeout: Duration,

@@ -81,7 +81,7 @@ impl Takeover {
         } else if previous.leader == leader {
             (false, "it has restarted as the leader".into())
         } else {
-            (true, format!("its leader, server {}, is silent or stuck", previous.leader))
+            (true, format!("its leader, server {}, is unresponsive or stuck", previous.leader))
         };
         let text =
             format!("server {leader} takes over shard {group} in epoch {epoch}, because {cause}");
@@ -110,7 +110,7 @@ impl Takeover {
         self.is_forced
     }
 
-    pub(crate) fn is_leader_silent(&self, environment: &Environment) -> bool {
+    pub(crate) fn is_leader_unresponsive(&self, environment: &Environment) -> bool {
         environment.now - self.contact_time >= environment.settings.failure_timeout
     }
 
@@ -219,8 +219,8 @@ impl Takeover {
         if self.is_successor || is_restarted_leader {
             return true;
         }
-        let silence = self.measure_leader_silence(entry, environment);
-        if silence < environment.settings.failure_timeout {
+        let unresponsive_time = self.measure_leader_unresponsive_time(entry, environment);
+        if unresponsive_time < environment.settings.failure_timeout {
             return false;
         }
         let mut preferred_servers = entry.iterate_servers().filter(|&other| {
@@ -233,15 +233,19 @@ impl Takeover {
         let interval_count = (rank + rank.min(1)) as u32;
         let mut timeout = settings.failure_timeout + settings.lease_term / 5 * interval_count;
         if connectivity.can_lead_without_link(entry.leader, map) {
-            // The leader is not silent, and is about to remove this member.
+            // The leader is not unresponsive, and is about to remove this member.
             timeout += settings.last_follower_timeout;
         }
         // A proposal from a server that is itself cut off could succeed after its return.
-        silence >= timeout && connectivity.hears_quorum(map)
+        unresponsive_time >= timeout && connectivity.hears_quorum(map)
     }
 
-    /// A leader that does not hear this server counts as silent, because it cannot commit.
-    fn measure_leader_silence(&self, entry: &GroupEntry, environment: &Environment) -> Duration {
+    /// A leader that does not hear this server counts as unresponsive, because it cannot commit.
+    fn measure_leader_unresponsive_time(
+        &self,
+        entry: &GroupEntry,
+        environment: &Environment,
+    ) -> Duration {
         let mutual_time = environment.connectivity.get_mutual_time(entry.leader);
         environment.measure_wait(self.contact_time.min(mutual_time.max(self.epoch_time)))
     }

@@ -24,7 +24,7 @@ pub struct SharedAttributes {
     pub handle: DirectoryHandle,
     pub permissions: Permissions,
     pub default_stripe_count: i16,
-    /// Set for the root only. Other directories keep theirs on the home shard.
+    /// Set for the root only. Other directories keep theirs on the owner shard.
     pub xattrs: Option<Xattrs>,
 }
 
@@ -65,8 +65,8 @@ impl Fact {
                     return reference;
                 }
                 let copies = compare_copies(hash_value(&(name, node), buffer), directory, *shard);
-                let is_home = *shard == directory.inode.get_home();
-                copies.wrapping_add(if is_home { reference } else { 0 })
+                let is_owner_shard = *shard == directory.inode.get_owner_shard();
+                copies.wrapping_add(if is_owner_shard { reference } else { 0 })
             }
             Self::File { file, link_count } => {
                 let reference = hash_reference(Node::File(*file), file.inode, buffer);
@@ -75,7 +75,7 @@ impl Fact {
             Self::Stripe(StoredStripe { shard, attributes, position }) => {
                 let handle = &attributes.handle;
                 let copies = compare_copies(hash_value(attributes, buffer), handle, *shard);
-                if *shard != handle.inode.get_home() {
+                if *shard != handle.inode.get_owner_shard() {
                     return copies;
                 }
                 // No directory has the number 0, so a missing position never matches.
@@ -104,7 +104,7 @@ fn hash_reference(node: Node, parent: InodeId, buffer: &mut Vec<u8>) -> u64 {
 /// Returns numbers that sum to zero if each shard of `directory` holds a value with this `hash`.
 fn compare_copies(hash: u64, directory: &DirectoryHandle, shard: ShardId) -> u64 {
     let hash_copy = |shard: ShardId| xxh3_64_with_seed(&hash.to_le_bytes(), shard.0.into());
-    if shard != directory.inode.get_home() {
+    if shard != directory.inode.get_owner_shard() {
         return hash_copy(shard);
     }
     let others = directory.shards - shard.into();

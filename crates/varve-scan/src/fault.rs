@@ -193,7 +193,7 @@ impl fmt::Display for Fault {
             }
             Self::DanglingEntry { entry } => {
                 let inode = entry.node.get_inode();
-                format!("inode {inode} is not on shard {}", inode.get_home())
+                format!("inode {inode} is not on shard {}", inode.get_owner_shard())
             }
             Self::MisplacedEntry { entry } => format!(
                 "the entry is on shard {} instead of shard {}",

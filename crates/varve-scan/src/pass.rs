@@ -142,8 +142,8 @@ impl Pass {
                 Err(error) => error.to_string(),
             },
             Some(StoreKey::Inode(inode)) => match decode_value::<Inode>(value) {
-                Ok(_) if inode.get_home() != shard => {
-                    format!("the inode belongs on shard {}", inode.get_home())
+                Ok(_) if inode.get_owner_shard() != shard => {
+                    format!("the inode belongs on shard {}", inode.get_owner_shard())
                 }
                 Ok(value) if value.link_count == 0 && value.get_data().is_none() => {
                     "the inode has neither links nor data".into()
@@ -242,7 +242,7 @@ impl Pass {
             return self.add_fault(Fault::MisplacedEntry { entry });
         }
         let is_copy =
-            entry.directory.inode == InodeId::ROOT && self.shard != InodeId::ROOT.get_home();
+            entry.directory.inode == InodeId::ROOT && self.shard != InodeId::ROOT.get_owner_shard();
         self.step.counts.entry_count += u64::from(!is_copy);
         self.add_fact(Fact::Entry(entry));
     }
@@ -259,13 +259,13 @@ impl Pass {
         } else if self.is_first_pass() && !has_entry_keys(store, directory.inode)? {
             self.check_counts(&stripe, counts);
         }
-        let is_home = shard == directory.inode.get_home();
-        self.step.counts.directory_count += u64::from(is_home);
+        let is_owner_shard = shard == directory.inode.get_owner_shard();
+        self.step.counts.directory_count += u64::from(is_owner_shard);
         // The driver reads the root's replicas directly, so that it also notices the loss of both.
         if directory.inode == InodeId::ROOT {
             return Ok(());
         }
-        if let Some(position) = stripe.position.filter(|_| is_home && self.is_first_pass()) {
+        if let Some(position) = stripe.position.filter(|_| is_owner_shard && self.is_first_pass()) {
             let (parent, bound) = (position.parent, position.parent_rank_bound);
             if position.rank <= bound || position.rank > directory.initial_rank {
                 self.add_fault(Fault::InvalidRank { directory, position });

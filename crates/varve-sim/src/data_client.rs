@@ -34,7 +34,7 @@ struct Driver {
     boot_time: Timestamp,
     server_count: u16,
     default_copy_count: u8,
-    hold_term: Duration,
+    open_lease_term: Duration,
     outputs: mpsc::Sender<Output>,
 }
 
@@ -62,8 +62,8 @@ impl DataDriver for Driver {
         self.default_copy_count
     }
 
-    fn get_hold_term(&self) -> Duration {
-        self.hold_term
+    fn get_open_lease_term(&self) -> Duration {
+        self.open_lease_term
     }
 
     fn connect(&self, connection: DataConnectionId) {
@@ -119,7 +119,7 @@ impl DataClient {
             boot_time,
             server_count: config.data_server_count,
             default_copy_count: config.data_replica_count,
-            hold_term: config.settings.hold_term,
+            open_lease_term: config.settings.open_lease_term,
             outputs: sender,
         };
         let config = DataEngineConfig {

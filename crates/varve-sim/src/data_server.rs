@@ -215,7 +215,7 @@ impl DataServerMachine {
         let settings = StoreSettings {
             max_journaled_write_bytes: random.draw_from(&[0, 4096, 1 << 20]),
             checkpoint_bytes: random.draw_from(&[4 << 10, 32 << 10, 32 << 20]),
-            hold_term: environment.config.settings.hold_term,
+            open_lease_term: environment.config.settings.open_lease_term,
             max_reorder_delay: Duration::ZERO,
         };
         match Store::open_disk(self.disk.clone(), settings) {

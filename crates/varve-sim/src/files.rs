@@ -36,7 +36,7 @@ use crate::scheduler::{Stragglers, trace};
 pub const FIRST_FILE_SEED: u64 = 2_000_000_000_000;
 
 const MAX_SHARD_COUNT: usize = 4;
-const HOLD_TERM: Duration = Duration::from_secs(3);
+const OPEN_LEASE_TERM: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The node of the client that reads the final contents.
 const FINAL_NODE: usize = usize::MAX;
@@ -89,8 +89,9 @@ fn draw_config(random: &mut Rng) -> ClusterConfig {
         config.draw_replication(random);
     }
     config.data_server_count = random.u16(1..=3);
-    config.settings.hold_term = HOLD_TERM;
-    config.settings.checkpoint_interval = config.settings.checkpoint_interval.min(HOLD_TERM / 3);
+    config.settings.open_lease_term = OPEN_LEASE_TERM;
+    config.settings.checkpoint_interval =
+        config.settings.checkpoint_interval.min(OPEN_LEASE_TERM / 3);
     // An expired request has an unknown outcome, which the model would have to allow in every run.
     config.settings.session_count = Settings::default().session_count;
     config.settings.session_timeout = Settings::default().session_timeout;
@@ -235,7 +236,7 @@ impl FileRun {
                 "no call makes progress"
             );
             let delay = if self.random.draw_one_in(gap_period) {
-                self.random.draw_duration(POLL_INTERVAL, HOLD_TERM)
+                self.random.draw_duration(POLL_INTERVAL, OPEN_LEASE_TERM)
             } else {
                 self.random.draw_duration(round_trip * switch_period / 32, round_trip * 4)
             };
@@ -254,7 +255,7 @@ impl FileRun {
         }
         self.wait_until("all files were closed", are_callers_idle);
         // A close that timed out continues in the background.
-        self.run_for(HOLD_TERM);
+        self.run_for(OPEN_LEASE_TERM);
     }
 
     /// Returns the results of reading all files through a new client.
@@ -327,7 +328,7 @@ impl FileRun {
                 }
             }
         });
-        self.run_for(HOLD_TERM);
+        self.run_for(OPEN_LEASE_TERM);
         self.wait_until("all files were reclaimed", |run| {
             run.shards.iter().all(|shard| shard.queue.borrow().is_empty())
         });

@@ -406,7 +406,7 @@ impl<P> Engine<P> {
         }
         self.recovery_budget = self.settings.recovery_message_count;
         let (now, shard, timeout) = (self.now, self.shard, self.timeout.get_value());
-        // The coordinator goes first, because only it can abort without a silent participant.
+        // The coordinator goes first, because only it can abort without an unresponsive participant.
         let participant_timeout =
             timeout + self.settings.retry_interval * (2 + u32::from(shard.0 % 4));
         let is_answering = |peer: &ShardId| now - self.progress_times[peer.to_index()] < timeout;

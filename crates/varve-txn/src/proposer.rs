@@ -328,7 +328,7 @@ mod tests {
 
     /// No query is answered, so every transaction is overdue again at every tick.
     #[test]
-    fn backlog_is_recovered_at_a_bounded_rate_and_in_turn() {
+    fn backlog_is_recovered_at_a_bounded_rate_and_round_robin() {
         let settings = EngineSettings { recovery_message_count: 30, ..EngineSettings::default() };
         let mut engine = Engine::new(ShardId(2), settings);
         engine.reachable = ShardSet::from_count(3);

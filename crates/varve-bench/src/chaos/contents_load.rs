@@ -20,7 +20,7 @@ const MAX_WRITE_BYTES: [usize; 3] = [4 << 10, 100 << 10, 2 << 20];
 const MAX_OFFSET: usize = 1 << 20;
 const CHANGE_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// Below the hold term, so that a paused client loses no write, and every call must succeed.
+/// Below the open lease term, so that a paused client loses no write, and every call must succeed.
 const MAX_PAUSE: Duration = Duration::from_secs(30);
 const CALL_TIMEOUT: Duration = Duration::from_secs(180);
 

@@ -29,7 +29,7 @@ enum Event {
 
 /// Which logs hold what about one transaction.
 #[derive(Debug, Default)]
-struct Evidence {
+struct LoggedOutcomes {
     participants: ShardSet,
     prepared: ShardSet,
     committed: ShardSet,
@@ -41,7 +41,7 @@ struct Evidence {
 #[derive(Default)]
 struct OutcomeTable {
     /// All but those that every participant has committed.
-    transactions: FxHashMap<TransactionId, Evidence>,
+    transactions: FxHashMap<TransactionId, LoggedOutcomes>,
     committed_count: u64,
     committed_in_doubt_count: u64,
 }
@@ -102,9 +102,9 @@ impl OutcomeTable {
     fn apply_event(&mut self, server: ShardId, event: Event) {
         match event {
             Event::Prepared(id, participants) => {
-                let evidence = self.transactions.entry(id).or_default();
-                evidence.participants = participants;
-                evidence.prepared.insert(server);
+                let outcomes = self.transactions.entry(id).or_default();
+                outcomes.participants = participants;
+                outcomes.prepared.insert(server);
             }
             Event::Decided(id, Outcome::Abort) => {
                 self.transactions.entry(id).or_default().aborted.insert(server);
@@ -112,18 +112,18 @@ impl OutcomeTable {
             Event::Decided(id, Outcome::Commit) => {
                 let mut entry = match self.transactions.entry(id) {
                     Entry::Occupied(entry) => entry,
-                    Entry::Vacant(entry) => entry.insert_entry(Evidence::default()),
+                    Entry::Vacant(entry) => entry.insert_entry(LoggedOutcomes::default()),
                 };
-                let evidence = entry.get_mut();
-                evidence.committed.insert(server);
-                if evidence.is_fully_committed() {
+                let outcomes = entry.get_mut();
+                outcomes.committed.insert(server);
+                if outcomes.is_fully_committed() {
                     self.committed_count += 1;
                     self.committed_in_doubt_count += u64::from(entry.remove().was_in_doubt);
                 }
             }
             Event::Restarted => {
-                for evidence in self.transactions.values_mut() {
-                    evidence.was_in_doubt |= evidence.get_undecided_servers().contains(server);
+                for outcomes in self.transactions.values_mut() {
+                    outcomes.was_in_doubt |= outcomes.get_undecided_servers().contains(server);
                 }
             }
         }
@@ -131,18 +131,18 @@ impl OutcomeTable {
 
     /// Without `is_complete`, records may be missing, so only contradictions are errors.
     fn check_outcomes(&self, is_complete: bool) -> anyhow::Result<()> {
-        for (id, evidence) in &self.transactions {
-            let is_contradictory = !evidence.committed.is_empty() && !evidence.aborted.is_empty();
+        for (id, outcomes) in &self.transactions {
+            let is_contradictory = !outcomes.committed.is_empty() && !outcomes.aborted.is_empty();
             ensure!(
-                !is_contradictory && (evidence.is_fully_aborted() || !is_complete),
-                "the logs disagree on transaction {id}: {evidence:?}"
+                !is_contradictory && (outcomes.is_fully_aborted() || !is_complete),
+                "the logs disagree on transaction {id}: {outcomes:?}"
             );
         }
         Ok(())
     }
 }
 
-impl Evidence {
+impl LoggedOutcomes {
     fn get_undecided_servers(&self) -> ShardSet {
         self.prepared - self.committed - self.aborted
     }
@@ -221,10 +221,10 @@ impl LogAudit {
         testbed.wait_until_settled()?;
         self.read_logs()?;
         self.table.check_outcomes(!self.readers.iter().any(|reader| reader.has_gap))?;
-        let (aborted, incomplete): (Vec<&Evidence>, Vec<_>) =
-            self.table.transactions.values().partition(|evidence| evidence.is_fully_aborted());
+        let (aborted, incomplete): (Vec<&LoggedOutcomes>, Vec<_>) =
+            self.table.transactions.values().partition(|outcomes| outcomes.is_fully_aborted());
         let aborted_in_doubt_count =
-            aborted.iter().filter(|evidence| evidence.was_in_doubt).count();
+            aborted.iter().filter(|outcomes| outcomes.was_in_doubt).count();
         Ok(vec![
             Figure::from_count(
                 "in_doubt_then_committed_everywhere",

@@ -29,16 +29,16 @@ struct Resolution {
 }
 
 impl Resolution {
-    /// Adds the shards that hold the inode: a file's home, or each stripe of a directory.
+    /// Adds the shards that hold the inode: a file's owner shard, or each stripe of a directory.
     fn get_all_shards(&self) -> ShardSet {
         match self.node {
             Some(Node::Directory(directory)) => self.shards | directory.shards,
-            _ => self.get_entry_and_home_shards(),
+            _ => self.get_entry_and_owner_shards(),
         }
     }
 
-    fn get_entry_and_home_shards(&self) -> ShardSet {
-        self.shards | self.node.map(|node| node.get_home_shards()).unwrap_or_default()
+    fn get_entry_and_owner_shards(&self) -> ShardSet {
+        self.shards | self.node.map(|node| node.get_owner_shards()).unwrap_or_default()
     }
 }
 
@@ -62,7 +62,7 @@ impl EntryTable {
                 source.shards | target.get_all_shards()
             }
             Operation::Rename(source, target) => {
-                source.get_entry_and_home_shards() | target.get_all_shards()
+                source.get_entry_and_owner_shards() | target.get_all_shards()
             }
             Operation::Unlink(path)
             | Operation::Rmdir(path)

@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 
 use varve_proto::{LockMode, LockRequest};
 
-use super::{CoherenceViolation, FileCall, FileOperation, find_silence_start, split_into_segments};
+use super::{
+    CoherenceViolation, FileCall, FileOperation, find_unresponsive_period_start,
+    split_into_segments,
+};
 
-/// The lock of call `lock_index` was taken from its silent node at or before `time`.
+/// The lock of call `lock_index` was taken from its unresponsive node at or before `time`.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Eviction {
     pub(super) lock_index: usize,
@@ -79,11 +82,12 @@ impl<'a> LockInterval<'a> {
     }
 }
 
-/// Returns the eviction of `holder` by `successor`, if the silence of its node allows one.
+/// Returns the eviction of `holder` by `successor`, if the unresponsive period of its node allows one.
 fn find_eviction(calls: &[FileCall], holder: LockCall, successor: LockCall) -> Option<Eviction> {
-    let silence_start = find_silence_start(calls, holder.call.node, holder.call.start_time)?;
+    let unresponsive_period_start =
+        find_unresponsive_period_start(calls, holder.call.node, holder.call.start_time)?;
     let time = successor.call.end_time;
-    (silence_start.max(holder.call.start_time) <= time)
+    (unresponsive_period_start.max(holder.call.start_time) <= time)
         .then_some(Eviction { lock_index: holder.index, time })
 }
 
@@ -105,7 +109,7 @@ fn check_exclusion(
                     let cause = format!("call {} also locks offset {offset}", other.lock.index);
                     return Err(CoherenceViolation::new(lock.index, lock.call, cause));
                 }
-                // The history does not tell which of two silent nodes lost its lock.
+                // The history does not tell which of two unresponsive nodes lost its lock.
                 (Some(_), Some(_)) => {}
                 (first, second) => evictions.extend(first.or(second)),
             }
@@ -114,7 +118,7 @@ fn check_exclusion(
     Ok(())
 }
 
-/// Returns the locks that were certainly taken from silent nodes.
+/// Returns the locks that were certainly taken from unresponsive nodes.
 pub(super) fn check_locks(calls: &[FileCall]) -> Result<Vec<Eviction>, CoherenceViolation> {
     let mut all_requests = Vec::new();
     for (index, call) in calls.iter().enumerate() {

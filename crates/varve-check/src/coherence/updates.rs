@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::locks::Eviction;
-use super::{CoherenceViolation, FileCall, FileOperation, find_silence_start};
+use super::{CoherenceViolation, FileCall, FileOperation, find_unresponsive_period_start};
 
 pub(super) struct Update<'a> {
     pub(super) call_index: usize,
@@ -46,8 +46,8 @@ pub(super) fn collect_updates<'a>(
             .filter(|eviction| calls[eviction.lock_index].has_same_handle(call))
             .fold(return_time, |time, eviction| time.min(eviction.time));
         let loss_time = match confirmation_time {
-            Some(time) => find_silence_start(calls, call.node, call.start_time)
-                .filter(|&silence_start| silence_start <= time),
+            Some(time) => find_unresponsive_period_start(calls, call.node, call.start_time)
+                .filter(|&unresponsive_period_start| unresponsive_period_start <= time),
             None => find_loss_time(calls, call),
         };
         updates.push(Update { call_index, call, end_time, loss_time, confirmation_time });
@@ -56,7 +56,7 @@ pub(super) fn collect_updates<'a>(
     Ok(updates)
 }
 
-/// A loss is reported once, so a sync confirms the `write` of a silent node only if no sync failed
+/// A loss is reported once, so a sync confirms the `write` of an unresponsive node only if no sync failed
 /// in between.
 fn find_confirmation_time(calls: &[FileCall], write: &FileCall) -> Option<u64> {
     let syncs = calls
@@ -68,12 +68,12 @@ fn find_confirmation_time(calls: &[FileCall], write: &FileCall) -> Option<u64> {
     let mut failures = syncs.filter(|sync| !sync.is_successful);
     let has_failure =
         failures.any(|sync| sync.end_time >= write.start_time && sync.start_time <= time);
-    let may_be_lost = has_failure && is_silent_after(calls, write);
+    let may_be_lost = has_failure && is_unresponsive_after(calls, write);
     (write.is_successful && !may_be_lost).then_some(time)
 }
 
-fn is_silent_after(calls: &[FileCall], change: &FileCall) -> bool {
-    find_silence_start(calls, change.node, change.start_time).is_some()
+fn is_unresponsive_after(calls: &[FileCall], change: &FileCall) -> bool {
+    find_unresponsive_period_start(calls, change.node, change.start_time).is_some()
 }
 
 fn find_loss_time(calls: &[FileCall], change: &FileCall) -> Option<u64> {
@@ -81,12 +81,15 @@ fn find_loss_time(calls: &[FileCall], change: &FileCall) -> Option<u64> {
         call.has_same_handle(change)
             && !call.is_successful
             && call.end_time >= change.start_time
-            && !matches!(call.operation, FileOperation::Silence | FileOperation::LockConflict(_))
+            && !matches!(
+                call.operation,
+                FileOperation::UnresponsivePeriod | FileOperation::LockConflict(_)
+            )
     });
-    if is_error_reported && (!change.is_successful || is_silent_after(calls, change)) {
+    if is_error_reported && (!change.is_successful || is_unresponsive_after(calls, change)) {
         return Some(change.start_time);
     }
-    find_silence_start(calls, change.node, change.start_time)
+    find_unresponsive_period_start(calls, change.node, change.start_time)
 }
 
 /// Concurrent appends all observe a valid size, so the registers alone would let them overlap.

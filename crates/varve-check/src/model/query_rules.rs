@@ -45,7 +45,9 @@ impl Model {
         name: &Name,
         node: &Node,
     ) -> Judgement<'static> {
-        if !node.is_directory() && node.get_inode().get_home() == parent.get_entry_shard(name) {
+        if !node.is_directory()
+            && node.get_inode().get_owner_shard() == parent.get_entry_shard(name)
+        {
             return Err(Box::new(|| "a link or an errno for a file on its entry's shard".into()));
         }
         let mut updates = Vec::new();

@@ -205,7 +205,7 @@ impl Model {
             (Contents::File { file, .. }, Node::File(handle)) => file.get_kind() == handle.kind,
             (Contents::Directory { layout, .. }, Node::Directory(handle)) => {
                 let stripe_count = handle.shards.len();
-                handle.shards.contains(handle.inode.get_home())
+                handle.shards.contains(handle.inode.get_owner_shard())
                     && match *layout {
                         LayoutRequest::Servers(shards) => handle.shards == shards,
                         LayoutRequest::StripeCount(count @ 1..) => stripe_count == count as usize,

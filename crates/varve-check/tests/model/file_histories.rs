@@ -107,16 +107,16 @@ fn failed_write_may_be_applied_late() {
 }
 
 #[test]
-fn only_unsynced_writes_of_a_silent_node_may_be_lost() {
+fn only_unsynced_writes_of_an_unresponsive_node_may_be_lost() {
     let check_calls = |operations: &[_]| {
         find_violation(&create_history(&[&[(0, create_write(0, "a"))], operations].concat()))
     };
-    assert_eq!(check_calls(&[(0, Silence), (1, create_read(""))]), None);
-    assert_eq!(check_calls(&[(1, create_read("")), (0, Silence)]), Some(1));
-    assert_eq!(check_calls(&[(2, Silence), (1, create_read(""))]), Some(2));
-    assert_eq!(check_calls(&[(0, Sync), (0, Silence), (1, create_read(""))]), Some(3));
-    assert_eq!(check_calls(&[(0, Silence), (0, Sync), (1, create_read(""))]), Some(3));
-    assert_eq!(check_calls(&[(0, Silence), (1, GetSize { size: 0 }), (0, Sync)]), None);
+    assert_eq!(check_calls(&[(0, UnresponsivePeriod), (1, create_read(""))]), None);
+    assert_eq!(check_calls(&[(1, create_read("")), (0, UnresponsivePeriod)]), Some(1));
+    assert_eq!(check_calls(&[(2, UnresponsivePeriod), (1, create_read(""))]), Some(2));
+    assert_eq!(check_calls(&[(0, Sync), (0, UnresponsivePeriod), (1, create_read(""))]), Some(3));
+    assert_eq!(check_calls(&[(0, UnresponsivePeriod), (0, Sync), (1, create_read(""))]), Some(3));
+    assert_eq!(check_calls(&[(0, UnresponsivePeriod), (1, GetSize { size: 0 }), (0, Sync)]), None);
 }
 
 #[test]
@@ -146,7 +146,7 @@ fn write_in_flight_is_fenced_when_its_lock_is_taken() {
         let mut calls = create_history(&[
             (0, SetLock(LOCK)),
             (0, create_write(0, "a")),
-            (0, Silence),
+            (0, UnresponsivePeriod),
             (1, SetLock(LOCK)),
             (1, create_write(0, "b")),
             (1, Sync),
@@ -161,7 +161,7 @@ fn write_in_flight_is_fenced_when_its_lock_is_taken() {
 fn sync_must_not_confirm_a_write_after_an_eviction() {
     let calls = create_history(&[
         (0, SetLock(LOCK)),
-        (0, Silence),
+        (0, UnresponsivePeriod),
         (1, SetLock(LOCK)),
         (0, create_write(0, "a")),
         (0, Sync),

@@ -281,11 +281,11 @@ pub(super) fn run_stat(args: StatArgs) -> anyhow::Result<ExitCode> {
             None => {
                 let (attributes, target) = read_details(client, stat_path).await?;
                 let format_details = if args.json { format_json } else { format_text };
-                let home = attributes.node.get_inode().get_home();
+                let owner_shard = attributes.node.get_inode().get_owner_shard();
                 format_details(
                     path,
                     &attributes,
-                    list_servers(client, home.into()).await?[0],
+                    list_servers(client, owner_shard.into()).await?[0],
                     target,
                 )
             }

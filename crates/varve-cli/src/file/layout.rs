@@ -40,7 +40,7 @@ pub(crate) struct LayoutArgs {
 #[derive(Serialize)]
 struct Layout<'a> {
     path: &'a Operand,
-    /// A file is `single`, on the home of its inode.
+    /// A file is `single`, on the owner shard of its inode.
     kind: LayoutKind,
     servers: Vec<MetadataServerId>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -119,7 +119,7 @@ async fn read_layout<'a>(
         resolver.with_read_access().resolve_path(client, path, Symlinks::Follow).await?;
     let node = client.resolve_path(cluster_path, Symlinks::Follow).await?;
     let Node::Directory(directory) = node else {
-        let servers = list_servers(client, node.get_inode().get_home().into()).await?;
+        let servers = list_servers(client, node.get_inode().get_owner_shard().into()).await?;
         return Ok(Layout {
             path,
             kind: LayoutKind::Single,

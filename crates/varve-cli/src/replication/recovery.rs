@@ -289,7 +289,7 @@ fn choose_empty_server(
 }
 
 /// A member that runs unseen could serve beside the recovered leader. A machine that refuses the
-/// connection shows that its server is stopped; for a silent one, only the operator can tell.
+/// connection shows that its server is stopped; for an unresponsive one, only the operator can tell.
 async fn check_members_are_stopped(
     config: &ClusterConfig,
     redundancy: &Redundancy,
@@ -298,7 +298,7 @@ async fn check_members_are_stopped(
 ) -> anyhow::Result<()> {
     let entries = recoveries.iter().map(|it| &redundancy.map.groups[it.shard.to_index()]);
     let members = entries.flat_map(|entry| &entry.members).map(|member| member.server);
-    let mut silent_servers = Vec::new();
+    let mut unresponsive_servers = Vec::new();
     for server in MetadataServerSet::from_iter(members).iter() {
         if let Some(status) = redundancy.find_status(server) {
             ensure!(
@@ -308,16 +308,16 @@ async fn check_members_are_stopped(
             );
         } else if !options.confirm_stopped.contains(&server.0) && !is_refusing(config, server).await
         {
-            silent_servers.push(server);
+            unresponsive_servers.push(server);
         }
     }
     ensure!(
-        silent_servers.is_empty(),
+        unresponsive_servers.is_empty(),
         "nothing was changed: metadata servers {} do not respond, and may still be running. Stop \
          them or power them off, and then use --accept-data-loss --confirm-stopped {}",
-        join_servers(&silent_servers),
+        join_servers(&unresponsive_servers),
         format_option_value(
-            options.confirm_stopped.iter().chain(silent_servers.iter().map(|it| &it.0))
+            options.confirm_stopped.iter().chain(unresponsive_servers.iter().map(|it| &it.0))
         )
     );
     Ok(())

@@ -152,7 +152,7 @@ impl Finder {
     async fn is_on_server(&self, client: &Client, node: Node, server: u8) -> Result<bool, Error> {
         let shards = match node {
             Node::Directory(directory) => directory.shards,
-            Node::File(file) => file.inode.get_home().into(),
+            Node::File(file) => file.inode.get_owner_shard().into(),
         };
         let leaders =
             self.preferred_leaders.get_or_try_init(|| client.get_preferred_leaders()).await?;

@@ -88,7 +88,7 @@ fn an_unknown_wire_version_is_refused_with_both_versions() {
             let mut connection = Connection {
                 stream: stream.into(),
                 decoder: Default::default(),
-                hold_term: Default::default(),
+                open_lease_term: Default::default(),
             };
             connection.write_frame(&999u32.to_le_bytes()).await.unwrap();
             varve_net::parse_hello_reply(connection.read_required_frame().await.unwrap())

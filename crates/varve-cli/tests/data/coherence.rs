@@ -180,10 +180,12 @@ async fn reader_at_the_end_of_a_growing_file_sees_each_write_and_no_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn exclusive_lease_survives_a_restart_of_the_home() {
+async fn exclusive_lease_survives_a_restart_of_the_owner_shard() {
     let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 1, 1);
     let [(_, writer), (_, reader)] = open_on_two_clients(&cluster).await;
-    cluster.kill_server(writer.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
+    cluster
+        .kill_server(writer.get_handle().inode.get_owner_shard().to_unreplicated_server())
+        .unwrap();
     writer.write_at(0, b"before").await.unwrap();
     cluster.start_all().unwrap();
     writer.append(b" after").await.unwrap();

@@ -31,7 +31,7 @@ async fn slow_handshake_with_a_live_data_server_is_not_repeated() {
             Err(Error::DataUnavailable { cause: Cause::Unreachable(_), .. })
         )
     };
-    wait_until("the silence timeout has passed", is_unreachable).await;
+    wait_until("the response timeout has passed", is_unreachable).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
 
     // Only the first connection reaches the server.
@@ -159,7 +159,7 @@ async fn writes_succeed_while_connections_fill_the_open_file_limit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn read_completes_although_its_reply_takes_longer_than_the_silence_timeout() {
+async fn read_completes_although_its_reply_takes_longer_than_the_response_timeout() {
     let cluster = start_cluster(1);
     let contents = generate_bytes(1, MIB);
     write_file(&create_client(&cluster), "/file", &contents).await.unwrap();

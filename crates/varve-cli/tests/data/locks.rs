@@ -44,13 +44,15 @@ async fn lock_survives_a_server_crash_and_ends_with_its_file() {
     let holder = create_client(&cluster).create_and_open("/file", 0o644).await.unwrap();
     let waiter = create_client(&cluster).open("/file", OpenOptions::READ_WRITE).await.unwrap();
     holder.set_lock(LOCK).await.unwrap();
-    cluster.kill_server(holder.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
+    cluster
+        .kill_server(holder.get_handle().inode.get_owner_shard().to_unreplicated_server())
+        .unwrap();
     cluster.start_all().unwrap();
 
     assert_eq!(waiter.set_lock(LOCK).await.unwrap_err(), Errno::EAGAIN);
     assert_eq!(waiter.find_lock_conflict(LOCK).await.unwrap().unwrap().pid, 42);
     waiter.set_lock(LockRequest { class: LockClass::Flock, ..LOCK }).await.unwrap();
-    let two_terms = Duration::from_secs(2 * u64::from(SHORT_HOLD_TERM_SECONDS));
+    let two_terms = Duration::from_secs(2 * u64::from(SHORT_OPEN_LEASE_TERM_SECONDS));
     let result = waiter.wait_for_lock(LOCK, tokio::time::sleep(two_terms)).await;
     assert_eq!(result.unwrap_err(), Errno::EINTR);
 
@@ -65,7 +67,7 @@ async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() 
     const OWNER_COUNT: u64 = 40_000;
     let cluster = start_inline_cluster(1);
     let file = create_client(&cluster).create_and_open("/file", 0o644).await.unwrap();
-    let home = file.get_handle().inode.get_home();
+    let owner_shard = file.get_handle().inode.get_owner_shard();
     let create_request = |owner, mode| LockRequest { owner, mode, ..LOCK };
     let set_locks = async |owners: std::ops::Range<u64>, mode| {
         let file = &file;
@@ -74,7 +76,8 @@ async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() 
         futures::stream::iter(owners).for_each_concurrent(1024, set_lock).await;
     };
     let read_written_bytes = || -> u64 {
-        let path = format!("/proc/{}/io", cluster.get_pid(home.to_unreplicated_server()).unwrap());
+        let path =
+            format!("/proc/{}/io", cluster.get_pid(owner_shard.to_unreplicated_server()).unwrap());
         let counters = std::fs::read_to_string(path).unwrap();
         counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
     };
@@ -85,7 +88,7 @@ async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() 
     // Without any group commit, each lock takes one 4 KiB log block, which is first zeroed.
     assert!(bytes_per_lock < 10_000);
 
-    cluster.stop_server(home.to_unreplicated_server()).unwrap();
+    cluster.stop_server(owner_shard.to_unreplicated_server()).unwrap();
     cluster.start_all().unwrap();
     set_locks(1..OWNER_COUNT, None).await;
     let writer = create_client(&cluster).open("/file", OpenOptions::WRITE).await.unwrap();
@@ -95,7 +98,7 @@ async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn cycle_over_three_clients_and_two_homes_fails_only_its_last_wait() {
+async fn cycle_over_three_clients_and_two_owner_shards_fails_only_its_last_wait() {
     let cluster = start_inline_cluster(1);
     let paths = ["/0/a", "/1/b", "/0/c"];
     for server in ["0", "1"] {
@@ -136,7 +139,9 @@ async fn lock_and_unlock_that_time_out_leave_no_lock() {
     let other_file = create_client(&cluster).open("/file", OpenOptions::READ).await.unwrap();
     let flock = LockRequest { class: LockClass::Flock, ..LOCK };
     file.set_lock(LOCK).await.unwrap();
-    cluster.kill_server(file.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
+    cluster
+        .kill_server(file.get_handle().inode.get_owner_shard().to_unreplicated_server())
+        .unwrap();
     assert!(timed_file.release_locks(LOCK.class, LOCK.owner).await.unwrap_err().is_retryable());
     assert!(timed_file.set_lock(flock).await.unwrap_err().is_retryable());
     cluster.start_all().unwrap();

@@ -125,8 +125,10 @@ async fn unlinked_open_file_survives_a_metadata_outage_longer_than_the_term() {
     write_file(&client, "/file", b"contents").await.unwrap();
     let file = client.open("/file", OpenOptions::READ).await.unwrap();
     client.unlink("/file").await.unwrap();
-    cluster.kill_server(file.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
-    tokio::time::sleep(2 * Duration::from_secs(SHORT_HOLD_TERM_SECONDS.into())).await;
+    cluster
+        .kill_server(file.get_handle().inode.get_owner_shard().to_unreplicated_server())
+        .unwrap();
+    tokio::time::sleep(2 * Duration::from_secs(SHORT_OPEN_LEASE_TERM_SECONDS.into())).await;
     cluster.start_all().unwrap();
     assert_eq!(read_contents(&file).await.unwrap(), b"contents");
 }

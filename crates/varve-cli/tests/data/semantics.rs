@@ -201,7 +201,7 @@ async fn reader_never_sees_zeros_for_an_append_in_flight() {
     const RECORD_BYTES: usize = 1000;
     const APPEND_COUNT: usize = 100;
     const WRITER_COUNT: usize = 4;
-    // The default hold term: a slow flush on a loaded machine must not count as abandoned.
+    // The default open lease term: a slow flush on a loaded machine must not count as abandoned.
     let cluster = varve_cluster::testing::TestCluster::start(env!("CARGO_BIN_EXE_varve"), 2, 2);
     let reader = connect_client(&cluster).await.create_and_open("/log", 0o644).await.unwrap();
     let append_records = async |_| {
@@ -227,7 +227,7 @@ async fn reader_never_sees_zeros_for_an_append_in_flight() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn abandoned_append_becomes_a_hole_after_the_hold_term() {
+async fn abandoned_append_becomes_a_hole_after_the_open_lease_term() {
     let cluster = start_cluster(1);
     let client = connect_client(&cluster).await;
     let file = client.create_and_open("/log", 0o644).await.unwrap();
@@ -249,7 +249,7 @@ async fn abandoned_append_becomes_a_hole_after_the_hold_term() {
     assert_eq!(file.append(b"abc").await.unwrap(), 3);
     file.close().await.unwrap();
     assert_eq!(read_file(&client, "/log").await.unwrap(), b"\0\0\0abc");
-    assert!(start_time.elapsed().as_secs() >= SHORT_HOLD_TERM_SECONDS.into());
+    assert!(start_time.elapsed().as_secs() >= SHORT_OPEN_LEASE_TERM_SECONDS.into());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,15 +12,15 @@ pub(crate) const MIB: usize = 1 << 20;
 /// Long enough for a loaded machine. Calls that are expected to fail use `SHORT_TIMEOUT`.
 const TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
-pub(crate) const SHORT_HOLD_TERM_SECONDS: u16 = 3;
+pub(crate) const SHORT_OPEN_LEASE_TERM_SECONDS: u16 = 3;
 
-/// Creates a cluster of two metadata servers, with a short hold term, without starting it.
+/// Creates a cluster of two metadata servers, with a short open lease term, without starting it.
 fn create_inline_cluster(data_server_count: usize) -> TestCluster {
     let specification =
         ClusterSpecification { metadata_server_count: 2, data_server_count, ..Default::default() };
     let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
     let mut config = cluster.load_config().unwrap();
-    config.hold_term_seconds = SHORT_HOLD_TERM_SECONDS.try_into().ok();
+    config.hold_term_seconds = SHORT_OPEN_LEASE_TERM_SECONDS.try_into().ok();
     config.save_file(&cluster.get_config_path()).unwrap();
     cluster
 }

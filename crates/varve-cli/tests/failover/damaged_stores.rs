@@ -219,11 +219,12 @@ fn session_that_was_unreadable_at_one_start_does_not_apply_its_request_again() {
 /// Returns false if the set-up has left no table to damage.
 fn check_unreadable_session() -> bool {
     let cluster = TestCluster::start(PROGRAM, 2, 0);
-    let [home, peer] = [0, 1].map(MetadataServerId);
-    let list_tables = || list_files(&cluster.get_server_directory(home).join("store"), ".sst");
+    let [owner_shard, peer] = [0, 1].map(MetadataServerId);
+    let list_tables =
+        || list_files(&cluster.get_server_directory(owner_shard).join("store"), ".sst");
     let write_checkpoint = |name: &str| {
         cluster.run_successfully(["touch", &format!("/source/{name}")]);
-        send_admin_request(&cluster, home, AdminRequest::WriteCheckpoint);
+        send_admin_request(&cluster, owner_shard, AdminRequest::WriteCheckpoint);
     };
     cluster.run_successfully(["mkdir", "--servers", "0", "/source"]);
     cluster.run_successfully(["mkdir", "--servers", "1", "/archive"]);
@@ -248,17 +249,17 @@ fn check_unreadable_session() -> bool {
     run_move("100").expect_success();
     let inode = cluster.run_successfully(["stat", "-c", "%i", "/archive/result"]);
 
-    cluster.kill_server(home).unwrap();
+    cluster.kill_server(owner_shard).unwrap();
     let is_session_table = |path: &PathBuf| {
         fs::read(path).is_ok_and(|bytes| find_text(&bytes, b"session-is-in").is_some())
     };
     let tables = Vec::from_iter(session_tables.into_iter().filter(is_session_table));
     tables.iter().for_each(|path| flip_bit(path, |_| 0));
-    cluster.start_server(home).unwrap();
+    cluster.start_server(owner_shard).unwrap();
     tables.iter().for_each(|path| flip_bit(path, |_| 0));
     write_checkpoint("result");
-    cluster.kill_server(home).unwrap();
-    cluster.start_server(home).unwrap();
+    cluster.kill_server(owner_shard).unwrap();
+    cluster.start_server(owner_shard).unwrap();
     run_move("100");
     assert_eq!(cluster.run_successfully(["stat", "-c", "%i", "/archive/result"]), inode);
     !tables.is_empty()

@@ -23,7 +23,7 @@ fn idle_lease_holder_is_recalled_by_the_successor_of_a_paused_leader() {
         writer.sync().await.unwrap();
         writer
     });
-    let shard_index = writer.get_handle().inode.get_home().to_index();
+    let shard_index = writer.get_handle().inode.get_owner_shard().to_index();
     let leader = fetch_redundancy(&cluster).map.groups[shard_index].targets[0];
     cluster.signal_server(leader, Signal::STOP).unwrap();
     runtime.block_on(async {

@@ -1,4 +1,4 @@
-//! `varve recover`: silent members, and rejected, damaged or old copies.
+//! `varve recover`: unresponsive members, and rejected, damaged or old copies.
 
 use varve_cluster::testing::{TestCluster, expect_intermittent_failure, wait_until};
 use varve_cluster::{ClusterSpecification, LocalCluster, Redundancy, Signal};
@@ -8,28 +8,28 @@ use crate::damaged_stores::{assert_files_exist, create_files, find_table, flip_b
 use crate::support::*;
 
 #[test]
-fn silent_member_needs_a_confirmation_and_its_rejected_copy_stays_usable() {
+fn unresponsive_member_needs_a_confirmation_and_its_rejected_copy_stays_usable() {
     let cluster = start_cluster(6);
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
     cluster.run_successfully(["touch", "/directory/kept"]);
     wait_until_healthy(&cluster);
-    let [lost, silent, outdated] = get_first_targets(&cluster);
+    let [lost, unresponsive, outdated] = get_first_targets(&cluster);
     cluster.kill_server(outdated).unwrap();
     cluster.run_successfully(["touch", "/directory/rejected"]);
-    cluster.signal_server(silent, Signal::STOP).unwrap();
+    cluster.signal_server(unresponsive, Signal::STOP).unwrap();
     cluster.kill_server(lost).unwrap();
     cluster.start_server(outdated).unwrap();
 
-    let option = format!("--confirm-stopped {silent}\n");
+    let option = format!("--confirm-stopped {unresponsive}\n");
     cluster.run_command(["recover", "--accept-data-loss"]).expect_failure(1, &[&option]);
     cluster.run_successfully(
         ["recover", "--accept-data-loss"].into_iter().chain(option.split_whitespace()),
     );
-    cluster.signal_server(silent, Signal::CONT).unwrap();
+    cluster.signal_server(unresponsive, Signal::CONT).unwrap();
     assert_eq!(cluster.run_successfully(["ls", "/directory"]), "kept\n");
 
     let epoch = fetch_redundancy(&cluster).map.groups[0].recovery_epoch;
-    let directory = cluster.get_server_directory(silent);
+    let directory = cluster.get_server_directory(unresponsive);
     let saved = directory.join(format!("rejected/shard-0-epoch-{epoch}"));
     wait_until("the rejected copy is saved", || saved.exists());
     let records = cluster.run_successfully(["log".as_ref(), "dump".as_ref(), saved.as_os_str()]);
@@ -39,7 +39,7 @@ fn silent_member_needs_a_confirmation_and_its_rejected_copy_stays_usable() {
 
     // A server can start on the saved directory, and then offers it for a recovery.
     let mut servers = get_first_targets(&cluster).to_vec();
-    servers.extend((!servers.contains(&silent)).then_some(silent));
+    servers.extend((!servers.contains(&unresponsive)).then_some(unresponsive));
     let servers = Vec::from_iter(servers.into_iter().map(Into::into));
     cluster.kill_servers(&servers).unwrap();
     let moved = cluster.get_directory().join("saved");
@@ -50,7 +50,7 @@ fn silent_member_needs_a_confirmation_and_its_rejected_copy_stays_usable() {
     cluster.start_servers(&servers).unwrap();
     let report = cluster.run_command(["recover"]).stdout;
     assert!(
-        report.contains(&format!("server {silent}: not in sync, epoch {}", epoch.0 - 1)),
+        report.contains(&format!("server {unresponsive}: not in sync, epoch {}", epoch.0 - 1)),
         "{report}"
     );
 }

@@ -124,7 +124,7 @@ async fn wrong_link_count() {
 
 #[tokio::test]
 async fn missing_stripe() {
-    // One of the three is the home, which also holds the position.
+    // One of the three is the owner shard, which also holds the position.
     for server in 0..3 {
         let plant = |stores: &Stores<'_>| {
             stores.delete_key(server, &StoreKey::Stripe(stores.fixture.get_inode("/all")))
@@ -138,7 +138,7 @@ async fn missing_stripe() {
 #[tokio::test]
 async fn stripes_with_different_modes() {
     let plant = |stores: &Stores<'_>| {
-        let server = (stores.fixture.get_inode("/all").get_home().to_index() + 1) % 3;
+        let server = (stores.fixture.get_inode("/all").get_owner_shard().to_index() + 1) % 3;
         stores.change_stripe(server, "/all", |stripe| stripe.permissions.mode = 0o777);
     };
     plant_and_repair(plant, &["stripes_differ /all"]).await.assert_tree_is_unchanged();

@@ -53,7 +53,7 @@ async fn repair_keeps_what_survived_and_lists_what_was_lost() {
         for (path, node) in &tree {
             let servers = match node {
                 Node::Directory(directory) => directory.shards,
-                Node::File(file) => file.inode.get_home().into(),
+                Node::File(file) => file.inode.get_owner_shard().into(),
             };
             let is_present = new_tree.values().any(|other| other == node);
             assert_eq!(is_present, servers != ShardId(index).into(), "server {index}: {path}");

@@ -1,4 +1,4 @@
-//! A mount that is paused for longer than the hold term loses its locks, and cannot write any more.
+//! A mount that is paused for longer than the open lease term loses its locks, and cannot write any more.
 
 use std::fs::{self, File};
 use std::os::fd::IntoRawFd;
@@ -16,7 +16,7 @@ use crate::raw_io::SharedMapping;
 
 const FILE_COUNT: usize = 8;
 const WRITE_BYTES: usize = 4 << 20;
-const HOLD_TERM_SECONDS: u16 = 5;
+const OPEN_LEASE_TERM_SECONDS: u16 = 5;
 
 /// The process of a foreground mount.
 struct MountProcess(Child);
@@ -54,7 +54,7 @@ fn start_mounts() -> (TestCluster, MountProcess, [PathBuf; 2]) {
     };
     let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
     let mut config = cluster.load_config().unwrap();
-    config.hold_term_seconds = HOLD_TERM_SECONDS.try_into().ok();
+    config.hold_term_seconds = OPEN_LEASE_TERM_SECONDS.try_into().ok();
     config.save_file(&cluster.get_config_path()).unwrap();
     cluster.start_all().unwrap();
     let [paused_root, running_root] =
@@ -135,7 +135,7 @@ fn reading_the_output_of_a_paused_mount_loses_none_of_it() {
         let file = File::options().read(true).write(true).open(&paused_path).unwrap();
         file.write_all_at(b"2", 1).unwrap();
         paused_mount.send_signal(libc::SIGSTOP);
-        for _ in 0..HOLD_TERM_SECONDS + 2 {
+        for _ in 0..OPEN_LEASE_TERM_SECONDS + 2 {
             let contents = fs::read(&running_path).unwrap();
             assert!(contents == b"1" || contents == b"12", "{contents:?}");
             std::thread::sleep(std::time::Duration::from_secs(1));
@@ -172,7 +172,7 @@ fn paused_mount_does_not_write_pages_back_over_the_next_writer() {
 }
 
 #[test]
-fn stores_before_an_unlock_outlast_their_mounts_silence() {
+fn stores_before_an_unlock_outlast_their_mounts_unresponsive_period() {
     if !require_fuse() || !crate::fixture::require_shared_mappings() {
         return;
     }

@@ -25,7 +25,7 @@ fn read_from_another_file_system_into_a_mapping_survives_another_mapping() {
 }
 
 #[test]
-fn asynchronous_read_on_a_silent_mount_follows_another_mounts_write() {
+fn asynchronous_read_on_an_unresponsive_mount_follows_another_mounts_write() {
     let script = r#"
 write_file("file", b"")
 reader, buffer = os.open("file", os.O_RDONLY | os.O_DIRECT), mmap.mmap(-1, PAGE_BYTES)

@@ -258,7 +258,7 @@ fn mappings_on_two_mounts_are_one_shared_memory() {
     let output = mounts.run_contents_script(
         r#"
 write_file("file", bytes(2))
-def take_turns(root, index):
+def alternate_stores(root, index):
     mapping = mmap.mmap(os.open(f"{root}/file", os.O_RDWR), 0)
     for value in range(1, 41):
         deadline = time.monotonic() + 60
@@ -266,7 +266,7 @@ def take_turns(root, index):
             assert time.monotonic() < deadline
         mapping[index] = value
     mapping.flush()
-for call in [start_process(take_turns, FIRST, 0), start_process(take_turns, SECOND, 1)]:
+for call in [start_process(alternate_stores, FIRST, 0), start_process(alternate_stores, SECOND, 1)]:
     join_process(call)
 print(list(read_file("file")))
 "#,

@@ -246,7 +246,7 @@ with repeat_calls(*[copy_file] * 3):
 }
 
 #[test]
-fn concurrent_lockers_get_the_pages_that_were_written_while_their_mount_was_silent() {
+fn concurrent_lockers_get_the_pages_that_were_written_while_their_mount_was_unresponsive() {
     let Some(mounts) = MountedCluster::start() else { return };
     mounts.run_contents_script(
         r#"

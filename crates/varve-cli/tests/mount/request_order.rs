@@ -140,7 +140,8 @@ async fn only_a_recognized_permission_check_does_without_a_dead_stripe() {
     let number = harness.look_up_name("striped").await.unwrap();
     harness.other_client.chmod("/striped", 0o710).await.unwrap();
     harness.other_client.stat("/striped").await.unwrap();
-    let server = directory.shards.iter().find(|&server| server != directory.inode.get_home());
+    let server =
+        directory.shards.iter().find(|&server| server != directory.inode.get_owner_shard());
     harness.cluster.kill_server(server.unwrap().to_unreplicated_server()).unwrap();
     assert_eq!(harness.get_attributes(number, KernelCall::PermissionCheck).await.unwrap().0, 0o710);
     let stat = harness.get_attributes(number, KernelCall::Unknown);

@@ -391,7 +391,7 @@ impl Cache {
             | Change::Rmdir { parent, name } => self.guess_node(parent, name),
             Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => Some(*node),
             Change::Data { inode, .. } => {
-                self.suspend_key(inode.get_home().into(), LeaseKey::Inode(*inode), grants);
+                self.suspend_key(inode.get_owner_shard().into(), LeaseKey::Inode(*inode), grants);
                 None
             }
         };
@@ -401,7 +401,7 @@ impl Cache {
                 self.suspend_key(directory.shards, LeaseKey::Stripe(directory.inode), grants);
             }
             Some(file) => {
-                self.suspend_key(file.get_home_shards(), LeaseKey::Inode(file.get_inode()), grants)
+                self.suspend_key(file.get_owner_shards(), LeaseKey::Inode(file.get_inode()), grants)
             }
             None => {}
         }

@@ -100,7 +100,7 @@ impl<'a> CacheReader<'a> {
     }
 
     fn find_file(&mut self, inode: InodeId) -> Option<&LeasedFile> {
-        match self.find_value(inode.get_home(), LeaseKey::Inode(inode))? {
+        match self.find_value(inode.get_owner_shard(), LeaseKey::Inode(inode))? {
             Value::File(file) => Some(file),
             _ => None,
         }
@@ -113,7 +113,8 @@ impl<'a> CacheReader<'a> {
 
     pub(crate) fn find_inode_lease(&mut self, inode: InodeId) -> Option<InodeLease> {
         let attributes = self.find_file(inode)?.attributes;
-        let generation = self.cache.leases[&(inode.get_home(), LeaseKey::Inode(inode))].generation;
+        let generation =
+            self.cache.leases[&(inode.get_owner_shard(), LeaseKey::Inode(inode))].generation;
         Some(InodeLease { attributes, generation })
     }
 
@@ -216,7 +217,7 @@ impl<'a> CacheReader<'a> {
             };
             return Some((xattrs, file.attributes.permissions));
         }
-        node.get_home_shards().iter().find_map(|shard| {
+        node.get_owner_shards().iter().find_map(|shard| {
             match self.find_value(shard, LeaseKey::Inode(node.get_inode()))? {
                 Value::Directory { permissions, xattrs } => Some((xattrs.clone()?, *permissions)),
                 _ => None,

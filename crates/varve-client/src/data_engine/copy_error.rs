@@ -14,8 +14,8 @@ pub(crate) enum CopyFailure {
     Restarted(u32),
     /// The copy lacks committed bytes that cannot be rewritten.
     Lost(Error),
-    /// The server has been silent for 2 s, and the stripe has another in-sync copy.
-    Silent(Error),
+    /// The server has been unresponsive for 2 s, and the stripe has another in-sync copy.
+    Unresponsive(Error),
     NoSpace,
     /// The deadline has passed, or the server reports another error.
     Failed(Error),
@@ -47,7 +47,7 @@ impl CopyError {
             CopyFailure::StaleEpoch => 0,
             CopyFailure::Restarted(_) => 1,
             CopyFailure::Lost(_) => 2,
-            CopyFailure::Silent(_) => 3,
+            CopyFailure::Unresponsive(_) => 3,
             CopyFailure::NoSpace => 4,
             CopyFailure::Failed(_) => 5,
         };
@@ -56,9 +56,9 @@ impl CopyError {
 
     pub(crate) fn into_error(self) -> Error {
         match self.failure {
-            CopyFailure::Lost(error) | CopyFailure::Silent(error) | CopyFailure::Failed(error) => {
-                error
-            }
+            CopyFailure::Lost(error)
+            | CopyFailure::Unresponsive(error)
+            | CopyFailure::Failed(error) => error,
             CopyFailure::NoSpace => Errno::ENOSPC.into(),
             CopyFailure::StaleEpoch | CopyFailure::Restarted(_) => {
                 Error::DataUnavailable { server: self.copy.server, cause: Cause::Timeout }

@@ -12,8 +12,8 @@ use varve_proto::{
     MonotonicTime,
 };
 
-use super::ledger::Ledger;
-use super::silence::{MAX_CHECK_GAP, Silence};
+use super::space_account::SpaceAccount;
+use super::unresponsive_period::{MAX_CHECK_GAP, UnresponsivePeriod};
 use super::{DataConnectionId, DataDriver, DataEngineConfig};
 use crate::engine::Disconnection;
 use crate::{Cause, Error};
@@ -22,7 +22,7 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
 /// Shows the server that an idle client is alive.
 const KEEPALIVE_PERIOD: Duration = Duration::from_secs(20);
-/// Added to the silence timeout. Heartbeats come each second, also while the disk is slow.
+/// Added to the response timeout. Heartbeats come each second, also while the disk is slow.
 const HEARTBEAT_MARGIN: Duration = Duration::from_secs(2);
 
 type ReplySender = oneshot::Sender<(DataReply, Bytes)>;
@@ -42,7 +42,7 @@ enum Phase {
 pub(super) struct Link {
     pub(super) id: DataConnectionId,
     phase: Phase,
-    silence_timeout: Duration,
+    response_timeout: Duration,
     /// Signalled when the result of `get_status` changes between success and an error.
     pub(super) changes: Arc<Notify>,
     /// The start of the first attempt, or the end of the last connection.
@@ -50,7 +50,7 @@ pub(super) struct Link {
     /// `None` while connected, and during the first attempt.
     failure: Option<Disconnection>,
     reconnect_delay: Duration,
-    silence_deadline: MonotonicTime,
+    response_deadline: MonotonicTime,
     keepalive_time: MonotonicTime,
 
     status: DataServerStatus,
@@ -58,7 +58,7 @@ pub(super) struct Link {
     last_tag: u64,
     reply_senders: BTreeMap<u64, ReplySender>,
     /// Ends with each message from a server whose disk is not stalled.
-    pub(super) silence: Option<Silence>,
+    pub(super) unresponsive_period: Option<UnresponsivePeriod>,
     /// Since when the server has reported a stall. It outlasts a disconnection, because a new
     /// connection waits for the old one's hung requests.
     pub(super) stall_time: Option<MonotonicTime>,
@@ -70,7 +70,7 @@ pub(super) struct Link {
     pub(super) staging_resume_time: MonotonicTime,
 
     /// Locked after the link.
-    pub(super) ledger: Arc<Mutex<Ledger>>,
+    pub(super) space_account: Arc<Mutex<SpaceAccount>>,
     /// That of the unanswered `RenewGrant`.
     renewal_tag: Option<u64>,
     /// Signalled when a `RenewGrant` is answered or its connection ends.
@@ -82,22 +82,22 @@ impl Link {
         Self {
             id: DataConnectionId { server, generation: 0 },
             phase: Phase::Idle,
-            silence_timeout: config.options.silence_timeout + HEARTBEAT_MARGIN,
+            response_timeout: config.options.silence_timeout + HEARTBEAT_MARGIN,
             changes: Arc::default(),
             disconnect_time: MonotonicTime::default(),
             failure: None,
             reconnect_delay: MIN_RECONNECT_DELAY,
-            silence_deadline: MonotonicTime::NEVER,
+            response_deadline: MonotonicTime::NEVER,
             keepalive_time: MonotonicTime::NEVER,
             status: DataServerStatus::default(),
             last_tag: HEARTBEAT_TAG,
             reply_senders: BTreeMap::new(),
-            silence: None,
+            unresponsive_period: None,
             stall_time: None,
             blocked_output_end: MonotonicTime::default(),
             progress_time: None,
             staging_resume_time: MonotonicTime::default(),
-            ledger: Arc::default(),
+            space_account: Arc::default(),
             renewal_tag: None,
             renewal_ends: Arc::default(),
         }
@@ -130,8 +130,8 @@ impl Link {
         match self.phase {
             Phase::Idle => MonotonicTime::NEVER,
             Phase::Backoff { end_time } => end_time,
-            Phase::Connecting | Phase::Attaching(_) => self.silence_deadline,
-            Phase::Connected => self.silence_deadline.min(self.keepalive_time),
+            Phase::Connecting | Phase::Attaching(_) => self.response_deadline,
+            Phase::Connected => self.response_deadline.min(self.keepalive_time),
         }
     }
 
@@ -145,7 +145,7 @@ impl Link {
     fn start_connection(&mut self, driver: &dyn DataDriver, now: MonotonicTime) {
         self.id.generation += 1;
         self.phase = Phase::Connecting;
-        self.silence_deadline = now + self.silence_timeout;
+        self.response_deadline = now + self.response_timeout;
         driver.connect(self.id);
     }
 
@@ -161,24 +161,24 @@ impl Link {
         if now < self.get_next_deadline() {
             return;
         }
-        let silence =
-            Disconnection::Failed(format!("silent for {:?}", self.silence_timeout).into());
+        let unresponsive_period =
+            Disconnection::Failed(format!("unresponsive for {:?}", self.response_timeout).into());
         match self.phase {
             Phase::Idle => {}
             Phase::Backoff { .. } => self.start_connection(driver, now),
             // The handshake continues, because a new one would add to the load that delays it.
             Phase::Connecting => {
-                self.silence_deadline = MonotonicTime::NEVER;
-                self.failure = Some(silence);
+                self.response_deadline = MonotonicTime::NEVER;
+                self.failure = Some(unresponsive_period);
                 self.changes.notify_waiters();
             }
-            Phase::Connected if now < self.silence_deadline => {
+            Phase::Connected if now < self.response_deadline => {
                 self.keepalive_time = now + KEEPALIVE_PERIOD;
                 driver.send_request(self.id, HEARTBEAT_TAG, &DataRequest::GetStatus, Vec::new());
             }
             Phase::Attaching(_) | Phase::Connected => {
                 driver.disconnect(self.id);
-                self.end_connection(silence, now);
+                self.end_connection(unresponsive_period, now);
             }
         }
     }
@@ -186,15 +186,15 @@ impl Link {
     pub(super) fn handle_connected(&mut self, driver: &dyn DataDriver, holder: ClientId) {
         self.last_tag += 1;
         self.phase = Phase::Attaching(self.last_tag);
-        self.silence_deadline = driver.get_time() + self.silence_timeout;
+        self.response_deadline = driver.get_time() + self.response_timeout;
         let request = DataRequest::Attach { holder, generation: self.id.generation };
         driver.send_request(self.id, self.last_tag, &request, Vec::new());
     }
 
     pub(super) fn handle_progress(&mut self, now: MonotonicTime) {
         self.progress_time = Some(now);
-        self.silence_deadline = now + self.silence_timeout;
-        self.silence.take_if(|_| !self.status.is_stalled);
+        self.response_deadline = now + self.response_timeout;
+        self.unresponsive_period.take_if(|_| !self.status.is_stalled);
     }
 
     pub(super) fn handle_reply(
@@ -205,7 +205,7 @@ impl Link {
         payload: Bytes,
     ) {
         let now = driver.get_time();
-        self.silence_deadline = now + self.silence_timeout;
+        self.response_deadline = now + self.response_timeout;
         if let Ok(DataOutput::Status(mut status)) = reply {
             status.is_stalled |= now < self.blocked_output_end;
             self.status = status;
@@ -217,8 +217,8 @@ impl Link {
                 self.changes.notify_waiters();
             }
         }
-        self.silence.take_if(|_| !self.status.is_stalled);
-        self.update_ledger(driver, tag, &reply);
+        self.unresponsive_period.take_if(|_| !self.status.is_stalled);
+        self.update_space_account(driver, tag, &reply);
         if let Some(sender) = self.reply_senders.remove(&tag) {
             // The caller may have timed out.
             let _ = sender.send((reply, payload));
@@ -235,7 +235,7 @@ impl Link {
         self.reconnect_delay = (2 * self.reconnect_delay).min(MAX_RECONNECT_DELAY);
         self.failure = Some(cause);
         self.reply_senders.clear();
-        self.ledger.lock().handle_disconnection();
+        self.space_account.lock().handle_disconnection();
         self.renewal_tag = None;
         self.renewal_ends.notify_waiters();
         self.changes.notify_waiters();
@@ -269,7 +269,7 @@ impl Link {
     pub(super) fn send_due_renewal(&mut self, driver: &dyn DataDriver) {
         if self.phase == Phase::Connected
             && let Some(request) =
-                self.ledger.lock().start_renewal(self.status.idle_grant, driver.get_time())
+                self.space_account.lock().start_renewal(self.status.idle_grant, driver.get_time())
         {
             self.last_tag += 1;
             self.renewal_tag = Some(self.last_tag);
@@ -277,24 +277,26 @@ impl Link {
         }
     }
 
-    fn update_ledger(&mut self, driver: &dyn DataDriver, tag: u64, reply: &DataReply) {
-        let mut ledger = self.ledger.lock();
+    fn update_space_account(&mut self, driver: &dyn DataDriver, tag: u64, reply: &DataReply) {
+        let mut space_account = self.space_account.lock();
         match *reply {
-            Ok(DataOutput::Written { grant, .. }) => return ledger.update_grant(grant),
-            Ok(DataOutput::Grant(grant)) => ledger.finish_renewal(grant, driver.get_hold_term()),
-            Ok(DataOutput::Status(status)) => {
-                ledger.handle_heartbeat(status.idle_grant, driver.get_time());
+            Ok(DataOutput::Written { grant, .. }) => return space_account.update_grant(grant),
+            Ok(DataOutput::Grant(grant)) => {
+                space_account.finish_renewal(grant, driver.get_open_lease_term())
             }
-            _ if self.renewal_tag == Some(tag) => ledger.abandon_renewal(),
+            Ok(DataOutput::Status(status)) => {
+                space_account.handle_heartbeat(status.idle_grant, driver.get_time());
+            }
+            _ if self.renewal_tag == Some(tag) => space_account.abandon_renewal(),
             _ => return,
         }
-        drop(ledger);
+        drop(space_account);
         if self.renewal_tag.take_if(|renewal_tag| *renewal_tag == tag).is_some() {
             self.renewal_ends.notify_waiters();
         }
         self.send_due_renewal(driver);
         if tag == HEARTBEAT_TAG {
-            self.ledger.lock().reset_demand();
+            self.space_account.lock().reset_demand();
         }
     }
 }

@@ -8,15 +8,15 @@
 
 mod copy_error;
 mod exchange;
-mod ledger;
 mod link;
 mod object_write;
-mod silence;
 mod space;
+mod space_account;
 mod staging;
 mod stripe;
 mod stripe_copies;
 mod timer;
+mod unresponsive_period;
 mod write_slots;
 
 use std::sync::Arc;
@@ -55,8 +55,8 @@ pub trait DataDriver: Send + Sync + 'static {
     fn get_server_count(&self) -> u16;
     /// Returns the cluster's `data_replica_count`.
     fn get_default_copy_count(&self) -> u8;
-    /// Returns the least hold term of the servers that have replied so far. It never rises.
-    fn get_hold_term(&self) -> Duration;
+    /// Returns the least open lease term of the servers that have replied so far. It never rises.
+    fn get_open_lease_term(&self) -> Duration;
     /// Starts an attempt that ends with `handle_connected` or `handle_disconnected`.
     fn connect(&self, connection: DataConnectionId);
     /// Closes the connection. The engine needs no confirmation.

@@ -10,21 +10,21 @@ use smallvec::SmallVec;
 use varve_proto::{CopyId, DATA_BLOCK_BYTES, DataServerId, DataState, Space};
 
 use super::DataEngine;
-use super::ledger::Ledger;
 use super::object_write::split_into_units;
+use super::space_account::SpaceAccount;
 
-/// After this time without a grant, a write goes to its servers, which finds a silent one.
+/// After this time without a grant, a write goes to its servers, which finds an unresponsive one.
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct CopyReservation {
     copy: CopyId,
-    ledger: Arc<Mutex<Ledger>>,
+    space_account: Arc<Mutex<SpaceAccount>>,
     space: Space,
 }
 
 impl Drop for CopyReservation {
     fn drop(&mut self) {
-        self.ledger.lock().release_space(self.space);
+        self.space_account.lock().release_space(self.space);
     }
 }
 
@@ -68,7 +68,7 @@ impl SpaceReservation {
         for (copy, cost) in &costs[..reserved_count] {
             let entry = self.copies.iter_mut().find(|it| it.copy == *copy).expect("it was added");
             entry.space -= *cost;
-            entry.ledger.lock().release_space(*cost);
+            entry.space_account.lock().release_space(*cost);
         }
         false
     }
@@ -86,9 +86,10 @@ impl SpaceReservation {
         let mut cost = compute_first_cost(data, copy, bytes);
         if !self.covers_copy(copy) {
             let now = engine.get_time();
-            cost = cost.min(
-                engine.update_link(copy.server, |it| it.ledger.lock().get_unreserved_space(now)),
-            );
+            cost =
+                cost.min(engine.update_link(copy.server, |it| {
+                    it.space_account.lock().get_unreserved_space(now)
+                }));
             if !reservation.try_add_copy(engine, copy, cost) {
                 cost = Space::ZERO;
             }
@@ -98,19 +99,19 @@ impl SpaceReservation {
 
     fn try_add_copy(&mut self, engine: &DataEngine, copy: CopyId, cost: Space) -> bool {
         let index = self.copies.iter().position(|it| it.copy == copy).unwrap_or_else(|| {
-            let ledger = engine.update_link(copy.server, |link| link.ledger.clone());
-            self.copies.push(CopyReservation { copy, ledger, space: Space::ZERO });
+            let space_account = engine.update_link(copy.server, |link| link.space_account.clone());
+            self.copies.push(CopyReservation { copy, space_account, space: Space::ZERO });
             self.copies.len() - 1
         });
         let entry = &mut self.copies[index];
-        let mut ledger = entry.ledger.lock();
-        if !ledger.try_reserve(cost, engine.get_time()) {
+        let mut space_account = entry.space_account.lock();
+        if !space_account.try_reserve(cost, engine.get_time()) {
             return false;
         }
         entry.space += cost;
-        if ledger.is_renewal_due() {
-            drop(ledger);
-            engine.update_ledger(copy.server, |_| ());
+        if space_account.is_renewal_due() {
+            drop(space_account);
+            engine.update_space_account(copy.server, |_| ());
         }
         true
     }
@@ -156,9 +157,9 @@ pub(super) fn compute_first_cost(data: &DataState, copy: CopyId, bytes: u64) -> 
 
 impl DataEngine {
     /// Also sends the renewal that is due afterwards.
-    fn update_ledger(&self, server: DataServerId, update: impl FnOnce(&mut Ledger)) {
+    fn update_space_account(&self, server: DataServerId, update: impl FnOnce(&mut SpaceAccount)) {
         self.update_link(server, |link| {
-            update(&mut link.ledger.lock());
+            update(&mut link.space_account.lock());
             link.send_due_renewal(&*self.driver);
         });
     }
@@ -166,7 +167,7 @@ impl DataEngine {
     /// Asks `servers` for grants without waiting, so that the first write finds them.
     pub(crate) fn request_initial_grants(&self, servers: impl Iterator<Item = DataServerId>) {
         for server in servers {
-            self.update_ledger(server, |ledger| ledger.set_active(true));
+            self.update_space_account(server, |space_account| space_account.set_active(true));
         }
     }
 
@@ -180,10 +181,12 @@ impl DataEngine {
             *costs.entry(copy.server).or_default() += cost;
         }
         let wait_for_grant = async |(server, cost): (DataServerId, Space)| {
-            let ledger = self.update_link(server, |link| link.ledger.clone());
-            let has_space = || ledger.lock().has_space(cost, self.get_time());
+            let space_account = self.update_link(server, |link| link.space_account.clone());
+            let has_space = || space_account.lock().has_space(cost, self.get_time());
             if !has_space() {
-                self.update_ledger(server, |ledger| ledger.request_space(cost));
+                self.update_space_account(server, |space_account| {
+                    space_account.request_space(cost)
+                });
                 self.wait_for_renewals(server).await;
             }
             has_space()
@@ -191,11 +194,11 @@ impl DataEngine {
         join_all(Vec::from_iter(costs.into_iter().map(wait_for_grant))).await.iter().all(|it| *it)
     }
 
-    /// Returns the space that is not reserved, which would otherwise be withheld for a hold term.
+    /// Returns the space that is not reserved, which would otherwise be withheld for an open lease term.
     pub(crate) async fn release_grants(&self) {
         let mut servers = Vec::new();
         for link in self.links.lock().iter_mut().filter(|link| link.get_status().is_ok()) {
-            link.ledger.lock().set_active(false);
+            link.space_account.lock().set_active(false);
             link.send_due_renewal(&*self.driver);
             servers.push(self.wait_for_renewals(link.id.server));
         }
@@ -209,7 +212,7 @@ impl DataEngine {
         for _ in 0..2 {
             let reply = self.update_link(server, |link| {
                 let is_pending =
-                    link.get_status().is_ok() && link.ledger.lock().is_renewal_pending();
+                    link.get_status().is_ok() && link.space_account.lock().is_renewal_pending();
                 is_pending.then(|| link.renewal_ends.clone().notified_owned())
             });
             let Some(reply) = reply else { return };

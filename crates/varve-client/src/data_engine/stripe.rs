@@ -411,7 +411,7 @@ impl<'a> StripeAccess<'a> {
         for delay in COMPARISON_DELAYS {
             self.0.engine.sleep(delay).await;
             for &source in &sources {
-                // A silent source must stay in the stripe: it may have the only intact blocks.
+                // An unresponsive source must stay in the stripe: it may have the only intact blocks.
                 let object = self.0.locate_in_any_incarnation(source);
                 let request = DataRequest::ReadUnit { object, unit_index };
                 let (unit, payload) =
@@ -480,7 +480,7 @@ impl<'a> StripeAccess<'a> {
     /// Reads `range`, which lies in one unit, from the first in-sync copy that can serve it. They
     /// must be equal there. The result is short if the object ends inside it.
     pub(crate) async fn read_any_copy(&self, range: ObjectRange) -> Result<Bytes, CopyError> {
-        let mut silent_indexes = Vec::new();
+        let mut unresponsive_indexes = Vec::new();
         let mut last_error = None;
         let mut indexes = self.0.list_readable_indexes().into_iter();
         let mut reads = FuturesUnordered::new();
@@ -494,8 +494,8 @@ impl<'a> StripeAccess<'a> {
             };
             match outcome {
                 None => break,
-                Some((index, Err(CopyError { failure: CopyFailure::Silent(_), .. }))) => {
-                    silent_indexes.push(index)
+                Some((index, Err(CopyError { failure: CopyFailure::Unresponsive(_), .. }))) => {
+                    unresponsive_indexes.push(index)
                 }
                 Some((_, Err(error))) if error.failure != CopyFailure::StaleEpoch => {
                     last_error = Some(error)
@@ -503,10 +503,11 @@ impl<'a> StripeAccess<'a> {
                 Some((_, result)) => return result,
             }
         }
-        if silent_indexes.is_empty() {
+        if unresponsive_indexes.is_empty() {
             return Err(last_error.expect("a stripe has an in-sync copy"));
         }
-        let reads = silent_indexes.into_iter().map(|it| Box::pin(self.read_copy(it, range, true)));
+        let reads =
+            unresponsive_indexes.into_iter().map(|it| Box::pin(self.read_copy(it, range, true)));
         Ok(select_ok(Vec::from_iter(reads)).await?.0)
     }
 
@@ -514,10 +515,10 @@ impl<'a> StripeAccess<'a> {
         &self,
         index: usize,
         range: ObjectRange,
-        ignores_silence: bool,
+        ignores_response_timeout: bool,
     ) -> Result<Bytes, CopyError> {
         let request = DataRequest::Read { object: self.0.locate_in_any_incarnation(index), range };
-        let mut reply = match ignores_silence {
+        let mut reply = match ignores_response_timeout {
             true => self.0.send_until_deadline(index, &request, &[]).await?,
             false => self.0.send_request(index, &request, &[]).await?,
         };

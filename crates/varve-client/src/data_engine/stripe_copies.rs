@@ -66,7 +66,7 @@ impl StripeCopies<'_> {
         ObjectReference { incarnation: None, ..self.locate_copy(index) }
     }
 
-    /// Sends `request`, again on each new connection, however long the server is silent.
+    /// Sends `request`, again on each new connection, however long the server is unresponsive.
     pub(super) async fn send_until_deadline(
         &self,
         index: usize,
@@ -88,7 +88,7 @@ impl StripeCopies<'_> {
         }
     }
 
-    /// Like [`Self::send_until_deadline`], but gives up on a silent server if the stripe has another
+    /// Like [`Self::send_until_deadline`], but gives up on an unresponsive server if the stripe has another
     /// in-sync copy.
     pub(super) async fn send_request(
         &self,
@@ -114,7 +114,7 @@ impl StripeCopies<'_> {
                 self.engine.get_status(copy.server).err().unwrap_or(timeout)
             }
         };
-        Err(CopyError { copy, failure: CopyFailure::Silent(error) })
+        Err(CopyError { copy, failure: CopyFailure::Unresponsive(error) })
     }
 
     /// Like [`Self::send_request`], but omits a `payload` that the server has staged.

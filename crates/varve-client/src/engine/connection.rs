@@ -49,9 +49,9 @@ pub(super) struct Connection {
     start_time: MonotonicTime,
     /// The body of a `StallReport` section to send.
     pub(super) stall_report: Option<ClientId>,
-    silence_timeout: Duration,
+    response_timeout: Duration,
     /// When the attempt, or the connection whose probe is unanswered, is given up.
-    silence_deadline: MonotonicTime,
+    response_deadline: MonotonicTime,
     /// The send waker was woken, and the output has not been drained since.
     is_sender_woken: bool,
     /// Until then, requests and probes collect for one packet, because the link is congested.
@@ -80,7 +80,7 @@ impl Connection {
     pub(super) fn new(
         id: ConnectionId,
         pacer: Pacer,
-        silence_timeout: Duration,
+        response_timeout: Duration,
         lease_term: Duration,
         now: MonotonicTime,
     ) -> Self {
@@ -89,8 +89,8 @@ impl Connection {
             state: State::Connecting,
             start_time: now,
             stall_report: None,
-            silence_timeout,
-            silence_deadline: now + silence_timeout,
+            response_timeout,
+            response_deadline: now + response_timeout,
             is_sender_woken: false,
             pause_end: None,
             pause_start: now,
@@ -108,8 +108,8 @@ impl Connection {
         }
     }
 
-    pub(super) fn get_silence_deadline(&self) -> MonotonicTime {
-        self.silence_deadline
+    pub(super) fn get_response_deadline(&self) -> MonotonicTime {
+        self.response_deadline
     }
 
     /// Returns when [`Self::release_due_output`] has work.
@@ -175,7 +175,7 @@ impl Connection {
     pub(super) fn handle_accepted(&mut self) {
         if let State::Connecting = self.state {
             self.state = State::Handshaking;
-            self.silence_deadline = MonotonicTime::NEVER;
+            self.response_deadline = MonotonicTime::NEVER;
         }
     }
 
@@ -186,18 +186,18 @@ impl Connection {
         driver: &mut Driver,
     ) {
         self.state = State::Established { send_waker };
-        self.restart_silence_timer(now, driver);
+        self.restart_response_timer(now, driver);
         self.wake_sender(driver);
     }
 
     #[inline]
-    fn restart_silence_timer(&mut self, now: MonotonicTime, driver: &mut Driver) {
+    fn restart_response_timer(&mut self, now: MonotonicTime, driver: &mut Driver) {
         let State::Established { .. } = self.state else { return };
-        self.silence_deadline = MonotonicTime::NEVER;
+        self.response_deadline = MonotonicTime::NEVER;
         if self.has_unanswered_probe() {
             let latency = self.latency.get_current(now);
-            self.silence_deadline = now + latency.extend_silence_timeout(self.silence_timeout);
-            driver.schedule_tick(self.silence_deadline);
+            self.response_deadline = now + latency.extend_response_timeout(self.response_timeout);
+            driver.schedule_tick(self.response_deadline);
         }
     }
 
@@ -244,7 +244,7 @@ impl Connection {
     pub(super) fn send_probe(&mut self, now: MonotonicTime, driver: &mut Driver) {
         if self.probe == Probe::Absent {
             self.probe = Probe::Requested;
-            self.restart_silence_timer(now, driver);
+            self.restart_response_timer(now, driver);
             self.wake_sender(driver);
         }
     }
@@ -318,7 +318,7 @@ impl Connection {
     pub(super) fn record_frame(&mut self, now: MonotonicTime, driver: &mut Driver) {
         self.has_received_frame = true;
         (self.receive_time, self.check_time) = (now, MonotonicTime::NEVER);
-        self.restart_silence_timer(now, driver);
+        self.restart_response_timer(now, driver);
     }
 
     #[inline]
@@ -341,7 +341,7 @@ impl Connection {
         }
         if renewal.request.is_probe {
             self.probe = Probe::Absent;
-            self.silence_deadline = MonotonicTime::NEVER;
+            self.response_deadline = MonotonicTime::NEVER;
         }
     }
 }

@@ -145,7 +145,7 @@ impl Dispatcher {
             let delay = self.router.get_latency(shard, now).get_hedge_delay() * factor;
             self.calls.set_retry_time(index, now + delay, &mut self.router.driver);
         }
-        // Without these, the shard counts the client as silent, or ends its holds.
+        // Without these, the shard counts the client as unresponsive, or ends its holds.
         let is_urgent = matches!(
             &self.calls[index].request, CallRequest::Query(query) if query.is_urgent()
         );
@@ -506,7 +506,7 @@ impl Dispatcher {
         if !is_timed_out {
             return;
         }
-        let reason = self.router.describe_silence();
+        let reason = self.router.describe_unresponsiveness();
         // An attempt that waits for a handshake continues. Any other is replaced, in case it is lost.
         if link.get_state() == LinkState::Opening && !self.router.has_working_connection(shard) {
             self.end_channel(shard, Some(Disconnection::Failed(reason.into())), now);

@@ -97,7 +97,7 @@ impl Latency {
     }
 
     /// Returns how long a request waits without any sign of its shard before the server is probed.
-    /// Its bound lets a client that hears from no other server suspect a silent one by about the time
+    /// Its bound lets a client that hears from no other server suspect an unresponsive one by about the time
     /// at which the successor serves.
     #[inline]
     pub(super) fn get_probe_delay(self) -> Duration {
@@ -117,8 +117,8 @@ impl Latency {
     }
 
     /// Returns after how long without an answer a connection or a channel is replaced.
-    pub(super) fn extend_silence_timeout(self, silence_timeout: Duration) -> Duration {
-        silence_timeout.saturating_add(self.round_trip * 4)
+    pub(super) fn extend_response_timeout(self, response_timeout: Duration) -> Duration {
+        response_timeout.saturating_add(self.round_trip * 4)
     }
 
     /// Returns the least time between two packets with requests. TCP slows no connection that has one

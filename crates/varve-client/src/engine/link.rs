@@ -31,7 +31,7 @@ pub(super) enum LinkState {
 
 /// The wait for a confirmation. It outlasts channels.
 #[derive(Clone, Copy)]
-struct Silence {
+struct UnresponsivePeriod {
     start_time: MonotonicTime,
     /// When the server is probed or, with `is_probed`, when the shard becomes suspect.
     check_time: MonotonicTime,
@@ -50,7 +50,7 @@ pub(super) struct Link {
     attachment: Option<Attachment>,
     pub(super) channel: Channel,
     pub(super) sessions: Sessions,
-    silence: Option<Silence>,
+    unresponsive_period: Option<UnresponsivePeriod>,
     confirmation_time: MonotonicTime,
     /// The send time of the latest renewal request whose answer confirmed the shard.
     pub(super) renewal_time: MonotonicTime,
@@ -148,9 +148,10 @@ impl Link {
         self.watch_end_time = self.watch_end_time.max(end_time);
         if self.state == LinkState::Idle {
             self.open_channel(now, router);
-        } else if self.silence.is_none() {
+        } else if self.unresponsive_period.is_none() {
             let check_time = now.max(self.confirmation_time + max_age);
-            self.silence = Some(Silence { start_time: check_time, check_time, is_probed: false });
+            self.unresponsive_period =
+                Some(UnresponsivePeriod { start_time: check_time, check_time, is_probed: false });
             router.driver.schedule_tick(check_time);
         }
     }
@@ -158,9 +159,10 @@ impl Link {
     /// Starts to wait for a confirmation, unless the link already does.
     #[inline]
     fn expect_confirmation(&mut self, now: MonotonicTime, router: &mut Router) {
-        if self.silence.is_none() {
+        if self.unresponsive_period.is_none() {
             let check_time = now + router.get_latency(self.shard, now).get_probe_delay();
-            self.silence = Some(Silence { start_time: now, check_time, is_probed: false });
+            self.unresponsive_period =
+                Some(UnresponsivePeriod { start_time: now, check_time, is_probed: false });
             router.driver.schedule_tick(check_time);
         }
     }
@@ -263,7 +265,7 @@ impl Link {
         self.has_failed = false;
         self.confirmation_time = now;
         self.timeout_time = None;
-        self.silence = None;
+        self.unresponsive_period = None;
         if self.channel.expects_reply() || self.state == LinkState::Opening {
             self.expect_confirmation(now, router);
         }
@@ -276,7 +278,8 @@ impl Link {
             LinkState::Backoff { end_time } => Some(end_time),
             _ => self.timeout_time,
         };
-        let check_time = self.silence.map(|silence| silence.check_time);
+        let check_time =
+            self.unresponsive_period.map(|unresponsive_period| unresponsive_period.check_time);
         let times = [state_time, check_time, self.get_failure_time()];
         times.into_iter().flatten().min().unwrap_or(MonotonicTime::NEVER)
     }
@@ -285,21 +288,27 @@ impl Link {
     #[inline]
     fn get_failure_time(&self) -> Option<MonotonicTime> {
         let timeout = self.options.unreachable_timeout?;
-        Some(self.silence.filter(|_| self.is_suspect && !self.has_failed)?.start_time + timeout)
+        Some(
+            self.unresponsive_period.filter(|_| self.is_suspect && !self.has_failed)?.start_time
+                + timeout,
+        )
     }
 
     fn compute_timeout_time(&self, now: MonotonicTime, router: &Router) -> MonotonicTime {
         now + router
             .get_latency(self.shard, now)
-            .extend_silence_timeout(self.options.silence_timeout)
+            .extend_response_timeout(self.options.silence_timeout)
     }
 
     /// Returns whether the channel, or the attempt at one, has timed out.
     pub(super) fn handle_tick(&mut self, now: MonotonicTime, router: &mut Router) -> bool {
         let is_due = |time: Option<MonotonicTime>| time.is_some_and(|time| now >= time);
         self.has_failed |= is_due(self.get_failure_time());
-        if let Some(silence) = self.silence.filter(|silence| now >= silence.check_time) {
-            self.probe_server(silence, now, router);
+        if let Some(unresponsive_period) = self
+            .unresponsive_period
+            .filter(|unresponsive_period| now >= unresponsive_period.check_time)
+        {
+            self.probe_server(unresponsive_period, now, router);
         }
         if matches!(self.state, LinkState::Backoff { end_time } if now >= end_time) {
             self.end_backoff(now, router);
@@ -307,8 +316,13 @@ impl Link {
         self.has_channel() && is_due(self.timeout_time)
     }
 
-    fn probe_server(&mut self, silence: Silence, now: MonotonicTime, router: &mut Router) {
-        let Silence { mut start_time, check_time, is_probed } = silence;
+    fn probe_server(
+        &mut self,
+        unresponsive_period: UnresponsivePeriod,
+        now: MonotonicTime,
+        router: &mut Router,
+    ) {
+        let UnresponsivePeriod { mut start_time, check_time, is_probed } = unresponsive_period;
         if !self.is_suspect {
             // If this tick is late, this process was paused, which does not count against the shard.
             start_time = start_time + (now - check_time);
@@ -321,11 +335,13 @@ impl Link {
             probe_time = probe_time.max(router.get_map_expiry(self.shard).min(latest_time));
         }
         if now < probe_time {
-            self.silence = Some(Silence { start_time, check_time: probe_time, is_probed });
+            self.unresponsive_period =
+                Some(UnresponsivePeriod { start_time, check_time: probe_time, is_probed });
             return;
         }
         let delay = if is_probed { latency.get_probe_delay() } else { latency.get_probe_timeout() };
-        self.silence = Some(Silence { start_time, check_time: now + delay, is_probed: true });
+        self.unresponsive_period =
+            Some(UnresponsivePeriod { start_time, check_time: now + delay, is_probed: true });
         self.is_suspect |= is_probed;
         if self.is_suspect && self.timeout_time.is_none() {
             self.timeout_time = Some(self.compute_timeout_time(now, router));
@@ -337,12 +353,13 @@ impl Link {
     pub(super) fn end_backoff(&mut self, now: MonotonicTime, router: &mut Router) {
         let LinkState::Backoff { .. } = self.state else { return };
         // Calls may fail at once only while the shard's state is being observed.
-        let is_observed = self.options.unreachable_timeout.is_some() && self.silence.is_some();
+        let is_observed =
+            self.options.unreachable_timeout.is_some() && self.unresponsive_period.is_some();
         if self.channel.has_queued_work() || is_observed || now < self.watch_end_time {
             return self.open_channel(now, router);
         }
         self.state = LinkState::Idle;
-        self.silence = None;
+        self.unresponsive_period = None;
         self.timeout_time = None;
         self.is_suspect = false;
         self.failure_count = 0;

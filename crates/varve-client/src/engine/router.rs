@@ -49,7 +49,7 @@ struct Route {
     leader: LeaderHint,
     /// No channel has tried `leader` since a server named it.
     is_hint_unused: bool,
-    /// Until then `leader` may still be taking over, so its silence needs no probe or query.
+    /// Until then `leader` may still be taking over, so its unresponsive period needs no probe or query.
     takeover_end: MonotonicTime,
     channel: u32,
     state: ChannelState,
@@ -61,7 +61,7 @@ pub(super) struct Router {
     first_leaders: Arc<[MetadataServerId]>,
     is_replicated: bool,
     server_count: usize,
-    silence_timeout: Duration,
+    response_timeout: Duration,
     max_frame_delay: Duration,
     pub(super) lease_term: Duration,
     /// Indexed by shard. It grows on demand.
@@ -89,7 +89,7 @@ impl Router {
             first_leaders: config.first_leaders.clone(),
             is_replicated: config.is_replicated,
             server_count: config.server_count,
-            silence_timeout: config.options.silence_timeout,
+            response_timeout: config.options.silence_timeout,
             max_frame_delay: config.options.max_frame_delay,
             lease_term: config.lease_term,
             routes: Vec::new(),
@@ -175,11 +175,11 @@ impl Router {
             let id = ConnectionId { server, number: self.connection_count };
             let pacer = Pacer::new(self.max_frame_delay);
             let mut connection =
-                Connection::new(id, pacer, self.silence_timeout, self.lease_term, now);
+                Connection::new(id, pacer, self.response_timeout, self.lease_term, now);
             // No request shares its packet, because channels wait for the server's first frame.
             connection.stall_report = self.stalled_servers.contains(server).then_some(self.client);
             self.driver.push_event(DriverEvent::Connect(id));
-            self.driver.schedule_tick(connection.get_silence_deadline());
+            self.driver.schedule_tick(connection.get_response_deadline());
             Box::new(connection)
         });
         (connection, &mut self.driver)
@@ -517,7 +517,8 @@ impl Router {
         cause: &Disconnection,
         now: MonotonicTime,
     ) {
-        let max_age = self.silence_timeout.saturating_add(self.lease_term * EARLY_STALL_TERM_COUNT);
+        let max_age =
+            self.response_timeout.saturating_add(self.lease_term * EARLY_STALL_TERM_COUNT);
         let Some((has_worked, has_stalled)) = self.update_connection(id, |connection, _| {
             (connection.has_received_frame, connection.has_stalled_early(max_age, now))
         }) else {
@@ -581,9 +582,9 @@ impl Router {
         }
         for index in 0..self.connections.len() {
             if let Some(connection) = &self.connections[index]
-                && now >= connection.get_silence_deadline()
+                && now >= connection.get_response_deadline()
             {
-                self.abort_connection(connection.id, &self.describe_silence(), now);
+                self.abort_connection(connection.id, &self.describe_unresponsiveness(), now);
             }
         }
         self.report_failed_attempts(now);
@@ -594,8 +595,8 @@ impl Router {
         }
     }
 
-    pub(super) fn describe_silence(&self) -> String {
-        format!("no reply within {:?}", self.silence_timeout)
+    pub(super) fn describe_unresponsiveness(&self) -> String {
+        format!("no reply within {:?}", self.response_timeout)
     }
 
     /// Asks for the leaders of `suspect_shards` if that is due. Returns the router's next deadline.
@@ -618,12 +619,12 @@ impl Router {
         if self.search.take_due_query(shards, self.is_replicated, now) {
             self.query_map(MetadataServerSet::from_count(self.server_count), now);
         }
-        let silence_deadlines = self
+        let response_deadlines = self
             .connections
             .iter()
             .flatten()
-            .map(|it| it.get_silence_deadline().min(it.get_output_deadline()));
-        let deadlines = silence_deadlines.chain(self.routes.iter().filter_map(find_deadline));
+            .map(|it| it.get_response_deadline().min(it.get_output_deadline()));
+        let deadlines = response_deadlines.chain(self.routes.iter().filter_map(find_deadline));
         deadlines
             .chain(self.planned_connections.values().copied())
             .fold(self.search.next_query_time, Ord::min)

@@ -8,32 +8,32 @@ use varve_proto::{
     FileIntent, FileState, FileUse, MonotonicTime, Node, Query, Sharing, Timestamp,
 };
 
-use super::home::{FileHome, get_data};
 use super::open_file::OpenFile;
+use super::owner_shard::{OwnerShard, get_data};
 use super::set_id_bits::end_lease_for_set_id;
 use super::sharing::{complete_barrier, query_file_use, use_file};
 use super::state::{AccessMode, ExclusiveLease};
 use crate::handle::extract_attributes;
 use crate::{Changed, Client, Error};
 
-/// Bound on the wait of a lookup for uncommitted writes. It exceeds the wait for a silent holder.
+/// Bound on the wait of a lookup for uncommitted writes. It exceeds the wait for an unresponsive holder.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the file's state with the size and the times of all writes that have returned.
-pub(super) async fn stat_file(home: FileHome<'_>) -> Result<FileState, Error> {
-    let deadline = home.client.compute_deadline();
+pub(super) async fn stat_file(owner_shard: OwnerShard<'_>) -> Result<FileState, Error> {
+    let deadline = owner_shard.client.compute_deadline();
     let FileUse { mut state, report, .. } =
-        query_file_use(home, FileIntent::Stat, false, deadline).await?;
+        query_file_use(owner_shard, FileIntent::Stat, false, deadline).await?;
     let data = get_data(&state)?;
     // This client's own writes count even if its report was late.
-    let own_file = home.service.find_file(home.inode);
+    let own_file = owner_shard.service.find_file(owner_shard.inode);
     let own_report = own_file.and_then(|file| file.state.lock().get_write_report());
     match (data.sharing, report.or(own_report)) {
         (Sharing::Exclusive(_), Some(report)) if report.generation == data.generation => {
             add_writes(&mut state, report.size, report.time);
         }
-        // The holder is silent, or has committed its writes since `state` was read.
-        (Sharing::Exclusive(_), _) => state = home.get_state().await?,
+        // The holder is unresponsive, or has committed its writes since `state` was read.
+        (Sharing::Exclusive(_), _) => state = owner_shard.get_state().await?,
         // A shared write is committed before it returns, and before a read returns its bytes.
         _ => {}
     }
@@ -73,13 +73,13 @@ pub(crate) async fn fetch_uncommitted_writes(
         if attributes.contents != ContentState::Provisional {
             return Ok(attributes);
         }
-        let home = FileHome::new(client, attributes.node.get_inode())?;
+        let owner_shard = OwnerShard::new(client, attributes.node.get_inode())?;
         let read_again = async {
             // The writer may be the one that keeps changing the attributes. This makes it share the file.
             if is_repetition {
-                use_file(home, FileIntent::Read, false, deadline).await?;
+                use_file(owner_shard, FileIntent::Read, false, deadline).await?;
             }
-            let state = stat_file(home).await?;
+            let state = stat_file(owner_shard).await?;
             let output = client.query(Query::GetAttributes { node: attributes.node }).await?;
             Ok((state, extract_attributes(output)?))
         };
@@ -89,25 +89,27 @@ pub(crate) async fn fetch_uncommitted_writes(
             result => result?,
         };
         let data = get_data(&state)?;
-        let contents = get_content_state(data, home);
+        let contents = get_content_state(data, owner_shard);
         let get_fixed_part = |it: &Attributes| (it.permissions, it.link_count, it.access_time);
         if get_fixed_part(&later_attributes) == get_fixed_part(&attributes) {
             let FileState { size, modify_time, change_time, .. } = state;
             return Ok(Attributes { size, modify_time, change_time, contents, ..attributes });
         } else if data.sharing.is_shared() {
             // If the sharing has ended meanwhile, `later_attributes` may lack buffered writes.
-            let later_data = home.get_state().await?.data;
+            let later_data = owner_shard.get_state().await?.data;
             if later_data.is_some_and(|it| it.generation == data.generation) {
                 return Ok(Attributes { contents, ..later_attributes });
             }
         }
-        home.check_deadline(deadline)?;
+        owner_shard.check_deadline(deadline)?;
         (attributes, is_repetition) = (later_attributes, true);
     }
 }
 
-pub(super) fn get_content_state(data: &DataState, home: FileHome<'_>) -> ContentState {
-    if data.sharing == Sharing::None || data.sharing == Sharing::Exclusive(home.service.holder) {
+pub(super) fn get_content_state(data: &DataState, owner_shard: OwnerShard<'_>) -> ContentState {
+    if data.sharing == Sharing::None
+        || data.sharing == Sharing::Exclusive(owner_shard.service.holder)
+    {
         ContentState::Stable(data.generation)
     } else {
         ContentState::Volatile
@@ -130,7 +132,7 @@ pub(crate) fn overlay_own_writes(client: &Client, attributes: &mut Attributes) {
         attributes.modify_time = report.time;
         attributes.change_time = report.time;
     } else if report.time != Timestamp::default() && report.time != attributes.modify_time {
-        // Only the home knows whether the later change has set the modification time.
+        // Only the owner shard knows whether the later change has set the modification time.
         return;
     }
     attributes.size = report.size;
@@ -165,9 +167,9 @@ pub(crate) async fn finish_attribute_change(
     let result = end_lease_for_set_id(client, node, changes, client.compute_deadline()).await;
     result.map_err(Error::into_outcome_unknown)?;
     if changed.output == ChangeOutput::BarrierRaised
-        && let Ok(home) = FileHome::new(client, node.get_inode())
+        && let Ok(owner_shard) = OwnerShard::new(client, node.get_inode())
     {
-        Box::pin(complete_barrier(home)).await?;
+        Box::pin(complete_barrier(owner_shard)).await?;
         changed.output = ChangeOutput::Done;
     }
     Ok(changed)

@@ -10,30 +10,30 @@ use varve_proto::{
     MonotonicTime, ObjectRange, ObjectReference,
 };
 
-use super::home::FileHome;
+use super::owner_shard::OwnerShard;
 use crate::data_engine::{CopyError, CopyFailure};
 use crate::{Cause, Error};
 
 /// After this time without a survivor's reply, the failed copy is tried again.
 const SURVIVOR_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for the other stripes of a silent server, which the caller does not need yet.
+/// The same for the other stripes of an unresponsive server, which the caller does not need yet.
 const OTHER_SURVIVOR_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Records the incarnation of the copy of `error`, or promotes or removes it. Returns whether the
 /// file's epoch now exceeds that of `data`. If it does not, the stripe has no reachable copy yet. In
 /// both cases the caller rereads the inode and repeats its request, until its deadline.
 pub(super) async fn replace_failed_copy(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     data: &DataState,
     error: CopyError,
     deadline: MonotonicTime,
 ) -> Result<bool, Error> {
-    let engine = home.get_engine();
+    let engine = owner_shard.get_engine();
     let server = error.copy.server;
     let changes = match error.failure {
         CopyFailure::StaleEpoch => return Ok(true),
         CopyFailure::Restarted(incarnation) => {
-            let mut changes = list_incarnation_changes(home, data);
+            let mut changes = list_incarnation_changes(owner_shard, data);
             changes.push(CopyChange::RecordIncarnation { server, incarnation });
             changes
         }
@@ -42,12 +42,12 @@ pub(super) async fn replace_failed_copy(
             vec![CopyChange::Promote(error.copy)]
         }
         _ => {
-            let is_silent = matches!(error.failure, CopyFailure::Silent(_));
+            let is_unresponsive = matches!(error.failure, CopyFailure::Unresponsive(_));
             let retry_time = deadline.min(engine.get_time() + SURVIVOR_TIMEOUT);
             let (survivor, other_removals) =
-                futures::join!(find_survivor(home, data, error.copy, retry_time), async {
-                    if is_silent {
-                        list_other_removals(home, data, error.copy).await
+                futures::join!(find_survivor(owner_shard, data, error.copy, retry_time), async {
+                    if is_unresponsive {
+                        list_other_removals(owner_shard, data, error.copy).await
                     } else {
                         Vec::new()
                     }
@@ -55,8 +55,8 @@ pub(super) async fn replace_failed_copy(
             match survivor {
                 Survivor::Confirmed => {}
                 Survivor::HasLaterEpoch => return Ok(true),
-                Survivor::Absent if !is_silent => return Err(error.into_error()),
-                Survivor::Absent | Survivor::Silent => {
+                Survivor::Absent if !is_unresponsive => return Err(error.into_error()),
+                Survivor::Absent | Survivor::Unresponsive => {
                     engine.sleep(OTHER_SURVIVOR_TIMEOUT).await;
                     let has_failed = |copy: &DataCopy| {
                         engine.find_connection(copy.server).is_none()
@@ -66,28 +66,31 @@ pub(super) async fn replace_failed_copy(
                     let is_expired = engine.get_time() >= deadline
                         || data.layout.stripes[stripe_index].list_in_sync_copies().any(has_failed);
                     return if is_expired {
-                        Err(describe_outage(home, data, error))
+                        Err(describe_outage(owner_shard, data, error))
                     } else {
                         Ok(false)
                     };
                 }
             }
-            tracing::debug!(inode = %home.inode, ?error, "removing a copy");
+            tracing::debug!(inode = %owner_shard.inode, ?error, "removing a copy");
             [vec![CopyChange::Remove(error.copy)], other_removals].concat()
         }
     };
     let change = DataChange::ChangeCopies { epoch: data.epoch, changes };
-    match home.change_data_until(change, deadline).await {
+    match owner_shard.change_data_until(change, deadline).await {
         Err(error) if error != Errno::ESTALE => Err(error),
         _ => Ok(true),
     }
 }
 
 /// Returns the changes that record the known incarnations of the file's connected servers.
-pub(super) fn list_incarnation_changes(home: FileHome<'_>, data: &DataState) -> Vec<CopyChange> {
+pub(super) fn list_incarnation_changes(
+    owner_shard: OwnerShard<'_>,
+    data: &DataState,
+) -> Vec<CopyChange> {
     let mut changes = Vec::new();
     for (_, &DataCopy { server, incarnation: recorded, .. }) in data.layout.list_copies() {
-        let status = home.get_engine().get_status(server);
+        let status = owner_shard.get_engine().get_status(server);
         let incarnation = status.map_or(recorded, |status| status.incarnation);
         let change = CopyChange::RecordIncarnation { server, incarnation };
         if incarnation != recorded && !changes.contains(&change) {
@@ -99,17 +102,17 @@ pub(super) fn list_incarnation_changes(home: FileHome<'_>, data: &DataState) -> 
 
 /// Asks whether the disk of `copy`, in any incarnation, has its version and confirmed truncations.
 pub(super) async fn confirm_copy(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     data: &DataState,
     (stripe_index, copy): (usize, &DataCopy),
     deadline: MonotonicTime,
 ) -> Result<Result<(), DataError>, Error> {
-    let object = data.locate_copy(home.inode, stripe_index, copy);
+    let object = data.locate_copy(owner_shard.inode, stripe_index, copy);
     let request = DataRequest::Read {
         object: ObjectReference { incarnation: None, ..object },
         range: ObjectRange { offset: 0, length: 0 },
     };
-    Ok(home.get_engine().send_request(copy.server, deadline, &request).await?.map(drop))
+    Ok(owner_shard.get_engine().send_request(copy.server, deadline, &request).await?.map(drop))
 }
 
 /// The best answer of a stripe's other in-sync copies.
@@ -117,7 +120,7 @@ pub(super) async fn confirm_copy(
 enum Survivor {
     Confirmed,
     HasLaterEpoch,
-    Silent,
+    Unresponsive,
     /// There is none, or each has lost data.
     Absent,
 }
@@ -127,7 +130,7 @@ fn get_copy(data: &DataState, id: CopyId) -> (usize, &DataCopy) {
 }
 
 async fn find_survivor(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     data: &DataState,
     failed_id: CopyId,
     deadline: MonotonicTime,
@@ -139,7 +142,7 @@ async fn find_survivor(
     let copies = data.layout.stripes[stripe_index].list_in_sync_copies();
     let mut replies = FuturesUnordered::new();
     for copy in copies.filter(|copy| *copy != failed_copy) {
-        replies.push(confirm_copy(home, data, (stripe_index, copy), deadline));
+        replies.push(confirm_copy(owner_shard, data, (stripe_index, copy), deadline));
     }
     let mut survivor = Survivor::Absent;
     while let Some(reply) = replies.next().await {
@@ -147,35 +150,39 @@ async fn find_survivor(
             Ok(Ok(())) => return Survivor::Confirmed,
             Ok(Err(DataError::StaleEpoch { .. })) => return Survivor::HasLaterEpoch,
             Ok(Err(_)) => {}
-            Err(_) => survivor = Survivor::Silent,
+            Err(_) => survivor = Survivor::Unresponsive,
         }
     }
     survivor
 }
 
-/// Returns the removals of the file's other copies on the server of `silent_id` that have a survivor.
+/// Returns the removals of the file's other copies on the server of `unresponsive_id` that have a survivor.
 async fn list_other_removals(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     data: &DataState,
-    silent_id: CopyId,
+    unresponsive_id: CopyId,
 ) -> Vec<CopyChange> {
-    let deadline = home.get_engine().get_time() + OTHER_SURVIVOR_TIMEOUT;
+    let deadline = owner_shard.get_engine().get_time() + OTHER_SURVIVOR_TIMEOUT;
     let ids = data.layout.list_copies().map(|(_, copy)| copy.get_id());
-    let ids = Vec::from_iter(ids.filter(|id| id.server == silent_id.server && *id != silent_id));
+    let ids = Vec::from_iter(
+        ids.filter(|id| id.server == unresponsive_id.server && *id != unresponsive_id),
+    );
     let plan_removal = |id| async move {
-        let survivor = find_survivor(home, data, id, deadline).await;
+        let survivor = find_survivor(owner_shard, data, id, deadline).await;
         (survivor == Survivor::Confirmed).then_some(CopyChange::Remove(id))
     };
     join_all(ids.into_iter().map(plan_removal)).await.into_iter().flatten().collect()
 }
 
-/// Returns a retryable error that names a silent server of the stripe.
-fn describe_outage(home: FileHome<'_>, data: &DataState, error: CopyError) -> Error {
+/// Returns a retryable error that names an unresponsive server of the stripe.
+fn describe_outage(owner_shard: OwnerShard<'_>, data: &DataState, error: CopyError) -> Error {
     let mut copies = data.layout.stripes[get_copy(data, error.copy).0].list_in_sync_copies();
     match copies.find(|copy| copy.get_id() != error.copy) {
-        Some(&DataCopy { server, .. }) if !matches!(error.failure, CopyFailure::Silent(_)) => {
+        Some(&DataCopy { server, .. })
+            if !matches!(error.failure, CopyFailure::Unresponsive(_)) =>
+        {
             let timeout = Error::DataUnavailable { server, cause: Cause::Timeout };
-            home.get_engine().get_status(server).err().unwrap_or(timeout)
+            owner_shard.get_engine().get_status(server).err().unwrap_or(timeout)
         }
         _ => error.into_error(),
     }

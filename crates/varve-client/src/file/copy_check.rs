@@ -9,7 +9,7 @@ use varve_proto::{
     InodeId, ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, Sharing, UnitSummary,
 };
 
-use super::home::{FileHome, get_data};
+use super::owner_shard::{OwnerShard, get_data};
 use super::repair::ServerView;
 use crate::data_engine::convert_data_error;
 use crate::{Client, Error};
@@ -52,18 +52,19 @@ impl CopyChecker<'_> {
         mut data: DataState,
     ) -> Result<CopyReport, Error> {
         const ATTEMPT_COUNT: usize = 4;
-        let home = FileHome::new(self.client, inode)?;
+        let owner_shard = OwnerShard::new(self.client, inode)?;
         let mut is_always_losing = true;
         for attempt_index in 1..=ATTEMPT_COUNT {
-            let result = self.check_stripes(home, &data).await;
+            let result = self.check_stripes(owner_shard, &data).await;
             if result == Ok(CopyReport::default()) {
                 break;
             }
             is_always_losing &= result.as_ref().is_ok_and(|it| !it.losing_servers.is_empty());
-            let current = match home.get_state().await.and_then(|it| Ok(get_data(&it)?.clone())) {
-                Err(Error::Errno(Errno::ENOENT | Errno::ESTALE)) => break,
-                current => current?,
-            };
+            let current =
+                match owner_shard.get_state().await.and_then(|it| Ok(get_data(&it)?.clone())) {
+                    Err(Error::Errno(Errno::ENOENT | Errno::ESTALE)) => break,
+                    current => current?,
+                };
             let get_revisions = |it: &DataState| (it.generation, it.epoch, it.layout.revision);
             if (get_revisions(&current) == get_revisions(&data)
                 && result != Err(Errno::ESTALE.into()))
@@ -78,16 +79,20 @@ impl CopyChecker<'_> {
 
     async fn check_stripes(
         self,
-        home: FileHome<'_>,
+        owner_shard: OwnerShard<'_>,
         data: &DataState,
     ) -> Result<CopyReport, Error> {
         let mut report = CopyReport::default();
-        let server_view = ServerView::from_active_servers(home.get_engine());
+        let server_view = ServerView::from_active_servers(owner_shard.get_engine());
         for (stripe_index, stripe) in data.layout.stripes.iter().enumerate() {
             let copies = stripe.list_in_sync_copies();
             let list_copy = |copy: &DataCopy| {
-                let object = data.locate_copy(home.inode, stripe_index, copy);
-                list_units(home, copy.server, ObjectReference { incarnation: None, ..object })
+                let object = data.locate_copy(owner_shard.inode, stripe_index, copy);
+                list_units(
+                    owner_shard,
+                    copy.server,
+                    ObjectReference { incarnation: None, ..object },
+                )
             };
             if copies.clone().all(|copy| data.copy_versions.get_version(copy.get_id()).is_none()) {
                 // A stripe without bytes is unreadable if all its disks are from before a truncation.
@@ -115,7 +120,7 @@ impl CopyChecker<'_> {
             }
             let mut differing_servers = BTreeSet::new();
             if self.compares_bytes {
-                differing_servers = compare_bytes(home, &mut listed_copies).await?;
+                differing_servers = compare_bytes(owner_shard, &mut listed_copies).await?;
             }
             let list_bad_units = |copy: &ListedCopy| {
                 BTreeSet::from_iter(
@@ -128,8 +133,8 @@ impl CopyChecker<'_> {
             let common_bad_units = bad_units.reduce(|left, right| &left & &right);
             let mut is_readable = common_bad_units.is_some();
             for unit_index in common_bad_units.into_iter().flatten() {
-                is_readable =
-                    is_readable && can_combine_unit(home, &listed_copies, unit_index).await?;
+                is_readable = is_readable
+                    && can_combine_unit(owner_shard, &listed_copies, unit_index).await?;
             }
             if !is_readable {
                 report.awaited_servers.extend(down_copies.iter().map(|copy| copy.server));
@@ -153,7 +158,7 @@ impl CopyChecker<'_> {
 
 /// Returns whether each block of a unit that is damaged in all `copies` is intact in one of them.
 async fn can_combine_unit(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     copies: &[ListedCopy],
     unit_index: u64,
 ) -> Result<bool, Error> {
@@ -170,7 +175,7 @@ async fn can_combine_unit(
         };
         let read_block = |copy: &ListedCopy| {
             send_request(
-                home,
+                owner_shard,
                 copy.server,
                 DataRequest::Read { object: copy.object.clone(), range },
             )
@@ -185,13 +190,13 @@ async fn can_combine_unit(
 /// Reads all units of `copies`, and marks those that cannot be read as having bad blocks. Returns
 /// the pairs of servers that have different bytes.
 async fn compare_bytes(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     copies: &mut [ListedCopy],
 ) -> Result<BTreeSet<[DataServerId; 2]>, Error> {
     let mut differing_servers = BTreeSet::new();
     let units = copies.iter().flat_map(|copy| &copy.units);
     for unit_index in BTreeSet::from_iter(units.map(|unit| unit.index)) {
-        let reads = copies.iter_mut().map(|copy| read_unit(home, copy, unit_index));
+        let reads = copies.iter_mut().map(|copy| read_unit(owner_shard, copy, unit_index));
         let units = Vec::from_iter(try_join_all(reads).await?.into_iter().flatten());
         let pairs = units.array_windows().filter(|[left, right]| left.1 != right.1);
         differing_servers.extend(pairs.map(|[left, right]| [left.0, right.0]));
@@ -201,11 +206,15 @@ async fn compare_bytes(
 
 /// Returns `None` if the server has lost data, and gives `ESTALE` if the epoch is old.
 async fn send_request(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     server: DataServerId,
     request: DataRequest,
 ) -> Result<Option<(DataOutput, Bytes)>, Error> {
-    match home.get_engine().send_request(server, home.client.compute_deadline(), &request).await? {
+    match owner_shard
+        .get_engine()
+        .send_request(server, owner_shard.client.compute_deadline(), &request)
+        .await?
+    {
         Ok(reply) => Ok(Some(reply)),
         Err(DataError::StaleEpoch { .. }) => Err(Errno::ESTALE.into()),
         Err(error) if error.is_data_loss() => Ok(None),
@@ -214,17 +223,18 @@ async fn send_request(
 }
 
 async fn list_units(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     server: DataServerId,
     object: ObjectReference,
 ) -> Result<Option<ListedCopy>, Error> {
     // Makes the server notice a file that is missing or truncated.
-    send_request(home, server, DataRequest::Inspect { objects: vec![(object.id, None)] }).await?;
+    send_request(owner_shard, server, DataRequest::Inspect { objects: vec![(object.id, None)] })
+        .await?;
     let mut copy = ListedCopy { server, object, units: Vec::new() };
     let mut first_unit_index = 0;
     while first_unit_index < u64::MAX {
         let request = DataRequest::ListUnits { object: copy.object.clone(), first_unit_index };
-        match send_request(home, server, request).await? {
+        match send_request(owner_shard, server, request).await? {
             None => return Ok(None),
             Some((DataOutput::Units { units, end_unit_index, .. }, _)) => {
                 copy.units.extend(units.into_iter().filter(|unit| unit.stamp.length > 0));
@@ -238,7 +248,7 @@ async fn list_units(
 
 /// Returns `None` if `copy` lacks the unit, or cannot read it.
 async fn read_unit(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     copy: &mut ListedCopy,
     unit_index: u64,
 ) -> Result<Option<(DataServerId, Bytes)>, Error> {
@@ -248,7 +258,7 @@ async fn read_unit(
     let unit = &mut copy.units[index];
     let range = ObjectRange { offset: unit.index * STRIPE_UNIT_BYTES, length: unit.stamp.length };
     let request = DataRequest::Read { object: copy.object.clone(), range };
-    let reply = send_request(home, copy.server, request).await?;
+    let reply = send_request(owner_shard, copy.server, request).await?;
     unit.has_bad_blocks |= reply.is_none();
     Ok(reply.map(|(_, bytes)| (copy.server, bytes)))
 }

@@ -1,4 +1,4 @@
-//! Sends buffered writes to the data servers, commits them at the home, and releases leases.
+//! Sends buffered writes to the data servers, commits them at the owner shard, and releases leases.
 //!
 //! One task per file flushes one batch at a time, so a file's writes take effect in order.
 
@@ -122,7 +122,7 @@ impl<'a> Batch<'a> {
             } else if self.get_buffer().is_some() {
                 Box::pin(file.discard_batch(error, self.is_write_through)).await;
             } else {
-                // The home refuses the release. A recall ends the lease, if it still exists.
+                // The owner shard refuses the release. A recall ends the lease, if it still exists.
                 file.state.lock().lose_lease();
             }
         }
@@ -317,7 +317,7 @@ impl<'a> Batch<'a> {
         if std::mem::replace(&mut self.epoch, data.epoch) != data.epoch {
             self.copy_versions = CopyVersions::default();
         }
-        let io = StripeIo::new(self.file.get_home(&self.writer), data, MonotonicTime::NEVER);
+        let io = StripeIo::new(self.file.get_owner_shard(&self.writer), data, MonotonicTime::NEVER);
         let stripes = buffer.plan_writes(data).into_iter().enumerate();
         let stripes = stripes.filter(|(index, writes)| {
             let primary = data.layout.stripes[*index].get_primary().get_id();

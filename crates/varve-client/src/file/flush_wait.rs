@@ -37,7 +37,7 @@ impl OpenFile {
 
     /// Returns the error for a server that a flush of the file would wait for.
     fn find_unreachable_server(&self, data: &DataState) -> Option<Error> {
-        let shard = self.inode.get_home();
+        let shard = self.inode.get_owner_shard();
         let find_outage = |stripe: &DataStripe| {
             let mut copies = stripe.list_in_sync_copies();
             copies
@@ -75,7 +75,9 @@ impl OpenFile {
                 Some(Error::DataUnavailable { server, .. }) => engine.get_failure_time(server),
                 _ => engine.add_unreachable_timeout(start_time),
             };
-            if let Err(timeout) = self.get_home(client).check_deadline(deadline.min(failure_time)) {
+            if let Err(timeout) =
+                self.get_owner_shard(client).check_deadline(deadline.min(failure_time))
+            {
                 return Err(error.unwrap_or(timeout));
             }
             engine.sleep(engine.add_jitter(RETRY_DELAY)).await;
@@ -165,7 +167,7 @@ impl OpenFile {
         let timeout = self
             .client
             .get_engine()
-            .create_error(self.inode.get_home(), Cause::Timeout)
+            .create_error(self.inode.get_owner_shard(), Cause::Timeout)
             .into_outcome_unknown();
         stall.or_else(|| self.find_unreachable_server(state.get_data())).unwrap_or(timeout)
     }

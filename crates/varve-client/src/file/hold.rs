@@ -1,6 +1,6 @@
 //! Open leases, which keep an open file's data, locks and exclusive lease while its client is alive.
 //!
-//! A home shard reclaims a file no sooner than one term after its last unlink and its last
+//! An owner shard reclaims a file no sooner than one term after its last unlink and its last
 //! renewal. So a client that saw a link, or renewed, in a request sent at time `t` may use the
 //! file until `t` plus one term, and an open needs no state on the shard.
 
@@ -25,7 +25,7 @@ impl OpenFile {
         if self.state.lock().open_lease.is_stale() {
             return Err(Errno::ESTALE.into());
         }
-        self.send_renewal(client, self.inode.get_home(), vec![self.inode]).await?;
+        self.send_renewal(client, self.inode.get_owner_shard(), vec![self.inode]).await?;
         let data = self.refresh_state(client).await?;
         let has_locks = self.verify_locks(client).await?;
         let uses_locks = self.lock_owners.lock().has_any_lock();
@@ -36,7 +36,7 @@ impl OpenFile {
             drop(state);
             return Err(self.mark_stale());
         }
-        let expiry = send_time + self.service.get_hold_term();
+        let expiry = send_time + self.service.get_open_lease_term();
         state.open_lease.record_revalidation(expiry, data.eviction_count);
         Ok(())
     }
@@ -52,10 +52,10 @@ impl OpenFile {
     }
 }
 
-/// Renews the open leases of `files`, whose home is `shard`.
+/// Renews the open leases of `files`, whose owner shard is `shard`.
 pub(super) async fn renew_open_leases(shard: ShardId, files: Vec<Arc<OpenFile>>) {
     for files in files.chunks(MAX_RENEWAL_INODE_COUNT) {
-        let term = files[0].service.get_hold_term();
+        let term = files[0].service.get_open_lease_term();
         let client = files[0].client.with_timeout(term / 3);
         let send_time = client.get_engine().get_time();
         let inodes = files.iter().map(|file| file.inode).collect();

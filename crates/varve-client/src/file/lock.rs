@@ -137,7 +137,7 @@ impl FileLocks<'_> {
                 result => return result,
             }
             if ignores_closes {
-                self.shared.get_home(self.client).check_deadline(deadline)?;
+                self.shared.get_owner_shard(self.client).check_deadline(deadline)?;
             }
             self.sleep_before_poll(start_time).await;
         }
@@ -152,11 +152,11 @@ impl FileLocks<'_> {
         {
             let owners = self.shared.lock_owners.lock();
             if owners.flock_group.members.len() == 1 {
-                request.owner = owners.get_home_owner(request.get_owner(holder)).number;
+                request.owner = owners.get_remote_owner(request.get_owner(holder)).number;
             }
         }
         let query = LockQuery::FindConflict { holder, request, ignores_closes };
-        self.shared.get_home(self.client).find_lock(query).await
+        self.shared.get_owner_shard(self.client).find_lock(query).await
     }
 
     pub(crate) async fn release_locks(self, class: LockClass, owner: u64) -> Result<(), Error> {

@@ -12,11 +12,11 @@ mod flush;
 mod flush_wait;
 mod hold;
 mod holder_probe;
-mod home;
 mod lock;
 mod objects;
 mod open;
 mod open_file;
+mod owner_shard;
 mod page_lease;
 pub(crate) mod pause;
 mod placement;
@@ -154,7 +154,10 @@ impl FileBackend for InProcessFile {
     }
 
     fn get_content_state(&self) -> ContentState {
-        attributes::get_content_state(&self.shared.get_data(), self.shared.get_home(&self.client))
+        attributes::get_content_state(
+            &self.shared.get_data(),
+            self.shared.get_owner_shard(&self.client),
+        )
     }
 
     fn needs_publication(&self) -> bool {

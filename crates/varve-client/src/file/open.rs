@@ -10,8 +10,8 @@ use varve_proto::{
 };
 
 use super::InProcessFile;
-use super::home::FileHome;
 use super::open_file::OpenFile;
+use super::owner_shard::OwnerShard;
 use super::placement::choose_layout;
 use super::publication::LeasePeriod;
 use crate::{Client, Error};
@@ -52,9 +52,9 @@ pub(crate) async fn open_file(
         let servers = data.layout.list_copies().map(|(_, copy)| copy.server);
         shared.service.engine.request_initial_grants(servers);
     }
-    if options.write && shared.get_home(client).has_foreign_lease(&shared.get_data()) {
+    if options.write && shared.get_owner_shard(client).has_foreign_lease(&shared.get_data()) {
         // A mount's caller holds no kernel lock in `open`, but would in its first `write`.
-        Box::pin(shared.wait_for_silent_holder(client)).await?;
+        Box::pin(shared.wait_for_unresponsive_holder(client)).await?;
     }
     let file = InProcessFile::new(client.clone(), shared, options);
     if options.truncate {
@@ -101,13 +101,14 @@ async fn open_inode(
     }
     if file_state.data.is_none() {
         let layout = choose_layout(&service.engine).await.unwrap_or_default();
-        let home = FileHome { client, service, inode };
-        let initialize_data = |layout| home.change_data(DataChange::Initialize { layout });
+        let owner_shard = OwnerShard { client, service, inode };
+        let initialize_data = |layout| owner_shard.change_data(DataChange::Initialize { layout });
         submit_layout(layout, initialize_data).await?;
         file_state = client.get_file_state(inode, 0).await?;
     }
     let link_time = if known_file.is_none() && file_state.link_count == 0 {
-        let is_recent = |&time: &_| client.get_engine().get_time() < time + service.get_hold_term();
+        let is_recent =
+            |&time: &_| client.get_engine().get_time() < time + service.get_open_lease_term();
         link_time.filter(is_recent).ok_or(Errno::ENOENT)?
     } else {
         send_time
@@ -115,7 +116,7 @@ async fn open_inode(
     Ok(service.register_file(client, inode, file_state, link_time))
 }
 
-/// Calls `submit` with `layout`. The home refuses a layout from before a change of the settings,
+/// Calls `submit` with `layout`. The owner shard refuses a layout from before a change of the settings,
 /// which is then left to the first flush.
 async fn submit_layout<T, F: Future<Output = Result<T, Error>>>(
     layout: LayoutProposal,
@@ -142,8 +143,8 @@ pub(crate) async fn create_file(
     // Without a usable data server, the layout is left to the first flush.
     let layout = choose_layout(&service.engine).await.unwrap_or_default();
     let send_time = client.get_engine().get_time();
-    let home = parent.get_entry_shard(&name);
-    let _pending = service.pending_creates.start_create(home, service.allocate_sequence());
+    let owner_shard = parent.get_entry_shard(&name);
+    let _pending = service.pending_creates.start_create(owner_shard, service.allocate_sequence());
     let notice_count = service.unmatched_notice_count.load(SeqCst);
     let create_with_layout = |layout: LayoutProposal| {
         let new_file = match options.write {

@@ -11,14 +11,14 @@ use varve_proto::{
     InodeId, MonotonicTime, Sharing, WriteSummary,
 };
 
-use super::home::FileHome;
 use super::lock::LockOwners;
+use super::owner_shard::OwnerShard;
 use super::service::DataService;
 use super::sharing::use_file;
 use super::state::{AccessMode, QueryStart, State};
 use crate::{Client, Error};
 
-/// The delay before a layout is chosen again after the home has refused one.
+/// The delay before a layout is chosen again after the owner shard has refused one.
 const SETTINGS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,15 +59,15 @@ impl OpenFile {
         self.service.engine.get_time()
     }
 
-    pub(super) fn get_home<'a>(&'a self, client: &'a Client) -> FileHome<'a> {
-        FileHome { client, service: &self.service, inode: self.inode }
+    pub(super) fn get_owner_shard<'a>(&'a self, client: &'a Client) -> OwnerShard<'a> {
+        OwnerShard { client, service: &self.service, inode: self.inode }
     }
 
     pub(super) fn get_data(&self) -> Arc<DataState> {
         self.state.lock().get_data().clone()
     }
 
-    /// Makes the next access read the file's state from its home.
+    /// Makes the next access read the file's state from its owner shard.
     pub(super) fn expire_state(&self) {
         self.state.lock().cache.expire_state();
     }
@@ -83,7 +83,7 @@ impl OpenFile {
     /// Rereads the file's state, and returns the reply's data state. It recalls no lease.
     pub(super) async fn refresh_state(&self, client: &Client) -> Result<DataState, Error> {
         let start = self.start_query();
-        self.merge_reply(self.get_home(client).get_state().await, start)
+        self.merge_reply(self.get_owner_shard(client).get_state().await, start)
     }
 
     fn merge_reply(
@@ -110,25 +110,26 @@ impl OpenFile {
         deadline: MonotonicTime,
         use_state: impl FnOnce(AccessMode, &mut State) -> T,
     ) -> Result<T, Error> {
-        let mut silent_generation = None;
+        let mut unresponsive_generation = None;
         loop {
             {
                 let mut state = self.state.lock();
                 let mode = state.get_access_mode(intent, self.get_time()).or_else(|| {
-                    (silent_generation == Some(state.get_data().generation))
-                        .then_some(AccessMode::SilentHolder)
+                    (unresponsive_generation == Some(state.get_data().generation))
+                        .then_some(AccessMode::UnresponsiveHolder)
                 });
                 if let Some(mode) = mode {
                     return Ok(use_state(mode, &mut state));
                 }
                 state.record_tick(self.get_time());
             }
-            self.get_home(client).check_deadline(deadline)?;
-            silent_generation = Box::pin(self.request_access(client, intent, deadline)).await?;
+            self.get_owner_shard(client).check_deadline(deadline)?;
+            unresponsive_generation =
+                Box::pin(self.request_access(client, intent, deadline)).await?;
         }
     }
 
-    /// Returns the generation of a silent client's lease, if the file may be read in spite of that.
+    /// Returns the generation of an unresponsive client's lease, if the file may be read in spite of that.
     async fn request_access(
         self: &Arc<Self>,
         client: &Client,
@@ -144,28 +145,33 @@ impl OpenFile {
         }
         let start = self.start_query();
         let reply =
-            use_file(self.get_home(client), intent, self.requires_sharing(), deadline).await;
+            use_file(self.get_owner_shard(client), intent, self.requires_sharing(), deadline).await;
         let data = self.merge_reply(reply, start)?;
         if data.sharing.is_shared() {
             self.state.lock().cache.record_usage_report(intent, self.get_time());
         }
-        Ok(self.get_home(client).has_foreign_lease(&data).then_some(data.generation))
+        Ok(self.get_owner_shard(client).has_foreign_lease(&data).then_some(data.generation))
     }
 
-    /// Waits until a silent client's exclusive lease has ended. It leaves that of a running client,
+    /// Waits until an unresponsive client's exclusive lease has ended. It leaves that of a running client,
     /// since a file that is opened for writing may only be read.
-    pub(super) async fn wait_for_silent_holder(
+    pub(super) async fn wait_for_unresponsive_holder(
         self: &Arc<Self>,
         client: &Client,
     ) -> Result<(), Error> {
         let deadline = client.compute_deadline();
-        if self.get_home(client).query_use(FileIntent::Stat, deadline).await?.is_holder_silent {
+        if self
+            .get_owner_shard(client)
+            .query_use(FileIntent::Stat, deadline)
+            .await?
+            .is_holder_unresponsive
+        {
             self.gain_access(client, FileIntent::Write, deadline, |_, _| ()).await?;
         }
         Ok(())
     }
 
-    /// Waits until another client has committed its buffered writes. Those of a silent client are
+    /// Waits until another client has committed its buffered writes. Those of an unresponsive client are
     /// not visible, and stay buffered.
     pub(super) async fn flush_foreign_writes(
         self: &Arc<Self>,
@@ -178,10 +184,11 @@ impl OpenFile {
                 return Ok(());
             }
         }
-        let home = self.get_home(client);
-        if home.has_foreign_lease(&self.refresh_state(client).await?) {
+        let owner_shard = self.get_owner_shard(client);
+        if owner_shard.has_foreign_lease(&self.refresh_state(client).await?) {
             let start = self.start_query();
-            let reply = use_file(home, FileIntent::Read, true, client.compute_deadline()).await;
+            let reply =
+                use_file(owner_shard, FileIntent::Read, true, client.compute_deadline()).await;
             self.merge_reply(reply, start)?;
         }
         Ok(())
@@ -268,7 +275,7 @@ impl OpenFile {
             } else if engine.get_time() >= deadline {
                 return Err(Error::DataUnavailable { server, cause: crate::Cause::Timeout });
             }
-            // The home has refused `layout`, because it knows other settings.
+            // The owner shard has refused `layout`, because it knows other settings.
             engine.sleep(SETTINGS_POLL_INTERVAL).await;
             super::placement::fetch_statuses(engine).await;
         }
@@ -318,10 +325,13 @@ impl OpenFile {
         client: &Client,
         change: DataChange,
     ) -> Result<ChangeOutput, Error> {
-        self.get_home(client).change_data(change).await.map_err(|error| self.convert_error(error))
+        self.get_owner_shard(client)
+            .change_data(change)
+            .await
+            .map_err(|error| self.convert_error(error))
     }
 
-    /// At the inode's home, `ENOENT` means that the open file was reclaimed.
+    /// At the inode's owner shard, `ENOENT` means that the open file was reclaimed.
     pub(super) fn convert_error(&self, error: Error) -> Error {
         if error == Errno::ENOENT { self.mark_reclaimed() } else { error }
     }
@@ -330,7 +340,7 @@ impl OpenFile {
         // A request that was delayed past the deletion has created its object again.
         let engine = self.service.engine.clone();
         let files = [(self.inode, super::reclaim::list_object_ids(&self.get_data()))];
-        let deadline = self.get_time() + self.service.get_hold_term();
+        let deadline = self.get_time() + self.service.get_open_lease_term();
         self.service.engine.spawn_task(async move {
             super::reclaim::delete_objects(&engine, &files, deadline).await;
         });

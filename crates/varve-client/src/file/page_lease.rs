@@ -16,7 +16,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_LOCK_ATTEMPT_COUNT: usize = 100;
 
 /// Keeps this client's exclusive lease of a file. Until it is dropped, other clients' reads, writes
-/// and truncations wait, unless this client is silent.
+/// and truncations wait, unless this client is unresponsive.
 pub struct PageLease(Arc<OpenFile>);
 
 impl Drop for PageLease {
@@ -73,7 +73,7 @@ impl OpenFile {
         self: &Arc<Self>,
         client: &Client,
     ) -> Result<PageLease, Error> {
-        let (home, deadline) = (self.get_home(client), client.compute_deadline());
+        let (owner_shard, deadline) = (self.get_owner_shard(client), client.compute_deadline());
         loop {
             let (mode, data) = self.gain_write_access(client, deadline).await?;
             match mode {
@@ -87,19 +87,21 @@ impl OpenFile {
                 _ if self.requires_sharing() => {}
                 AccessMode::ReadOnly => {
                     self.acquire_lease(client, &data, LeasePurpose::Pages).await?;
-                    home.check_deadline(deadline)?;
+                    owner_shard.check_deadline(deadline)?;
                     continue;
                 }
                 AccessMode::Shared => {
-                    end_writing(home, &data).await?;
+                    end_writing(owner_shard, &data).await?;
                     self.expire_state();
                     if self.gain_write_access(client, deadline).await?.0 != AccessMode::Shared {
                         continue;
                     }
                 }
-                AccessMode::SilentHolder => unreachable!("a writer waits for a silent holder"),
+                AccessMode::UnresponsiveHolder => {
+                    unreachable!("a writer waits for an unresponsive holder")
+                }
             }
-            home.check_deadline(deadline)?;
+            owner_shard.check_deadline(deadline)?;
             self.service.engine.sleep(RETRY_DELAY).await;
         }
     }
@@ -129,7 +131,7 @@ impl OpenFile {
             } else if self.write_exclusive(client, &data, Some(offset), bytes).await?.is_some() {
                 return Ok(());
             }
-            self.get_home(client).check_deadline(deadline)?;
+            self.get_owner_shard(client).check_deadline(deadline)?;
         }
     }
 

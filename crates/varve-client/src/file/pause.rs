@@ -1,6 +1,6 @@
-//! Orders a client's changes after a pause behind the end of its silence.
+//! Orders a client's changes after a pause behind the end of its unresponsive period.
 //!
-//! Other clients read a silent holder's file without its buffered writes. Once they see a later
+//! Other clients read an unresponsive holder's file without its buffered writes. Once they see a later
 //! change of that holder on any shard, such as a marker file, they expect those writes too.
 
 use std::collections::BTreeMap;
@@ -35,15 +35,16 @@ impl PauseDetector {
     }
 }
 
-/// Contacts the homes of the files that have buffered writes. An unreachable home delays that by
-/// one lease term, once per pause, and keeps this client as silent.
+/// Contacts the owner shards of the files that have buffered writes. An unreachable owner shard delays that by
+/// one lease term, once per pause, and keeps this client as unresponsive.
 pub(crate) async fn report_pause(service: Arc<DataService>) {
     let deadline = service.engine.get_time() + service.lease_term;
     let files = service.list_files().into_iter();
     let dirty_files = files.filter(|file| file.state.lock().get_buffered_bytes() > 0);
-    let homes =
-        BTreeMap::from_iter(dirty_files.map(|file| (file.inode.get_home(), file.client.clone())));
-    let renewals = homes.iter().map(|(&shard, client)| {
+    let owner_shards = BTreeMap::from_iter(
+        dirty_files.map(|file| (file.inode.get_owner_shard(), file.client.clone())),
+    );
+    let renewals = owner_shards.iter().map(|(&shard, client)| {
         let query = Query::RenewOpenLeases { shard, holder: service.holder, inodes: Vec::new() };
         client.query_until(query, deadline)
     });

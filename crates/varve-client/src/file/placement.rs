@@ -12,7 +12,7 @@ use super::server_choice::propose_layout;
 use crate::data_engine::DataEngine;
 use crate::{Cause, Error};
 
-/// Bound on the wait for a silent server when all are asked.
+/// Bound on the wait for an unresponsive server when all are asked.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bound on the wait for a connected server's current status. A slower one is reported as it was.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
@@ -64,8 +64,8 @@ pub(super) async fn choose_layout(engine: &DataEngine) -> Result<LayoutProposal,
     if let Ok(layout) = select_servers(engine).await {
         return Ok(layout);
     }
-    let silent_server = refresh_statuses(engine, PROBE_TIMEOUT).await;
-    select_servers(engine).await.map_err(|error| match silent_server {
+    let unresponsive_server = refresh_statuses(engine, PROBE_TIMEOUT).await;
+    select_servers(engine).await.map_err(|error| match unresponsive_server {
         Some(server) => Error::DataUnavailable { server, cause: Cause::Timeout },
         None => error,
     })
@@ -140,13 +140,13 @@ fn get_default_copy_count(engine: &DataEngine, statuses: &[Result<DataServerStat
     copy_count.unwrap_or_else(|| engine.get_driver().get_default_copy_count())
 }
 
-/// Waits until each server is connected, or has been silent for long enough to lose its copies.
+/// Waits until each server is connected, or has been unresponsive for long enough to lose its copies.
 async fn wait_for_reconnections(engine: &DataEngine) {
     let wait_for_server = |server| async move {
         tokio::select! {
             biased;
             _ = engine.wait_for_connection(server) => {}
-            () = engine.wait_for_silence(server) => {}
+            () = engine.wait_until_unresponsive(server) => {}
         }
     };
     join_all((0..engine.get_driver().get_server_count()).map(DataServerId).map(wait_for_server))

@@ -1,7 +1,7 @@
 //! Makes a write or truncation wait for the mounts that [subscribe](super::subscription) to its file.
 //!
 //! The holder of an exclusive lease omits that once it knows that the file has no subscriber. A new
-//! subscriber reads the file's size, and so makes the home send that holder a `Notice::RequestReport`.
+//! subscriber reads the file's size, and so makes the owner shard send that holder a `Notice::RequestReport`.
 
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -50,7 +50,9 @@ impl DataService {
     pub(super) fn end_exemptions(&self, shard: ShardId) {
         self.unmatched_notice_count.fetch_add(1, SeqCst);
         let inodes = self.list_files().into_iter().map(|file| file.inode);
-        inodes.filter(|inode| inode.get_home() == shard).for_each(|it| self.end_exemption(it));
+        inodes
+            .filter(|inode| inode.get_owner_shard() == shard)
+            .for_each(|it| self.end_exemption(it));
     }
 
     /// See [`Client::publish_change`].

@@ -76,7 +76,7 @@ impl OpenFile {
             let (mode, plan, units) =
                 self.gain_access(client, FileIntent::Read, deadline, plan_read).await?;
             let data = plan.data.clone();
-            starvation_guard.record_attempt(self.get_home(client), &data).await;
+            starvation_guard.record_attempt(self.get_owner_shard(client), &data).await;
             let result = match mode {
                 AccessMode::Shared => {
                     Box::pin(self.read_shared(client, plan, &range, deadline)).await
@@ -95,7 +95,7 @@ impl OpenFile {
             } else {
                 self.expire_state();
             }
-            self.get_home(client).check_deadline(deadline)?;
+            self.get_owner_shard(client).check_deadline(deadline)?;
         }
     }
 
@@ -210,7 +210,7 @@ impl OpenFile {
             {
                 return Ok(());
             }
-            self.get_home(client).check_deadline(deadline)?;
+            self.get_owner_shard(client).check_deadline(deadline)?;
             self.service.engine.sleep(delay).await;
             delay = (2 * delay).min(MAX_APPEND_POLL_DELAY);
         }
@@ -254,7 +254,7 @@ impl OpenFile {
         deadline: MonotonicTime,
     ) -> Result<Option<(Vec<(u64, Bytes)>, u64)>, Error> {
         let data = &*plan.data;
-        let io = StripeIo::new(self.get_home(client), data, deadline);
+        let io = StripeIo::new(self.get_owner_shard(client), data, deadline);
         let read_unit = |(offset, length): (u64, usize)| {
             let (stripe_index, offset) = data.layout.locate_offset(offset);
             let range = ObjectRange { offset, length: length as u32 };

@@ -1,4 +1,4 @@
-//! The holder's side of an exclusive lease: answering the home's notices, and staying reachable.
+//! The holder's side of an exclusive lease: answering the owner shard's notices, and staying reachable.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,17 +8,17 @@ use tokio::sync::Notify;
 use varve_proto::{DataChange, FileGeneration, InodeId, Notice, Query, ShardId, WriteReport};
 
 use super::flush::{RETRY_DELAY, is_transient};
-use super::home::FileHome;
+use super::owner_shard::OwnerShard;
 use super::service::DataService;
 use crate::Client;
 
-/// Bound on the work for one recall. The release continues, and the home repeats its notice.
+/// Bound on the work for one recall. The release continues, and the owner shard repeats its notice.
 const RECALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The creates whose exclusive lease the home may have granted before the client knows the inode.
+/// The creates whose exclusive lease the owner shard may have granted before the client knows the inode.
 #[derive(Default)]
 pub(super) struct PendingCreates {
-    /// By home and sequence.
+    /// By owner shard and sequence.
     creates: Mutex<BTreeSet<(ShardId, u64)>>,
     completions: Notify,
 }
@@ -36,19 +36,19 @@ impl Drop for PendingCreate<'_> {
 }
 
 impl PendingCreates {
-    pub(super) fn start_create(&self, home: ShardId, sequence: u64) -> PendingCreate<'_> {
-        self.creates.lock().insert((home, sequence));
-        PendingCreate { table: self, key: (home, sequence) }
+    pub(super) fn start_create(&self, owner_shard: ShardId, sequence: u64) -> PendingCreate<'_> {
+        self.creates.lock().insert((owner_shard, sequence));
+        PendingCreate { table: self, key: (owner_shard, sequence) }
     }
 
-    fn has_create_before(&self, home: ShardId, sequence: u64) -> bool {
-        self.creates.lock().range((home, 0)..(home, sequence)).next().is_some()
+    fn has_create_before(&self, owner_shard: ShardId, sequence: u64) -> bool {
+        self.creates.lock().range((owner_shard, 0)..(owner_shard, sequence)).next().is_some()
     }
 
-    async fn wait_for_creates_before(&self, home: ShardId, sequence: u64) {
+    async fn wait_for_creates_before(&self, owner_shard: ShardId, sequence: u64) {
         loop {
             let completion = self.completions.notified();
-            if !self.has_create_before(home, sequence) {
+            if !self.has_create_before(owner_shard, sequence) {
                 return;
             }
             completion.await;
@@ -72,7 +72,7 @@ impl DataService {
             Some(Notice::FileChanged { inode, tag }) => {
                 self.handle_file_change(client, inode, tag).await
             }
-            Some(Notice::DeclaredSilent) => self.end_exemptions(shard),
+            Some(Notice::DeclaredUnresponsive) => self.end_exemptions(shard),
             Some(Notice::RequestReport { inode, tag, may_have_subscribers }) => {
                 if may_have_subscribers {
                     self.end_exemption(inode);
@@ -91,7 +91,7 @@ impl DataService {
         }
     }
 
-    /// After a failure, the new connection makes the home repeat its notice.
+    /// After a failure, the new connection makes the owner shard repeat its notice.
     async fn send_report(
         &self,
         client: &Client,
@@ -114,7 +114,7 @@ impl DataService {
         };
         if !self.find_file(inode).is_some_and(|file| has_lease(&file)) {
             let sequence = self.allocate_sequence();
-            self.pending_creates.wait_for_creates_before(inode.get_home(), sequence).await;
+            self.pending_creates.wait_for_creates_before(inode.get_owner_shard(), sequence).await;
         }
         while let Some(file) = self.find_file(inode) {
             let order = file.lease_order.read().await;
@@ -137,8 +137,8 @@ impl DataService {
         }
         // The lease has ended, or it was granted to a request that this client abandoned.
         let change = DataChange::AbortLease { holder: self.holder, generation };
-        let home = FileHome { client, service: self, inode };
-        !home.change_data(change).await.is_err_and(|error| error.is_retryable())
+        let owner_shard = OwnerShard { client, service: self, inode };
+        !owner_shard.change_data(change).await.is_err_and(|error| error.is_retryable())
     }
 
     /// Connects to `shard` again if this client may hold an exclusive lease there.
@@ -146,7 +146,7 @@ impl DataService {
         let may_hold_lease = || {
             self.pending_creates.has_create_before(shard, u64::MAX)
                 || self.list_files().iter().any(|file| {
-                    file.inode.get_home() == shard && file.state.lock().has_writable_file()
+                    file.inode.get_owner_shard() == shard && file.state.lock().has_writable_file()
                 })
         };
         if self.reconnections.lock().insert(shard, true).is_some() {

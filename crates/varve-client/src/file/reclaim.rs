@@ -12,7 +12,7 @@ use varve_proto::{
 };
 
 use super::attributes::stat_file;
-use super::home::FileHome;
+use super::owner_shard::OwnerShard;
 use super::repair::{ShardAccess, fetch_settings};
 use super::sharing::confirm_epoch;
 use crate::data_engine::DataEngine;
@@ -31,7 +31,7 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Works through the queue of `shard`, forever.
 ///
-/// Each pass waits one hold term between reading an entry and acting on it. That is what
+/// Each pass waits one open lease term between reading an entry and acting on it. That is what
 /// protects a file that was opened just before its last unlink. A file whose work fails stays in
 /// the queue for the next pass.
 pub async fn run_reclaim_worker(
@@ -52,23 +52,23 @@ pub async fn run_reclaim_worker(
         cursor = entries.get(MAX_PASS_ENTRY_COUNT - 1).map(|(inode, _)| *inode);
         tokio::select! {
             biased;
-            () = wait_for_hold_term(engine, shard) => {}
+            () = wait_for_open_lease_term(engine, shard) => {}
             never = repeat_deletions(client, engine, std::mem::take(&mut remaining_files)) => match never {},
         }
         settings = fetch_settings(engine, &settings).await;
         entries.retain(|(_, reason)| *reason != QueueReason::RemovedCopy);
         let batch_count = entries.len().div_ceil(BATCH_FILE_COUNT).max(1) as u32;
-        let interval = BATCH_INTERVAL.min(service.get_hold_term() / 2 / batch_count);
+        let interval = BATCH_INTERVAL.min(service.get_open_lease_term() / 2 / batch_count);
         for entries in entries.chunks(BATCH_FILE_COUNT) {
             let select_inodes = |is_unlinked: bool| {
                 let selected = entries.iter().filter(move |it| it.1.is_unlinked() == is_unlinked);
                 Vec::from_iter(selected.map(|(inode, _)| *inode))
             };
-            let homes =
-                select_inodes(false).into_iter().map(|inode| FileHome { client, service, inode });
+            let owner_shards =
+                select_inodes(false).into_iter().map(|inode| OwnerShard { client, service, inode });
             let (files, ..) = futures::join!(
                 reclaim_files(client, engine, shard, &settings, select_inodes(true)),
-                join_all(Vec::from_iter(homes.map(settle_writes))),
+                join_all(Vec::from_iter(owner_shards.map(settle_writes))),
                 engine.sleep(interval),
             );
             remaining_files
@@ -77,8 +77,8 @@ pub async fn run_reclaim_worker(
     }
 }
 
-/// Returns once clients have been able to renew at `shard` for one hold term.
-async fn wait_for_hold_term(engine: &DataEngine, shard: &impl ShardAccess) {
+/// Returns once clients have been able to renew at `shard` for one open lease term.
+async fn wait_for_open_lease_term(engine: &DataEngine, shard: &impl ShardAccess) {
     let (mut waited_time, mut last_serving_time) = (Duration::ZERO, None);
     loop {
         let mut delay = Duration::ZERO;
@@ -105,19 +105,19 @@ async fn repeat_deletions(
     mut files: Vec<(InodeId, Vec<CopyId>)>,
 ) -> Infallible {
     loop {
-        engine.sleep(engine.get_driver().get_hold_term() / 2).await;
+        engine.sleep(engine.get_driver().get_open_lease_term() / 2).await;
         let deleted_inodes = delete_objects(engine, &files, client.compute_deadline()).await;
         files.retain(|(inode, _)| !deleted_inodes.contains(inode));
     }
 }
 
-async fn settle_writes(home: FileHome<'_>) -> Option<()> {
-    let data = home.get_state().await.ok()?.data?;
+async fn settle_writes(owner_shard: OwnerShard<'_>) -> Option<()> {
+    let data = owner_shard.get_state().await.ok()?.data?;
     if data.sharing.is_shared() {
         // A stat ends the sharing if the writes have stopped.
-        stat_file(home).await.ok()?;
+        stat_file(owner_shard).await.ok()?;
     } else if data.get_unconfirmed_truncations().next().is_some() {
-        confirm_epoch(home, &data, home.client.compute_deadline()).await.ok()?;
+        confirm_epoch(owner_shard, &data, owner_shard.client.compute_deadline()).await.ok()?;
     }
     Some(())
 }
@@ -191,7 +191,7 @@ pub(super) async fn delete_objects(
             reply = engine.send_request(server, deadline, &request) => {
                 (!matches!(reply, Ok(Ok(_)))).then_some(server)
             }
-            () = engine.wait_for_silence(server) => Some(server),
+            () = engine.wait_until_unresponsive(server) => Some(server),
         }
     };
     let failures = join_all(objects_by_server.into_iter().map(find_failure)).await;

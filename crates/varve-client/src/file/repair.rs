@@ -33,7 +33,7 @@ use self::compare::{Throttle, VerifiedUnits};
 use self::queue::QueueCounts;
 use self::scan::ScanCounts;
 pub(super) use self::servers::{ServerView, fetch_settings};
-use super::home::FileHome;
+use super::owner_shard::OwnerShard;
 use super::service::DataService;
 use crate::{Client, Error};
 
@@ -143,8 +143,8 @@ pub async fn run_repair_worker(
 }
 
 impl Worker<'_> {
-    fn get_home(&self, inode: InodeId) -> FileHome<'_> {
-        FileHome { client: self.client, service: self.service, inode }
+    fn get_owner_shard(&self, inode: InodeId) -> OwnerShard<'_> {
+        OwnerShard { client: self.client, service: self.service, inode }
     }
 
     fn get_servers(&self) -> Arc<ServerView> {
@@ -185,7 +185,7 @@ impl Worker<'_> {
             return self.service.engine.sleep(POLL_PERIOD).await;
         }
         tracing::error!(%error, "the repair worker cannot read its shard");
-        self.service.engine.sleep(self.service.get_hold_term() / 6).await;
+        self.service.engine.sleep(self.service.get_open_lease_term() / 6).await;
     }
 
     /// Returns after `timeout`, or once `is_due` holds.

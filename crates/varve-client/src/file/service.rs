@@ -107,8 +107,8 @@ impl DataService {
         if has_data_server { self.engine.get_config().inline_file_bytes } else { 0 }
     }
 
-    pub(super) fn get_hold_term(&self) -> Duration {
-        self.engine.get_driver().get_hold_term()
+    pub(super) fn get_open_lease_term(&self) -> Duration {
+        self.engine.get_driver().get_open_lease_term()
     }
 
     /// Returns a number above 0 and above all that it returned before.
@@ -157,7 +157,7 @@ impl DataService {
             self.holder,
             file_state,
             self.engine.get_time(),
-            link_time + self.get_hold_term(),
+            link_time + self.get_open_lease_term(),
             self.lease_term,
         );
         let file = Arc::new(OpenFile {
@@ -206,7 +206,7 @@ impl DataService {
     /// Flushes old writes and evicts idle read-ahead. Returns the files whose renewal is due.
     fn maintain_files(&self) -> BTreeMap<ShardId, Vec<Arc<OpenFile>>> {
         let mut due_files = BTreeMap::<_, Vec<_>>::new();
-        let (now, term) = (self.engine.get_time(), self.get_hold_term());
+        let (now, term) = (self.engine.get_time(), self.get_open_lease_term());
         let renewal_expiry = now + (term - get_renewal_period(term));
         for file in self.list_files() {
             let mut state = file.state.lock();
@@ -216,17 +216,19 @@ impl DataService {
                 file.request_flush(&mut state);
             }
             if state.get_lease().is_some() {
-                // An idle holder would otherwise miss that a silent home has a successor, which could
+                // An idle holder would otherwise miss that an unresponsive owner shard has a successor, which could
                 // then neither recall the lease nor ask for the size.
-                let home_check_period = self.lease_term * 3 / 4;
-                file.client.get_engine().watch_shard(file.inode.get_home(), home_check_period);
+                let owner_shard_check_period = self.lease_term * 3 / 4;
+                file.client
+                    .get_engine()
+                    .watch_shard(file.inode.get_owner_shard(), owner_shard_check_period);
             }
             // A server has announced a lower term since the last renewal.
             if state.open_lease.get_expiry() > self.engine.get_time() + term {
                 state.open_lease.lower_expiry(renewal_expiry);
             }
             if !state.open_lease.is_stale() && state.open_lease.get_expiry() <= renewal_expiry {
-                due_files.entry(file.inode.get_home()).or_default().push(file.clone());
+                due_files.entry(file.inode.get_owner_shard()).or_default().push(file.clone());
             }
         }
         due_files
@@ -241,7 +243,7 @@ async fn run_maintenance(
     // One task per shard, so that a dead one delays no other's renewals.
     let mut renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
     loop {
-        let check_period = get_renewal_check_period(engine.get_driver().get_hold_term());
+        let check_period = get_renewal_check_period(engine.get_driver().get_open_lease_term());
         engine.sleep(check_period.min(WRITEBACK_DELAY.min(lease_term) / 2)).await;
         let Some(service) = service.upgrade() else { return };
         let now = engine.get_time();

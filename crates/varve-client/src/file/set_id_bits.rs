@@ -1,6 +1,6 @@
 //! Orders a change that sets the setuid or setgid bit with the writes that clear it.
 //!
-//! The home clears the bits when an unprivileged writer acquires the exclusive lease, and at each of
+//! The owner shard clears the bits when an unprivileged writer acquires the exclusive lease, and at each of
 //! its commits. So no lease may span such a change: an earlier write would clear the bits afterwards,
 //! and a later one only at its commit.
 
@@ -10,7 +10,7 @@ use varve_proto::{
 };
 
 use super::flush::RETRY_DELAY;
-use super::home::FileHome;
+use super::owner_shard::OwnerShard;
 use super::sharing::query_file_use;
 use crate::{Client, Error};
 
@@ -26,34 +26,43 @@ pub(crate) async fn end_lease_for_set_id(
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
     let is_regular = matches!(node, Node::File(file) if file.kind == FileKind::Regular);
-    let Ok(home) = FileHome::new(client, node.get_inode()) else { return Ok(()) };
+    let Ok(owner_shard) = OwnerShard::new(client, node.get_inode()) else { return Ok(()) };
     if !is_regular || !changes.mode.is_some_and(has_set_id_bit) {
         return Ok(());
     }
-    match Box::pin(end_exclusive_lease(home, deadline)).await {
+    match Box::pin(end_exclusive_lease(owner_shard, deadline)).await {
         Err(error) if error == Errno::ENOENT => Ok(()),
         result => result,
     }
 }
 
-async fn end_exclusive_lease(home: FileHome<'_>, deadline: MonotonicTime) -> Result<(), Error> {
+async fn end_exclusive_lease(
+    owner_shard: OwnerShard<'_>,
+    deadline: MonotonicTime,
+) -> Result<(), Error> {
     let mut first_generation = None;
     loop {
-        let Some(data) = home.get_state().await?.data else { return Ok(()) };
+        let Some(data) = owner_shard.get_state().await?.data else { return Ok(()) };
         let Sharing::Exclusive(holder) = data.sharing else { return Ok(()) };
         match first_generation.replace(data.generation) {
             Some(generation) if generation != data.generation => return Ok(()),
             Some(_) => {
-                home.check_deadline(deadline)?;
-                home.service.engine.sleep(RETRY_DELAY).await;
+                owner_shard.check_deadline(deadline)?;
+                owner_shard.service.engine.sleep(RETRY_DELAY).await;
             }
             None => {}
         }
-        if holder == home.service.holder {
-            home.service.return_lease(home.client, home.inode, data.generation).await;
-        } else if query_file_use(home, FileIntent::Read, true, deadline).await?.is_holder_silent {
-            // Only a writer waits for a silent holder, and evicts it after the hold term.
-            query_file_use(home, FileIntent::Write, true, deadline).await?;
+        if holder == owner_shard.service.holder {
+            owner_shard
+                .service
+                .return_lease(owner_shard.client, owner_shard.inode, data.generation)
+                .await;
+        } else if query_file_use(owner_shard, FileIntent::Read, true, deadline)
+            .await?
+            .is_holder_unresponsive
+        {
+            // Only a writer waits for an unresponsive holder, and evicts it after the open lease term.
+            query_file_use(owner_shard, FileIntent::Write, true, deadline).await?;
         }
     }
 }

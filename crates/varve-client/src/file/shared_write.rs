@@ -114,7 +114,7 @@ impl<'a> SharedWrite<'a> {
             Err(error) if error == Errno::ESTALE => {}
             Err(error) => return Err(error),
         }
-        self.file.get_home(self.client).check_deadline(self.deadline).map(|()| false)
+        self.file.get_owner_shard(self.client).check_deadline(self.deadline).map(|()| false)
     }
 
     /// Returns a current state in which the file is write-shared. Under an exclusive lease, the
@@ -158,7 +158,7 @@ impl<'a> SharedWrite<'a> {
         write.abandonment.append_sequence = sequence;
         let (holder, length) = (file.service.holder, bytes.len() as u64);
         let change = DataChange::ReserveAppend { holder, epoch: data.epoch, sequence, length };
-        let expiry = AtomicU64::new((file.get_time() + file.service.get_hold_term()).0);
+        let expiry = AtomicU64::new((file.get_time() + file.service.get_open_lease_term()).0);
         match file.change_data(client, change).await {
             Ok(ChangeOutput::AppendReserved { offset }) => {
                 let result = tokio::select! {
@@ -192,10 +192,10 @@ impl<'a> SharedWrite<'a> {
         let reservation = (self.file.service.holder, self.abandonment.append_sequence);
         // The append is ordered at its reservation, so later truncations apply to it.
         loop {
-            // The home forgets a later truncation only after the append has ceased to be pending.
+            // The owner shard forgets a later truncation only after the append has ceased to be pending.
             let size = data.get_surviving_size(epoch).unwrap_or(0);
             self.bytes.truncate(size.saturating_sub(offset) as usize);
-            // Within one generation, the home gives even an expired range to no other append.
+            // Within one generation, the owner shard gives even an expired range to no other append.
             let is_reserved = data.generation == generation
                 || data.pending_appends.iter().any(|it| (it.holder, it.sequence) == reservation);
             // After the expiry, the truncation may be the fence of an aborted lease instead.
@@ -208,12 +208,15 @@ impl<'a> SharedWrite<'a> {
             data = self.reread_state().await?.1;
         }
         // The reservation has expired, so the range stays a hole. The file remains usable.
-        Err(self.client.get_engine().create_error(self.file.inode.get_home(), Cause::Timeout))
+        Err(self
+            .client
+            .get_engine()
+            .create_error(self.file.inode.get_owner_shard(), Cause::Timeout))
     }
 
     /// Writes and commits the bytes in `data.epoch`. Returns false if that must be repeated.
     async fn try_write(&mut self, data: &DataState, start: u64) -> Result<bool, Error> {
-        self.starvation_guard.record_attempt(self.file.get_home(self.client), data).await;
+        self.starvation_guard.record_attempt(self.file.get_owner_shard(self.client), data).await;
         let mut commit = SharedCommit { epoch: data.epoch, ..SharedCommit::default() };
         self.abandonment.raises_epoch = true;
         match self.write_units(data, start, &mut commit.writes).await {
@@ -224,7 +227,7 @@ impl<'a> SharedWrite<'a> {
                 if self.is_repeated || !self.commit_writes(commit).await? {
                     self.file.change_data(self.client, DataChange::RaiseBarrier).await?;
                     self.file.expire_state();
-                    complete_barrier(self.file.get_home(self.client)).await?;
+                    complete_barrier(self.file.get_owner_shard(self.client)).await?;
                 }
                 self.abandonment.raises_epoch = false;
                 return Err(error);
@@ -246,7 +249,7 @@ impl<'a> SharedWrite<'a> {
         writes: &mut WriteSummary,
     ) -> Result<bool, Error> {
         let engine = &self.file.service.engine;
-        let io = StripeIo::new(self.file.get_home(self.client), data, self.deadline);
+        let io = StripeIo::new(self.file.get_owner_shard(self.client), data, self.deadline);
         let wall_time = engine.get_driver().get_wall_time();
         let time = self.file.state.lock().cache.assign_write_time(wall_time);
         // In file order, so that a reader at the end of the file never sees a gap.
@@ -287,7 +290,7 @@ impl<'a> SharedWrite<'a> {
 /// `expiry` with each renewal.
 async fn renew_append(file: &OpenFile, expiry: &AtomicU64) -> Infallible {
     loop {
-        let term = file.service.get_hold_term();
+        let term = file.service.get_open_lease_term();
         file.service.engine.sleep(term / 6).await;
         let is_down = |copy: &DataCopy| {
             !file.service.engine.get_status(copy.server).is_ok_and(|status| !status.is_stalled)
@@ -299,8 +302,8 @@ async fn renew_append(file: &OpenFile, expiry: &AtomicU64) -> Infallible {
         };
         let hold = FileHold::RenewAppend { server: stripe.get_primary().server };
         let send_time = file.get_time();
-        let result = file.get_home(&file.client).hold_file(hold).await;
-        // A restarted home also renews a reservation that had expired.
+        let result = file.get_owner_shard(&file.client).hold_file(hold).await;
+        // A restarted owner shard also renews a reservation that had expired.
         if result.is_ok() && file.get_time().0 < expiry.load(Relaxed) {
             expiry.store((send_time + term).0, Relaxed);
         }

@@ -6,7 +6,7 @@ use varve_proto::{
 };
 
 use super::holder_probe::query_confirmed_use;
-use super::home::{FileHome, get_data};
+use super::owner_shard::{OwnerShard, get_data};
 use super::placement::is_connected;
 use super::starvation::StarvationGuard;
 use super::stripe::StripeIo;
@@ -16,74 +16,77 @@ use crate::{Cause, Error};
 const APPEND_RETRY_MILLISECONDS: u64 = 2000;
 
 /// Returns a current state in which the file has no barrier and no other client's exclusive lease.
-/// For a read, the lease of a silent client may remain.
+/// For a read, the lease of an unresponsive client may remain.
 pub(super) async fn use_file(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     intent: FileIntent,
     keeps_sharing: bool,
     deadline: MonotonicTime,
 ) -> Result<FileState, Error> {
     let mut starvation_guard = StarvationGuard::default();
     loop {
-        let FileUse { state, is_holder_silent, .. } =
-            query_file_use(home, intent, keeps_sharing, deadline).await?;
+        let FileUse { state, is_holder_unresponsive, .. } =
+            query_file_use(owner_shard, intent, keeps_sharing, deadline).await?;
         let data = get_data(&state)?;
-        if !home.has_foreign_lease(data) {
+        if !owner_shard.has_foreign_lease(data) {
             return Ok(state);
         }
-        if is_holder_silent && intent == FileIntent::Read {
+        if is_holder_unresponsive && intent == FileIntent::Read {
             // `state` precedes the recall timeout, during which the holder may have committed.
-            let current_state = home.get_state().await?;
+            let current_state = owner_shard.get_state().await?;
             let current_data = get_data(&current_state)?;
             if current_data.generation == data.generation && current_data.barrier.is_none() {
                 return Ok(current_state);
             }
         }
-        starvation_guard.record_attempt(home, data).await;
-        home.check_deadline(deadline)?;
+        starvation_guard.record_attempt(owner_shard, data).await;
+        owner_shard.check_deadline(deadline)?;
     }
 }
 
 /// Sends `Query::UseFile` until the file has no barrier, and does the work that the replies name.
 /// With `keeps_sharing`, it does not end write-sharing.
 pub(super) async fn query_file_use(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     intent: FileIntent,
     mut keeps_sharing: bool,
     deadline: MonotonicTime,
 ) -> Result<FileUse, Error> {
     let mut starvation_guard = StarvationGuard::default();
     loop {
-        let file_use = query_confirmed_use(home, intent, deadline).await?;
+        let file_use = query_confirmed_use(owner_shard, intent, deadline).await?;
         let data = get_data(&file_use.state)?;
         let result = if data.barrier.is_some() {
-            starvation_guard.record_attempt(home, data).await;
-            confirm_epoch(home, data, deadline).await
+            starvation_guard.record_attempt(owner_shard, data).await;
+            confirm_epoch(owner_shard, data, deadline).await
         } else if file_use.can_end_writing && !(keeps_sharing && data.sharing.is_shared()) {
             keeps_sharing |= data.sharing.is_shared();
-            end_writing(home, data).await
+            end_writing(owner_shard, data).await
         } else {
             return Ok(file_use);
         };
         result.map_err(Error::into_not_applied)?;
-        home.check_deadline(deadline)?;
+        owner_shard.check_deadline(deadline)?;
     }
 }
 
-pub(super) async fn end_writing(home: FileHome<'_>, data: &DataState) -> Result<(), Error> {
+pub(super) async fn end_writing(
+    owner_shard: OwnerShard<'_>,
+    data: &DataState,
+) -> Result<(), Error> {
     // The barrier would make the file's other stripes wait for a server that is down.
-    if data.sharing.is_shared() && !is_connected(home.get_engine(), &data.layout).await {
+    if data.sharing.is_shared() && !is_connected(owner_shard.get_engine(), &data.layout).await {
         return Ok(());
     }
     // An append whose reservation expired during an outage can finish only in the same generation.
     let has_just_started = |(_, copy): (usize, &DataCopy)| {
-        let status = home.get_engine().get_status(copy.server);
+        let status = owner_shard.get_engine().get_status(copy.server);
         status.is_ok_and(|it| it.uptime_milliseconds < APPEND_RETRY_MILLISECONDS)
     };
     if data.sharing == Sharing::SharedAppend && data.layout.list_copies().any(has_just_started) {
         return Ok(());
     }
-    match home.change_data(DataChange::EndWriting { generation: data.generation }).await {
+    match owner_shard.change_data(DataChange::EndWriting { generation: data.generation }).await {
         Err(error) if error != Errno::ESTALE => Err(error),
         _ => Ok(()),
     }
@@ -91,29 +94,36 @@ pub(super) async fn end_writing(home: FileHome<'_>, data: &DataState) -> Result<
 
 /// Applies `data.epoch` on all data servers and records that, unless there is a later epoch.
 pub(super) async fn confirm_epoch(
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     data: &DataState,
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
-    if let Some(writes) = StripeIo::new(home, data, deadline).apply_epoch().await? {
+    if let Some(writes) = StripeIo::new(owner_shard, data, deadline).apply_epoch().await? {
         let change = DataChange::ConfirmEpoch { epoch: data.epoch, writes };
-        home.change_data_until(change, deadline).await?;
+        owner_shard.change_data_until(change, deadline).await?;
     }
     Ok(())
 }
 
 /// Completes the barrier of a change that was applied. An error leaves its outcome unknown.
-pub(super) async fn complete_barrier(home: FileHome<'_>) -> Result<(), Error> {
-    match query_file_use(home, FileIntent::Stat, false, home.client.compute_deadline()).await {
+pub(super) async fn complete_barrier(owner_shard: OwnerShard<'_>) -> Result<(), Error> {
+    match query_file_use(
+        owner_shard,
+        FileIntent::Stat,
+        false,
+        owner_shard.client.compute_deadline(),
+    )
+    .await
+    {
         Ok(_) | Err(Error::Errno(Errno::ENOENT)) => Ok(()),
         Err(error @ Error::DataUnavailable { .. }) => Err(error),
         Err(error @ Error::NotApplied { .. }) => Err(error.into_outcome_unknown()),
         Err(error) => {
             let cause = Cause::Unreachable(error.to_string().into());
-            Err(home
+            Err(owner_shard
                 .client
                 .get_engine()
-                .create_error(home.inode.get_home(), cause)
+                .create_error(owner_shard.inode.get_owner_shard(), cause)
                 .into_outcome_unknown())
         }
     }

@@ -2,7 +2,7 @@
 
 use varve_proto::{DataEpoch, DataState, FileHold, MonotonicTime};
 
-use super::home::FileHome;
+use super::owner_shard::OwnerShard;
 
 /// Belongs to one retry loop.
 #[derive(Default)]
@@ -20,10 +20,14 @@ impl StarvationGuard {
     }
 
     /// Records an attempt on `data`, and returns whether a truncation has followed the previous one.
-    /// From the second such attempt on, the home defers truncations for twice the loop's age.
-    pub(super) async fn record_attempt(&mut self, home: FileHome<'_>, data: &DataState) -> bool {
+    /// From the second such attempt on, the owner shard defers truncations for twice the loop's age.
+    pub(super) async fn record_attempt(
+        &mut self,
+        owner_shard: OwnerShard<'_>,
+        data: &DataState,
+    ) -> bool {
         let epoch = data.truncations.last().map(|it| it.epoch).unwrap_or_default();
-        let get_time = || home.get_engine().get_time();
+        let get_time = || owner_shard.get_engine().get_time();
         let (start_time, known_epoch) = self.history.get_or_insert_with(|| (get_time(), epoch));
         if std::mem::replace(known_epoch, epoch) == epoch {
             return false;
@@ -32,7 +36,7 @@ impl StarvationGuard {
             let duration = 2 * (get_time() - *start_time);
             let hold = FileHold::DeferTruncations { duration, is_truncation: self.is_truncation };
             // After an error, the attempt merely has no protection.
-            let _ = Box::pin(home.hold_file(hold)).await;
+            let _ = Box::pin(owner_shard.hold_file(hold)).await;
         }
         true
     }

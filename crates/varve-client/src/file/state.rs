@@ -40,9 +40,9 @@ pub(super) enum AccessMode {
     Exclusive,
     /// Each read and write goes to the data servers, which refuse it if its epoch is old.
     Shared,
-    /// Another client has the exclusive lease and is silent. Each read asks the home, and reads up
+    /// Another client has the exclusive lease and is unresponsive. Each read asks the owner shard, and reads up
     /// to the committed size.
-    SilentHolder,
+    UnresponsiveHolder,
 }
 
 /// The state that a file's [`super::PageLease`]s share.
@@ -73,7 +73,7 @@ pub(super) struct State {
     has_seen_other_writer: bool,
     /// The latest call of [`Self::record_tick`].
     tick_time: MonotonicTime,
-    /// A client that has not run for longer may have been declared silent.
+    /// A client that has not run for longer may have been declared unresponsive.
     lease_term: Duration,
 }
 
@@ -172,7 +172,7 @@ impl State {
         self.flush_queue.has_requested_writes() || self.is_lease_ending()
     }
 
-    /// Returns how this client may act on `intent`, or `None` if it must ask the home.
+    /// Returns how this client may act on `intent`, or `None` if it must ask the owner shard.
     pub(super) fn get_access_mode(
         &self,
         intent: FileIntent,
@@ -190,7 +190,7 @@ impl State {
         }
         match data.sharing {
             Sharing::None => Some(AccessMode::ReadOnly),
-            // The home granted a lease to a request that this client had abandoned.
+            // The owner shard granted a lease to a request that this client had abandoned.
             Sharing::Exclusive(writer) => (writer == self.holder).then_some(AccessMode::ReadOnly),
             _ => (data.barrier.is_none() && !self.cache.is_usage_report_due(intent, now))
                 .then_some(AccessMode::Shared),
@@ -201,8 +201,8 @@ impl State {
         now - self.tick_time > self.lease_term
     }
 
-    /// Records that this client is running. After a pause, it contacts the home before it buffers
-    /// another write. That ends its silence, so that other clients see the write.
+    /// Records that this client is running. After a pause, it contacts the owner shard before it buffers
+    /// another write. That ends its unresponsive period, so that other clients see the write.
     pub(super) fn record_tick(&mut self, now: MonotonicTime) {
         if self.was_paused(now) && self.lease.is_some() {
             self.cache.expire_state();
@@ -218,7 +218,7 @@ impl State {
         Some(WriteReport { generation, size: self.get_size(), time, has_buffered_writes })
     }
 
-    /// Merges a reply of the home.
+    /// Merges a reply of the owner shard.
     pub(super) fn merge_file_state(&mut self, file_state: FileState, start: QueryStart) {
         let known_generation = self.get_data().generation;
         self.cache.merge_file_state(file_state, start);
@@ -368,7 +368,7 @@ impl State {
         Some(self.flush_queue.take_writes())
     }
 
-    /// Frees the buffer of the batch, which the home has committed.
+    /// Frees the buffer of the batch, which the owner shard has committed.
     pub(super) fn finish_batch(&mut self) {
         self.lease.iter_mut().for_each(ExclusiveLease::finish_batch);
     }

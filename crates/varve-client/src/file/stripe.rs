@@ -14,28 +14,32 @@ use varve_proto::{
 };
 
 use super::copies::replace_failed_copy;
-use super::home::{FileHome, get_data};
+use super::owner_shard::{OwnerShard, get_data};
 use crate::Error;
 use crate::data_engine::{CopyError, CopyFailure, ObjectWrite, SpaceReservation, StripeAccess};
 
-/// How often an operation that waits for a silent server rereads the inode.
+/// How often an operation that waits for an unresponsive server rereads the inode.
 const RECHECK_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub(super) struct StripeIo<'a> {
-    home: FileHome<'a>,
+    owner_shard: OwnerShard<'a>,
     data: &'a DataState,
     deadline: MonotonicTime,
 }
 
 impl<'a> StripeIo<'a> {
-    pub(super) fn new(home: FileHome<'a>, data: &'a DataState, deadline: MonotonicTime) -> Self {
-        Self { home, data, deadline }
+    pub(super) fn new(
+        owner_shard: OwnerShard<'a>,
+        data: &'a DataState,
+        deadline: MonotonicTime,
+    ) -> Self {
+        Self { owner_shard, data, deadline }
     }
 
     fn open_stripe(self, stripe_index: usize) -> StripeAccess<'a> {
-        let Self { home, data, deadline } = self;
-        StripeAccess::new(home.get_engine(), home.inode, data, stripe_index, deadline)
+        let Self { owner_shard, data, deadline } = self;
+        StripeAccess::new(owner_shard.get_engine(), owner_shard.inode, data, stripe_index, deadline)
     }
 
     /// Runs `operation`, or returns `None` once it waits for a server although the stripe has gained
@@ -52,16 +56,16 @@ impl<'a> StripeIo<'a> {
         };
         let wait_for_new_copy = async {
             loop {
-                self.home.get_engine().sleep(RECHECK_PERIOD).await;
+                self.owner_shard.get_engine().sleep(RECHECK_PERIOD).await;
                 // A server that is merely slow causes no query.
-                let engine = self.home.get_engine();
+                let engine = self.owner_shard.get_engine();
                 select_all(Vec::from_iter(
                     known_stripe
                         .list_in_sync_copies()
-                        .map(|copy| Box::pin(engine.wait_for_silence(copy.server))),
+                        .map(|copy| Box::pin(engine.wait_until_unresponsive(copy.server))),
                 ))
                 .await;
-                if Box::pin(self.home.get_state())
+                if Box::pin(self.owner_shard.get_state())
                     .await
                     .is_ok_and(|it| it.data.is_some_and(has_new_copy))
                 {
@@ -135,7 +139,7 @@ impl<'a> StripeIo<'a> {
             && is_applied
         {
             // The other copies' stamps then no longer cover the primary's.
-            self.home.change_data_until(DataChange::RaiseEpoch, self.deadline).await?;
+            self.owner_shard.change_data_until(DataChange::RaiseEpoch, self.deadline).await?;
             return Err(Errno::ENOSPC.into());
         }
         Ok(self.handle_result(result, |_| is_applied).await?.map(|()| stripe.get_summary()))
@@ -197,17 +201,18 @@ impl<'a> StripeIo<'a> {
     }
 
     async fn handle_failure(self, error: CopyError, is_dispensable: bool) -> Result<(), Error> {
-        let Self { home, data, deadline } = self;
+        let Self { owner_shard, data, deadline } = self;
         let is_unreachable =
             matches!(&error.failure, CopyFailure::Failed(cause) if cause.is_retryable());
-        if is_unreachable && home.check_deadline(deadline).is_err() {
+        if is_unreachable && owner_shard.check_deadline(deadline).is_err() {
             return Err(error.into_error());
         }
         // Another client may have handled the failure, or the file may have been reclaimed.
         let is_newer = |current: &DataState| {
             current.epoch > data.epoch || current.layout.revision > data.layout.revision
         };
-        let is_outdated = home.get_state().await.and_then(|state| Ok(is_newer(get_data(&state)?)));
+        let is_outdated =
+            owner_shard.get_state().await.and_then(|state| Ok(is_newer(get_data(&state)?)));
         if is_outdated == Err(Errno::ENOENT.into()) || is_outdated? {
             return Ok(());
         } else if is_unreachable {
@@ -215,12 +220,12 @@ impl<'a> StripeIo<'a> {
         }
         match error.failure {
             CopyFailure::StaleEpoch => {
-                let (epoch, inode) = (data.epoch, home.inode);
+                let (epoch, inode) = (data.epoch, owner_shard.inode);
                 let message = format!("data epoch {epoch} of inode {inode} was refused as old");
                 Err(Error::Rejected(message.into()))
             }
             CopyFailure::NoSpace if !is_dispensable => Err(error.into_error()),
-            _ => match replace_failed_copy(home, data, error, deadline).await {
+            _ => match replace_failed_copy(owner_shard, data, error, deadline).await {
                 Err(error) if error != Errno::ENOENT => Err(error.into_not_applied()),
                 _ => Ok(()),
             },

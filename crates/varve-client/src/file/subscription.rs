@@ -43,7 +43,10 @@ pub(crate) struct Subscriptions {
 impl Subscriptions {
     fn update_entry(&self, inode: InodeId, update: impl FnOnce(&mut Entry)) {
         let mut shards = self.shards.lock();
-        shards.get_mut(&inode.get_home()).and_then(|it| it.entries.get_mut(&inode)).map(update);
+        shards
+            .get_mut(&inode.get_owner_shard())
+            .and_then(|it| it.entries.get_mut(&inode))
+            .map(update);
     }
 
     /// The next leader of `shard` lacks the subscriptions.
@@ -71,7 +74,7 @@ impl DataService {
         client: &Client,
         inode: InodeId,
     ) -> Result<FileSubscription, Error> {
-        let shard = inode.get_home();
+        let shard = inode.get_owner_shard();
         let is_confirmed = {
             let mut shards = self.subscriptions.shards.lock();
             let shard_entries = shards.entry(shard).or_insert_with(|| {
@@ -97,7 +100,7 @@ impl DataService {
         Ok(subscription)
     }
 
-    /// All `inodes` have one home.
+    /// All `inodes` have one owner shard.
     async fn send_subscriptions(
         &self,
         client: &Client,
@@ -106,7 +109,8 @@ impl DataService {
         is_subscribed: bool,
     ) -> Result<(), Error> {
         for inodes in inodes.chunks(MAX_RENEWAL_INODE_COUNT) {
-            let (shard, holder, inodes) = (inodes[0].get_home(), self.holder, inodes.to_vec());
+            let (shard, holder, inodes) =
+                (inodes[0].get_owner_shard(), self.holder, inodes.to_vec());
             client
                 .query(Query::SetSubscriptions { shard, holder, sequence, inodes, is_subscribed })
                 .await?;
@@ -176,7 +180,7 @@ impl DataService {
             });
             futures::future::select(listener(inode), request_time).await;
         }
-        // On this connection, the home sends no further notice before the answer.
+        // On this connection, the owner shard sends no further notice before the answer.
         while confirm(Some(tag)).await.is_err_and(|error| is_transient(&error)) {
             self.engine.sleep(super::flush::RETRY_DELAY).await;
         }

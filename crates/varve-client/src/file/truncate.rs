@@ -9,22 +9,22 @@ use varve_proto::{
 };
 
 use super::check_range;
-use super::home::FileHome;
 use super::open_file::OpenFile;
+use super::owner_shard::OwnerShard;
 use super::placement::is_connected;
 use super::sharing::{complete_barrier, confirm_epoch};
 use super::starvation::StarvationGuard;
 use super::state::Abandonment;
 use crate::{Client, Error};
 
-/// The delay after the home has deferred a truncation.
+/// The delay after the owner shard has deferred a truncation.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// Orders this client's later writes behind a truncation of unknown outcome.
 struct TruncationFence<'a> {
     file: &'a Arc<OpenFile>,
     client: &'a Client,
-    /// Otherwise the next write acquires a lease, which makes the home refuse a delayed request.
+    /// Otherwise the next write acquires a lease, which makes the owner shard refuse a delayed request.
     raises_epoch: bool,
 }
 
@@ -59,7 +59,7 @@ impl OpenFile {
     ) -> Result<(), Error> {
         check_range(size, 0)?;
         let deadline = client.compute_deadline();
-        let home = self.get_home(client);
+        let owner_shard = self.get_owner_shard(client);
         let old_size = self.state.lock().get_size();
         if size < old_size && !size.is_multiple_of(DATA_BLOCK_BYTES) {
             self.restore_last_block(client, size).await.map_err(Error::into_not_applied)?;
@@ -73,7 +73,7 @@ impl OpenFile {
                 Err(error) if error == Errno::ESTALE => {
                     // Continuous shared writes would refuse every attempt without a tolerance.
                     write_tolerance = 2 * (self.get_time() - start_time);
-                    starvation_guard.record_attempt(home, &self.get_data()).await;
+                    starvation_guard.record_attempt(owner_shard, &self.get_data()).await;
                     self.gain_access(client, FileIntent::Write, deadline, |_, _| ()).await?;
                 }
                 Err(error) if error == Errno::EBUSY => {
@@ -81,7 +81,7 @@ impl OpenFile {
                     if data.confirmed_epoch == data.epoch {
                         self.service.engine.sleep(RETRY_DELAY).await;
                     } else {
-                        let result = confirm_epoch(home, &data, deadline).await;
+                        let result = confirm_epoch(owner_shard, &data, deadline).await;
                         result.map_err(Error::into_not_applied)?;
                     }
                 }
@@ -90,20 +90,20 @@ impl OpenFile {
                 }
                 result => break result?,
             }
-            home.check_deadline(deadline)?;
+            owner_shard.check_deadline(deadline)?;
         };
         if output == ChangeOutput::BarrierRaised {
-            complete_barrier(home).await?;
+            complete_barrier(owner_shard).await?;
         }
         // The truncation has succeeded. If this fails, the next access repeats it.
         let Ok(data) = self.refresh_state(client).await else { return Ok(()) };
         if old_size.saturating_sub(size) >= STRIPE_UNIT_BYTES && data.confirmed_epoch < data.epoch {
             // Frees the space sooner than the reclaim worker, which repeats this if it fails.
             let (service, inode) = (self.service.clone(), self.inode);
-            let client = client.with_timeout(self.service.get_hold_term() / 3);
+            let client = client.with_timeout(self.service.get_open_lease_term() / 3);
             self.service.engine.spawn_task(async move {
-                let home = FileHome { client: &client, service: &service, inode };
-                let _ = confirm_epoch(home, &data, client.compute_deadline()).await;
+                let owner_shard = OwnerShard { client: &client, service: &service, inode };
+                let _ = confirm_epoch(owner_shard, &data, client.compute_deadline()).await;
             });
         }
         Ok(())
@@ -182,7 +182,7 @@ impl OpenFile {
         }
     }
 
-    /// The home refuses it after a shared write that is `write_tolerance` later than the known ones.
+    /// The owner shard refuses it after a shared write that is `write_tolerance` later than the known ones.
     async fn send_truncation(
         self: &Arc<Self>,
         client: &Client,
@@ -202,7 +202,7 @@ impl OpenFile {
             let (holder, generation) = (self.service.holder, state.get_data().generation);
             if state.get_lease().is_none() && state.get_data().sharing == Sharing::Exclusive(holder)
             {
-                // The home may have refused an abort, whose writes are on only some copies.
+                // The owner shard may have refused an abort, whose writes are on only some copies.
                 break (DataChange::AbortLease { holder, generation }, None, false);
             }
             // The truncation ends the lease.

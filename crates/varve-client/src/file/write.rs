@@ -119,7 +119,7 @@ impl OpenFile {
         let mut starvation_guard = StarvationGuard::default();
         loop {
             let (mode, data) = self.gain_write_access(client, deadline).await?;
-            starvation_guard.record_attempt(self.get_home(client), &data).await;
+            starvation_guard.record_attempt(self.get_owner_shard(client), &data).await;
             let written_offset = match (mode, offset) {
                 (AccessMode::ReadOnly, _) if self.requires_layout(&data, offset, bytes.len()) => {
                     self.assign_layout(client).await?;
@@ -142,11 +142,13 @@ impl OpenFile {
                     let append = SharedWrite::append(self, client, bytes, prefix_bytes);
                     Box::pin(append).await.map_err(Error::into_outcome_unknown)?
                 }
-                (AccessMode::SilentHolder, _) => unreachable!("a writer waits for a silent holder"),
+                (AccessMode::UnresponsiveHolder, _) => {
+                    unreachable!("a writer waits for an unresponsive holder")
+                }
             };
             match written_offset {
                 Some(offset) => return Ok(offset),
-                None => self.get_home(client).check_deadline(deadline)?,
+                None => self.get_owner_shard(client).check_deadline(deadline)?,
             }
         }
     }

@@ -224,7 +224,7 @@ impl ProxyCall {
             Self::Submit(request) | Self::Acknowledge(request) => request.change.get_coordinator(),
             Self::Query(query) => query.get_shards().get_first().unwrap_or_default(),
             Self::Probe(shard) => *shard,
-            Self::Open { file, .. } => file.inode.get_home(),
+            Self::Open { file, .. } => file.inode.get_owner_shard(),
             Self::Create { parent, name, .. } => parent.get_entry_shard(name),
             Self::File { .. } | Self::GetDataServerStatuses | Self::SyncWrittenFiles => ShardId(0),
             Self::Walk { directory, names } => {

@@ -27,7 +27,7 @@ pub(super) async fn run_socket(id: ConnectionId, engine: Arc<Engine>, servers: A
     // Boxed, so that the handshake's state is freed when it ends.
     let cause = match Box::pin(connect_server(id, &engine, &servers)).await {
         Ok(connection) => {
-            servers.record_hold_term(connection.hold_term);
+            servers.record_open_lease_term(connection.open_lease_term);
             let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
             engine.handle_connected(id, waker);
             let mut pump = Pump {

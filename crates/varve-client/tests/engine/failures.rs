@@ -1,4 +1,4 @@
-//! Dead, silent and misbehaving shards.
+//! Dead, unresponsive and misbehaving shards.
 
 use std::time::Duration;
 
@@ -53,14 +53,14 @@ fn restarted_shard_gets_the_call_within_200_milliseconds() {
 }
 
 #[test]
-fn silent_connection_is_replaced_but_a_slow_call_is_not() {
+fn unresponsive_connection_is_replaced_but_a_slow_call_is_not() {
     let mut harness = Harness::new();
     let _task = harness.start_change(create_unlink(2));
     let (_, id) = harness.expect_change(2);
     harness.advance_milliseconds(10_000);
     assert_eq!(harness.connections[&2].0.number, 1);
 
-    harness.silent.insert(MetadataServerId(2));
+    harness.unresponsive.insert(MetadataServerId(2));
     harness.advance_milliseconds(3600);
     assert_ne!(harness.connections[&2].0.number, 1);
     assert_eq!(harness.channels[&2].1, 2);
@@ -229,11 +229,11 @@ fn statfs_leaves_out_a_dead_shard_without_waiting() {
 }
 
 #[test]
-fn close_does_not_wait_long_for_a_silent_shard() {
+fn close_does_not_wait_long_for_an_unresponsive_shard() {
     let mut harness = Harness::new();
     let _task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
-    harness.silent.insert(MetadataServerId(2));
+    harness.unresponsive.insert(MetadataServerId(2));
     let client = harness.client.clone();
     let close = Task::start_task(client.close());
     harness.advance_milliseconds(500);

@@ -133,12 +133,12 @@ pub(crate) struct Harness {
     /// Servers that refuse connections.
     pub(crate) down: MetadataServerSet,
     /// Servers that accept connections and channels but answer nothing, not even probes.
-    pub(crate) silent: MetadataServerSet,
+    pub(crate) unresponsive: MetadataServerSet,
     /// Shards whose server reports no valid leader lease.
     pub(crate) unserved_shards: ShardSet,
     /// The count of further `Open` sections that get no answer.
     pub(crate) ignored_open_count: usize,
-    /// By server: the probe that it has received while silent.
+    /// By server: the probe that it has received while unresponsive.
     pub(crate) unanswered_probes: BTreeMap<u8, RenewalRequest>,
     pub(crate) queue_delay_milliseconds: u16,
     /// The revocation that renewals require.
@@ -177,7 +177,7 @@ impl Harness {
             leaders,
             next_leaders: Vec::new(),
             down: MetadataServerSet::EMPTY,
-            silent: MetadataServerSet::EMPTY,
+            unresponsive: MetadataServerSet::EMPTY,
             unserved_shards: ShardSet::EMPTY,
             ignored_open_count: 0,
             unanswered_probes: BTreeMap::new(),
@@ -234,7 +234,7 @@ impl Harness {
             SectionKind::Relay | SectionKind::StallReport => {}
             SectionKind::Renewal => match decode_value(body).unwrap() {
                 RenewalRequest { is_probe: false, .. } => {}
-                probe if self.silent.contains(MetadataServerId(server)) => {
+                probe if self.unresponsive.contains(MetadataServerId(server)) => {
                     self.unanswered_probes.insert(server, probe);
                 }
                 probe => self.answer_probe(server, probe),
@@ -315,7 +315,7 @@ impl Harness {
 
     fn handle_message(&mut self, shard: u8, message: ClientMessage<'_>) {
         use ClientMessage::*;
-        let is_answering = !self.silent.contains(MetadataServerId(self.channels[&shard].0));
+        let is_answering = !self.unresponsive.contains(MetadataServerId(self.channels[&shard].0));
         if let Change { lease: Some(lease), .. } | Query { lease: Some(lease), .. } = &message {
             self.lease_request_count += 1;
             self.released_grants.extend(&lease.released_grants);

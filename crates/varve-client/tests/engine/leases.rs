@@ -134,7 +134,7 @@ fn read_under_a_lapsed_timer_is_sent_if_its_entry_is_revoked_before_the_renewal(
     let mut harness = Harness::new();
     cache_entry(&mut harness, "a", PUBLIC);
     harness.advance_milliseconds(5000);
-    harness.silent.insert(MetadataServerId(SHARD));
+    harness.unresponsive.insert(MetadataServerId(SHARD));
     let mut task = start_lookup(&harness, "a");
     send_revocation(&mut harness, get_entry_key("a"));
     harness.answer_probe(SHARD, harness.unanswered_probes[&SHARD]);

@@ -10,7 +10,7 @@ use crate::harness::*;
 
 /// Lets `server` answer each of its next `count` probes after 500 ms.
 fn answer_probes_slowly(harness: &mut Harness, server: u8, count: usize) {
-    harness.silent.insert(MetadataServerId(server));
+    harness.unresponsive.insert(MetadataServerId(server));
     for _ in 0..count {
         let probe = loop {
             harness.advance_milliseconds(1);
@@ -21,7 +21,7 @@ fn answer_probes_slowly(harness: &mut Harness, server: u8, count: usize) {
         harness.advance_milliseconds(500);
         harness.answer_probe(server, probe);
     }
-    harness.silent.remove(MetadataServerId(server));
+    harness.unresponsive.remove(MetadataServerId(server));
 }
 
 fn count_probes_in_two_seconds(harness: &mut Harness) -> u64 {
@@ -143,7 +143,7 @@ fn congested_connection_is_replaced_later() {
     let _task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
     answer_probes_slowly(&mut harness, 2, 8);
-    harness.silent.insert(MetadataServerId(2));
+    harness.unresponsive.insert(MetadataServerId(2));
     harness.advance_milliseconds(5500);
     assert_eq!(harness.channels[&2].1, 1);
     harness.advance_milliseconds(600);
@@ -158,7 +158,7 @@ fn congestion_does_not_change_the_unreachable_timeout() {
     let mut task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
     answer_probes_slowly(&mut harness, 2, 4);
-    harness.silent.insert(MetadataServerId(2));
+    harness.unresponsive.insert(MetadataServerId(2));
     harness.advance_milliseconds(3950);
     assert!(!task.is_finished());
     harness.advance_milliseconds(100);

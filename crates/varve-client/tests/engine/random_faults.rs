@@ -220,7 +220,7 @@ impl Run {
             return engine.handle_disconnected(id, Disconnection::Failed("refused".into()));
         }
         match (&socket.sender, self.random.u8(..4)) {
-            _ if self.harness.silent.contains(id.server) => {}
+            _ if self.harness.unresponsive.contains(id.server) => {}
             (None, _) if !std::mem::replace(&mut socket.is_accepted, true) => {
                 engine.handle_accepted(id)
             }
@@ -287,7 +287,7 @@ impl Run {
                         .handle_disconnected(id, Disconnection::Failed("reset".into()));
                 }
                 (_, 7) => self.harness.down = self.draw_set(MetadataServerId),
-                (_, 8) => self.harness.silent = self.draw_set(MetadataServerId),
+                (_, 8) => self.harness.unresponsive = self.draw_set(MetadataServerId),
                 (_, 9) => self.harness.unserved_shards = self.draw_set(ShardId),
                 (id, _) => id.into_iter().for_each(|id| self.advance_socket(id)),
             }
@@ -295,7 +295,8 @@ impl Run {
     }
 
     fn finish_calls(&mut self) {
-        (self.harness.down, self.harness.silent, self.harness.unserved_shards) = Default::default();
+        (self.harness.down, self.harness.unresponsive, self.harness.unserved_shards) =
+            Default::default();
         let deadline = self.harness.engine.get_time() + COMPLETION_TIMEOUT;
         while !self.tasks.is_empty() {
             assert!(self.harness.engine.get_time() < deadline, "a call has stalled");

@@ -10,13 +10,13 @@ fn create_replicated_harness() -> Harness {
 }
 
 #[test]
-fn call_reaches_the_successor_of_a_dead_silent_or_deposed_leader_within_100_milliseconds() {
+fn call_reaches_the_successor_of_a_dead_unresponsive_or_deposed_leader_within_100_milliseconds() {
     let faults: [fn(&mut Harness); 3] = [
         |harness| {
             harness.down.insert(MetadataServerId(2));
             harness.break_connection(2);
         },
-        |harness| harness.silent.insert(MetadataServerId(2)),
+        |harness| harness.unresponsive.insert(MetadataServerId(2)),
         |harness| harness.unserved_shards.insert(ShardId(2)),
     ];
     for inject_fault in faults {
@@ -177,7 +177,7 @@ fn connection_to_a_former_leader_that_has_lost_power_ends() {
         harness.send_done(shard, tag);
         task.take_output().unwrap();
     }
-    harness.silent.insert(MetadataServerId(2));
+    harness.unresponsive.insert(MetadataServerId(2));
     harness.advance_milliseconds(600);
     harness.move_shard(2, 3);
     harness.send_map(3, SHARD_COUNT);

@@ -43,10 +43,10 @@ fn lost_query_is_resent_after_a_timeout_that_grows_with_the_queue_delay() {
 #[test]
 fn lost_session_request_is_resent() {
     let mut harness = create_harness(None);
-    harness.silent.insert(MetadataServerId(2));
+    harness.unresponsive.insert(MetadataServerId(2));
     let task = harness.start_change(create_unlink(2));
     assert_eq!(harness.take_messages(2), [Received::Other(ClientMessage::OpenSession { tag: 0 })]);
-    harness.silent = MetadataServerSet::EMPTY;
+    harness.unresponsive = MetadataServerSet::EMPTY;
     harness.advance_milliseconds(15_000);
     let (tag, _) = harness.expect_change(2);
     harness.send_done(2, tag);

@@ -19,7 +19,7 @@ use super::{Fault, Machines};
 use crate::LocalCluster;
 
 const MAX_FAULTS_PER_ROUND: usize = 3;
-/// Spans the lease term and the timeouts after which servers treat a peer as silent.
+/// Spans the lease term and the timeouts after which servers treat a peer as unresponsive.
 const FAULT_MILLISECONDS: Range<u64> = 20..2500;
 const HEALTHY_MILLISECONDS: Range<u64> = 0..800;
 /// One round in this many kills all servers at once.

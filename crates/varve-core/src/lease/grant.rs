@@ -92,7 +92,7 @@ impl<'a> GrantBuilder<'a> {
             }
             Query::Lookup { parent, name, .. } | Query::Stat { parent, name } => {
                 match self.add_current_entry(parent, name) {
-                    Some(Node::File(file)) if file.inode.get_home() == self.context.id => {
+                    Some(Node::File(file)) if file.inode.get_owner_shard() == self.context.id => {
                         self.add_current_file(file)
                     }
                     // A mount asks for the permissions next.

@@ -10,7 +10,7 @@ use varve_client::{Error, File, PageLease};
 use varve_proto::Errno;
 
 use super::cached_file::{CachedFile, DropGuard};
-use super::leased_pages::get_turn_duration;
+use super::leased_pages::get_time_slice;
 
 /// How long a lease is kept by a mount that cannot reach itself, and so cannot see the call's end.
 const DETACHED_LEASE_DURATION: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ pub(super) struct AppendState {
     is_interrupted: bool,
     recall_count: u32,
     /// Until then, the client that has recalled the previous lease may take the file.
-    turn_end: Option<Instant>,
+    time_slice_end: Option<Instant>,
 }
 
 impl AppendState {
@@ -38,7 +38,7 @@ impl AppendState {
     fn release_lease(&mut self) {
         if self.lease.take().is_some_and(|(lease, _)| lease.is_recalled()) {
             self.recall_count = self.recall_count.wrapping_add(1);
-            self.turn_end = Some(Instant::now() + get_turn_duration(self.recall_count));
+            self.time_slice_end = Some(Instant::now() + get_time_slice(self.recall_count));
         }
     }
 }
@@ -73,16 +73,16 @@ impl CachedFile {
 
     /// Keeps the exclusive lease of `file` until the running system call has released the file's lock.
     pub(crate) async fn acquire_append_lease(self: &Arc<Self>, file: &File) -> Result<(), Error> {
-        let turn_end = {
+        let time_slice_end = {
             let append = &mut self.state.lock().append;
             if append.get_lease().is_some_and(|lease| lease.is_valid()) {
                 return Ok(());
             }
             append.release_lease();
-            append.turn_end.take()
+            append.time_slice_end.take()
         };
-        if let Some(turn_end) = turn_end {
-            sleep_until(turn_end).await;
+        if let Some(time_slice_end) = time_slice_end {
+            sleep_until(time_slice_end).await;
         }
         let order = self.append_order.clone().lock_owned().await;
         let lease = Arc::new(file.acquire_page_lease().await?);

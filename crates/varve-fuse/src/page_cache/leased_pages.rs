@@ -17,8 +17,8 @@ use super::cached_file::CachedFile;
 use super::page_table::ALL_PAGES;
 use super::size_refresh::RefreshOutcome;
 
-const MIN_TURN_DURATION: Duration = Duration::from_millis(2);
-const MAX_TURN_DOUBLING_COUNT: u32 = 9;
+const MIN_TIME_SLICE: Duration = Duration::from_millis(2);
+const MAX_TIME_SLICE_DOUBLING_COUNT: u32 = 9;
 /// A poll makes the kernel discard the reply to the running `statx`, so the interval doubles.
 const MIN_SIZE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,10 +28,10 @@ const SIZE_REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DISCARDED_REPLY_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// How long this node and then others may use a contended file. Most turns are short, and every
+/// How long this node and then others may use a contended file. Most time slices are short, and every
 /// 2^n-th is 2^n times as long, so that slow calls finish too.
-pub(super) fn get_turn_duration(turn_count: u32) -> Duration {
-    MIN_TURN_DURATION * (1 << turn_count.trailing_zeros().min(MAX_TURN_DOUBLING_COUNT))
+pub(super) fn get_time_slice(time_slice_count: u32) -> Duration {
+    MIN_TIME_SLICE * (1 << time_slice_count.trailing_zeros().min(MAX_TIME_SLICE_DOUBLING_COUNT))
 }
 
 #[derive(Default)]
@@ -44,7 +44,7 @@ pub(super) struct LeaseState {
     has_unsized_pages: bool,
     lease_count: u32,
     /// Until then, the client that has recalled the previous lease may take the file.
-    turn_end: Option<Instant>,
+    time_slice_end: Option<Instant>,
 }
 
 impl LeaseState {
@@ -62,7 +62,7 @@ impl LeaseState {
     pub(super) fn release_lease(&mut self) {
         self.has_unsized_pages = false;
         if self.lease.take().is_some() {
-            self.turn_end = Some(Instant::now() + get_turn_duration(self.lease_count));
+            self.time_slice_end = Some(Instant::now() + get_time_slice(self.lease_count));
         }
     }
 }
@@ -82,9 +82,10 @@ impl CachedFile {
     async fn lock_leased_size(self: &Arc<Self>) -> Result<Option<SizeGuard>, Error> {
         let _acquisition = self.lease_acquisition.lock().await;
         self.release_unusable_lease().await?;
-        let turn_end = self.state.lock().lease_state.as_ref().and_then(|state| state.turn_end);
-        if let Some(turn_end) = turn_end.filter(|end| *end > Instant::now()) {
-            sleep_until(turn_end).await;
+        let time_slice_end =
+            self.state.lock().lease_state.as_ref().and_then(|state| state.time_slice_end);
+        if let Some(time_slice_end) = time_slice_end.filter(|end| *end > Instant::now()) {
+            sleep_until(time_slice_end).await;
         }
         let order = self.change_order.clone().read_owned().await;
         if let Some(lease) = self.find_lease() {
@@ -101,12 +102,12 @@ impl CachedFile {
         let Some(lease_state) = &mut state.lease_state else { return Ok(None) };
         lease_state.lease = Some(lease.clone());
         lease_state.lease_count = lease_state.lease_count.wrapping_add(1);
-        let turn_end = Instant::now() + get_turn_duration(lease_state.lease_count);
+        let time_slice_end = Instant::now() + get_time_slice(lease_state.lease_count);
         let (file, recall, weak_lease) =
             (self.clone(), lease.wait_for_recall(), Arc::downgrade(&lease));
         tokio::spawn(async move {
             recall.await;
-            sleep_until(turn_end).await;
+            sleep_until(time_slice_end).await;
             while let Err(error) = file.release_lease(&weak_lease).await {
                 tracing::warn!(number = file.number.0, %error, "cannot drop a file's pages");
                 sleep(RETRY_DELAY).await;

@@ -12,7 +12,7 @@ use varve_proto::InodeId;
 
 use super::cached_file::{CachedFile, DropGuard};
 
-/// After this long, a node whose refresh waits for a server counts as silent until that refresh ends.
+/// After this long, a node whose refresh waits for a server counts as unresponsive until that refresh ends.
 /// Two of these must end before the writer repeats its request, after 15 s.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(6);
 const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(5);

@@ -146,7 +146,7 @@ impl Relocator {
         Ok(())
     }
 
-    /// Asks both the entry's shard and the directory's home, either of which can confirm the parent.
+    /// Asks both the entry's shard and the directory's owner shard, either of which can confirm the parent.
     pub(crate) async fn has_true_parent(
         &self,
         client: &Client,

@@ -45,7 +45,7 @@ pub(super) fn refuse_requests(
 
 fn find_refusable_tag(message: &ClientMessage<'_>) -> Option<u64> {
     match message {
-        // The shard would take a holder whose report is refused for a silent one.
+        // The shard would take a holder whose report is refused for an unresponsive one.
         ClientMessage::Query { query, .. } if matches!(**query, Query::ReportWrites { .. }) => None,
         ClientMessage::Change { tag, .. }
         | ClientMessage::Query { tag, .. }

@@ -11,8 +11,8 @@ use crate::context::Context;
 use crate::led_shards::LedShards;
 use crate::{HostMessage, SocketId};
 
-/// A server that has been silent for longer gets no request, so that none accumulate for it.
-const MAX_SOURCE_SILENCE: Duration = Duration::from_millis(500);
+/// A server that has been unresponsive for longer gets no request, so that none accumulate for it.
+const MAX_SOURCE_UNRESPONSIVE_TIME: Duration = Duration::from_millis(500);
 
 /// `relay_socket` and `source_socket` are the client's connections to the two servers.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub(super) fn forward_request(socket: SocketId, request: RelayRequest, context: 
     let RelayRequest { send_nanoseconds, sources } = request;
     for (source, source_socket) in sources.into_iter().take(context.config.server_count) {
         if source.to_index() < context.config.server_count
-            && context.logs.replicator.get_silence(source) < MAX_SOURCE_SILENCE
+            && context.logs.replicator.get_unresponsive_time(source) < MAX_SOURCE_UNRESPONSIVE_TIME
         {
             let request =
                 RelayMessage::Request { relay_socket: socket.0, source_socket, send_nanoseconds };

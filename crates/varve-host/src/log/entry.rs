@@ -45,15 +45,15 @@ impl<'a> LogEntry<'a> {
     }
 
     /// Decodes `batch`, which starts at the physical `position` of the log of the server whose
-    /// index is `home`.
+    /// index is `default_shard`.
     pub fn decode_batch(
-        home: ShardId,
+        default_shard: ShardId,
         position: LogPosition,
         mut batch: &'a [u8],
     ) -> Result<Vec<Self>, DecodeError> {
         if batch.first().is_some_and(|&byte| byte != ENTRY_MARKER) {
             return Ok(vec![Self::Records {
-                shard: home,
+                shard: default_shard,
                 epoch: LeaderEpoch(0),
                 position,
                 records: batch,
@@ -69,12 +69,12 @@ impl<'a> LogEntry<'a> {
 
     /// Like [`Self::decode_batch`], but returns each record with its shard and logical position.
     pub fn decode_records(
-        home: ShardId,
+        default_shard: ShardId,
         position: LogPosition,
         batch: &'a [u8],
     ) -> Result<Vec<(ShardId, LogPosition, LogRecord)>, DecodeError> {
         let mut decoded = Vec::new();
-        for entry in Self::decode_batch(home, position, batch)? {
+        for entry in Self::decode_batch(default_shard, position, batch)? {
             let Self::Records { shard, position, mut records, .. } = entry else { continue };
             let end = position.0 + records.len() as u64;
             while !records.is_empty() {

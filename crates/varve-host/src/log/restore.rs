@@ -85,7 +85,7 @@ pub struct RestoredLog {
 
 /// Reads the batches of the physical log in order.
 pub struct LogRestorer {
-    home: ShardId,
+    default_shard: ShardId,
     start: LogPosition,
     log: SharedLog,
     bases: BTreeMap<ShardId, Option<ReplicaBase>>,
@@ -109,7 +109,7 @@ impl LogRestorer {
             taken_records_position: None,
         };
         Self {
-            home: server.to_unreplicated_shard(),
+            default_shard: server.to_unreplicated_shard(),
             start,
             log,
             bases: BTreeMap::new(),
@@ -135,7 +135,7 @@ impl LogRestorer {
             self.gap = Some(LogGap::new(expected_position, self.gap.take()));
         }
         let location = self.log.next_location;
-        for entry in LogEntry::decode_batch(self.home, location.position, batch)? {
+        for entry in LogEntry::decode_batch(self.default_shard, location.position, batch)? {
             self.log.index.add_entry(&entry, location);
             match entry {
                 LogEntry::Records { shard, epoch, position, records } => {

@@ -71,7 +71,7 @@ async fn cut_off_server_is_unreachable_blocks_no_other_and_returns() {
     let outgoing_delay = LinkDelay { peers, delay: Duration::MAX };
     for (name, faults) in [
         ("closed", Faults { disconnected_peers: peers, ..Faults::default() }),
-        ("silent", Faults { outgoing_delay, ..Faults::default() }),
+        ("unresponsive", Faults { outgoing_delay, ..Faults::default() }),
     ] {
         cluster.set_faults(2, faults).await;
         cluster.wait_for_status(0, |status| status.unreachable_peers == [ShardId(2)]).await;

@@ -73,7 +73,9 @@ impl Namespace {
                     "file_count",
                 )
             }
-            Action::RemoveDirectory { directory } if directory.inode.get_home() == self.shard => {
+            Action::RemoveDirectory { directory }
+                if directory.inode.get_owner_shard() == self.shard =>
+            {
                 check_counter(self.counts.directory_count > 0, directory.inode, "directory_count")
             }
             Action::MoveDirectory { directory, .. } => self.require_parent_link(directory.inode),

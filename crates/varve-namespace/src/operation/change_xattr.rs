@@ -38,7 +38,7 @@ impl Planner<'_> {
             }
             Node::Directory(directory) => {
                 // Each stripe creates files, so each has the policy.
-                let other_shards = directory.shards - node.get_home_shards();
+                let other_shards = directory.shards - node.get_owner_shards();
                 if is_policy && !other_shards.is_empty() {
                     let xattrs = DataPolicy::from_xattrs(&xattrs).to_xattrs();
                     let action = Action::SetDirectoryXattrs { directory: directory.inode, xattrs };
@@ -47,7 +47,7 @@ impl Planner<'_> {
                 Action::SetDirectoryXattrs { directory: directory.inode, xattrs }
             }
         };
-        self.add_step(node.get_home_shards(), action)?;
+        self.add_step(node.get_owner_shards(), action)?;
         Ok(ChangeOutput::Done)
     }
 }

@@ -84,7 +84,7 @@ impl Planner<'_> {
         self.set_entry(parent, name, old_entry, Some(node))?;
         self.add_step(shard.into(), Action::PutInode { id, inode, is_new: true })?;
         if reason.is_some() {
-            self.add_step(id.get_home().into(), Action::SetQueueEntry { id, reason })?;
+            self.add_step(id.get_owner_shard().into(), Action::SetQueueEntry { id, reason })?;
         }
         let is_opened = matches!(file, NewFile::OpenRegular { .. } | NewFile::LeasedRegular { .. });
         if is_opened && policy != DataPolicy::default() {

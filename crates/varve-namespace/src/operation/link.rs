@@ -43,7 +43,7 @@ impl<'a> Planner<'a> {
         Ok(output)
     }
 
-    /// The participants are those of `plan_link`: the file's home and the target entry's shards.
+    /// The participants are those of `plan_link`: the file's owner shard and the target entry's shards.
     pub(super) fn plan_entry_link(
         &mut self,
         source @ (source_parent, source_name): (&DirectoryHandle, &'a Name),
@@ -52,7 +52,7 @@ impl<'a> Planner<'a> {
         let shard = self.get_shard();
         let node = self.read_entry(source_parent, source_name)?.0.node.ok_or(Errno::ENOENT)?;
         let file = match node {
-            Node::File(file) if file.inode.get_home() == shard => file,
+            Node::File(file) if file.inode.get_owner_shard() == shard => file,
             _ => return Ok(ChangeOutput::SourceFound { node }),
         };
         if self.read_target(source, node, target)?.node.is_some() {
@@ -72,7 +72,7 @@ impl<'a> Planner<'a> {
         old_entry: EntryState,
     ) -> PlanResult {
         self.set_entry(parent, name, old_entry, Some(Node::File(file)))?;
-        self.add_step(file.inode.get_home().into(), Action::AddLink { file })?;
+        self.add_step(file.inode.get_owner_shard().into(), Action::AddLink { file })?;
         Ok(ChangeOutput::Done)
     }
 }

@@ -25,11 +25,14 @@ impl Planner<'_> {
         let permissions = self.get_new_permissions(&parent_permissions, mode);
         let shards = self.choose_shards(parent, layout)?;
         let (shard, time) = (self.get_shard(), self.context.time);
-        let home = shards.get_first().filter(|_| !shards.contains(shard)).unwrap_or(shard);
+        let owner_shard = shards.get_first().filter(|_| !shards.contains(shard)).unwrap_or(shard);
         let initial_rank =
             time.0.max(parent.initial_rank.checked_add(RANK_GAP).ok_or(Errno::EMLINK)?);
-        let handle =
-            DirectoryHandle { inode: InodeId::new(self.context.id, home), shards, initial_rank };
+        let handle = DirectoryHandle {
+            inode: InodeId::new(self.context.id, owner_shard),
+            shards,
+            initial_rank,
+        };
         let node = Node::Directory(handle);
         self.set_entry(parent, name, EntryState::default(), Some(node))?;
         let directory = NewDirectory {

@@ -56,6 +56,6 @@ impl<'a> Planner<'a> {
         // The step of the entry in `parent` checks the handle, and with it this bound.
         let parent_rank_bound = parent_rank.unwrap_or(i64::MAX).min(parent.initial_rank);
         let action = Action::MoveDirectory { directory, parent: parent.inode, parent_rank_bound };
-        self.add_step(node.get_home_shards(), action)
+        self.add_step(node.get_owner_shards(), action)
     }
 }

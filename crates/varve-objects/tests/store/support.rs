@@ -13,7 +13,7 @@ use varve_proto::{
 const SETTINGS: StoreSettings = StoreSettings {
     max_journaled_write_bytes: 4096,
     checkpoint_bytes: 32 << 10,
-    hold_term: Duration::ZERO,
+    open_lease_term: Duration::ZERO,
     max_reorder_delay: Duration::ZERO,
 };
 

@@ -37,7 +37,7 @@ pub(super) enum Condition {
     Impaired(&'static str),
     Lagging,
     Restarted,
-    Silent,
+    Unresponsive,
     /// With the cause. Only this condition can leave the leader as the sole member.
     Failed(&'static str),
 }
@@ -49,13 +49,13 @@ impl fmt::Display for Condition {
             Self::Healthy => "it is no longer a target",
             Self::Lagging => "it lags",
             Self::Restarted => "it has restarted",
-            Self::Silent => SILENCE_CAUSE,
+            Self::Unresponsive => UNRESPONSIVE_CAUSE,
             Self::Impaired(cause) | Self::Failed(cause) => cause,
         })
     }
 }
 
-const SILENCE_CAUSE: &str = "it sends no heartbeats";
+const UNRESPONSIVE_CAUSE: &str = "it sends no heartbeats";
 
 pub(super) struct AwaitedFollower {
     pub(super) member: Member,
@@ -138,13 +138,14 @@ impl AwaitedFollower {
     pub(super) fn get_condition(&self, group: GroupId, environment: &Environment) -> Condition {
         let Environment { health, settings, storage, .. } = environment;
         let server = self.member.server;
-        let silence = environment.measure_wait(health.get_receive_time(server));
+        let unresponsive_time = environment.measure_wait(health.get_receive_time(server));
         let stall_time = environment.measure_wait(self.progress_time);
         let impairment = health.describe_impairment(server);
         // The followers that a yielding leader has lost are about to take over.
-        if silence >= settings.last_follower_timeout && !health.is_yielding() {
-            Condition::Failed(SILENCE_CAUSE)
-        } else if silence >= settings.failure_timeout && health.is_server_stopping(server) {
+        if unresponsive_time >= settings.last_follower_timeout && !health.is_yielding() {
+            Condition::Failed(UNRESPONSIVE_CAUSE)
+        } else if unresponsive_time >= settings.failure_timeout && health.is_server_stopping(server)
+        {
             Condition::Failed("it has stopped")
         } else if self.needs_copy {
             Condition::Failed("its copy is damaged, empty or too old")
@@ -156,8 +157,8 @@ impl AwaitedFollower {
             Condition::Failed(cause)
         } else if stall_time >= settings.stalled_follower_timeout {
             Condition::Failed("it acknowledges nothing")
-        } else if silence >= settings.failure_timeout {
-            Condition::Silent
+        } else if unresponsive_time >= settings.failure_timeout {
+            Condition::Unresponsive
         } else if self.is_restarted {
             Condition::Restarted
         } else if let Some(cause) = impairment {
@@ -178,10 +179,10 @@ impl AwaitedFollower {
     ) -> bool {
         let other_condition = other.get_condition(group, environment);
         let other_lag_time = other.get_lag_time(environment).max(other.previous_lag_time);
-        // Two servers that fail together are not found silent at the same tick.
-        let other_silence =
+        // Two servers that fail together are not found unresponsive at the same tick.
+        let other_unresponsive_time =
             environment.now - environment.health.get_receive_time(other.member.server);
-        other_silence < environment.settings.failure_timeout / 2
+        other_unresponsive_time < environment.settings.failure_timeout / 2
             && match self.get_condition(group, environment) {
                 Condition::Lagging => {
                     other_condition == Condition::Healthy

@@ -17,9 +17,9 @@ pub(super) fn plan_voters(map: &ClusterMap, environment: &Environment) -> Option
         return Some(MapChange::Voters { version, next_voters: None });
     }
     let is_eligible = |server: &MetadataServerId| {
-        let silence = environment.measure_wait(health.get_receive_time(*server));
+        let unresponsive_time = environment.measure_wait(health.get_receive_time(*server));
         health.is_usable(*server)
-            || (map.voters.contains(server) && silence < settings.voter_replacement_delay)
+            || (map.voters.contains(server) && unresponsive_time < settings.voter_replacement_delay)
     };
     let voters = choose_voters(map, map.iterate_active_servers().filter(is_eligible).collect());
     let is_improvement = voters != map.voters

@@ -326,7 +326,7 @@ async fn execute_operation(
             }
             result => result?,
         },
-        FileOperation::LockConflict(_) | FileOperation::Silence => {
+        FileOperation::LockConflict(_) | FileOperation::UnresponsivePeriod => {
             unreachable!("{operation:?} is not a call")
         }
     }

@@ -31,7 +31,7 @@ pub(super) struct History {
     calls: RefCell<BTreeMap<InodeId, Vec<FileCall>>>,
     /// By file and by the index of a successful stat.
     modify_times: RefCell<BTreeMap<InodeId, BTreeMap<usize, Timestamp>>>,
-    silences: RefCell<Vec<FileCall>>,
+    unresponsive_periods: RefCell<Vec<FileCall>>,
     pub has_filled_disk: Cell<bool>,
     /// A create may give `ENOSPC`, but no call on an open file.
     pub has_filled_shard: Cell<bool>,
@@ -122,7 +122,7 @@ impl History {
         call.is_successful = result.is_ok();
         match result {
             Ok(operation) => call.operation = operation,
-            // The reservation of an append expires after one hold term.
+            // The reservation of an append expires after one open lease term.
             Err(Error::OutcomeUnknown { .. })
                 if matches!(call.operation, FileOperation::Append { .. }) => {}
             Err(error) if error == Errno::ENOSPC && call.operation == FileOperation::Sync => {
@@ -141,10 +141,14 @@ impl History {
     pub(super) fn check_error(&self, node: usize, has_timeout: bool, error: &Error) {
         // A stat of a reclaimed file gives `ENOENT`.
         if (*error == Errno::ESTALE || *error == Errno::ENOENT)
-            && self.silences.borrow().iter().any(|silence| silence.node == node)
+            && self
+                .unresponsive_periods
+                .borrow()
+                .iter()
+                .any(|unresponsive_period| unresponsive_period.node == node)
         {
             assert!(!self.has_sole_writer, "node {node} got {error}, but no other node writes");
-            record_mark("silent_node_got_estale");
+            record_mark("unresponsive_node_got_estale");
         } else if *error == Errno::ENOSPC && self.has_filled_disk.get() {
             record_mark("write_got_enospc");
         } else {
@@ -158,15 +162,15 @@ impl History {
         }
     }
 
-    /// Returns the index for [`Self::end_silence`].
-    pub(super) fn start_silence(&self, node: usize) -> usize {
-        let mut silences = self.silences.borrow_mut();
-        silences.push(self.create_call(node, 0, FileOperation::Silence));
-        silences.len() - 1
+    /// Returns the index for [`Self::end_unresponsive_period`].
+    pub(super) fn start_unresponsive_period(&self, node: usize) -> usize {
+        let mut unresponsive_periods = self.unresponsive_periods.borrow_mut();
+        unresponsive_periods.push(self.create_call(node, 0, FileOperation::UnresponsivePeriod));
+        unresponsive_periods.len() - 1
     }
 
-    pub(super) fn end_silence(&self, index: usize) {
-        self.silences.borrow_mut()[index].end_time = self.advance_time();
+    pub(super) fn end_unresponsive_period(&self, index: usize) {
+        self.unresponsive_periods.borrow_mut()[index].end_time = self.advance_time();
     }
 
     /// Panics on a violation. Returns the count of calls.
@@ -174,14 +178,14 @@ impl History {
         let mut call_count = 0;
         for (inode, mut calls) in self.calls.take() {
             call_count += calls.len();
-            calls.extend_from_slice(&self.silences.borrow());
+            calls.extend_from_slice(&self.unresponsive_periods.borrow());
             let report =
                 check_file_history(&calls).unwrap_or_else(|error| panic!("inode {inode}: {error}"));
             let modify_times = self.modify_times.borrow_mut().remove(&inode).unwrap_or_default();
 
             check_modify_times(inode, &calls, &Vec::from_iter(modify_times));
             if report.eviction_count > 0 {
-                record_mark("lock_taken_from_silent_node");
+                record_mark("lock_taken_from_unresponsive_node");
             }
         }
         call_count
@@ -189,7 +193,7 @@ impl History {
 }
 
 /// The time must differ between two stats that surround a change, and only then. That holds until
-/// the first failure or silence.
+/// the first failure or unresponsive period.
 fn check_modify_times(inode: InodeId, calls: &[FileCall], stats: &[(usize, Timestamp)]) {
     use FileOperation::{Append, Truncate, Write};
     let failures = calls.iter().filter(|call| !call.is_successful);

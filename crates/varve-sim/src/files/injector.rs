@@ -1,4 +1,4 @@
-//! Random faults for the file workload. They start just after a call, and may outlast the hold term.
+//! Random faults for the file workload. They start just after a call, and may outlast the open lease term.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::random::RandomExt;
 use crate::scheduler::Machine;
 use crate::time::SimulatedTime;
 
-/// How long a node still counts as silent after a repair: it may have to notice and reconnect.
+/// How long a node still counts as unresponsive after a repair: it may have to notice and reconnect.
 const RECONNECT_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy)]
@@ -67,7 +67,7 @@ const FAULT_KINDS: &[FaultKind] = {
 };
 
 impl FaultKind {
-    /// Returns whether the fault takes granted space, or can delay a renewal for a hold term.
+    /// Returns whether the fault takes granted space, or can delay a renewal for an open lease term.
     fn may_void_grants(self) -> bool {
         use FaultKind::*;
         matches!(
@@ -87,8 +87,8 @@ impl FaultKind {
 
 enum Action {
     Apply(Fault),
-    /// One of the faults that silence this client has ended.
-    EndSilence(usize),
+    /// One of the faults that make this client unresponsive has ended.
+    EndUnresponsivePeriod(usize),
     ReleaseVictim,
 }
 
@@ -103,8 +103,8 @@ pub(super) struct FileInjector {
     pub nodes: Vec<usize>,
     /// If set, no other data server has a fault.
     pub victim: Option<DataServerId>,
-    /// For each client, one open silence of its node for each fault that silences it.
-    silences: Vec<Vec<usize>>,
+    /// For each client, one open unresponsive period of its node for each fault that causes one.
+    unresponsive_periods: Vec<Vec<usize>>,
 }
 
 impl FileInjector {
@@ -120,7 +120,7 @@ impl FileInjector {
             actions: EventQueue::new(),
             nodes: (0..client_count).collect(),
             victim: None,
-            silences: vec![Vec::new(); client_count],
+            unresponsive_periods: vec![Vec::new(); client_count],
             history,
             random,
         }
@@ -145,18 +145,18 @@ impl FileInjector {
             match action {
                 Action::Apply(fault) => {
                     if let Fault::RestartClient(client) = fault {
-                        self.history.start_silence(self.nodes[client]);
+                        self.history.start_unresponsive_period(self.nodes[client]);
                         self.nodes[client] += self.nodes.len();
-                        for index in &mut self.silences[client] {
-                            *index = self.history.start_silence(self.nodes[client]);
+                        for index in &mut self.unresponsive_periods[client] {
+                            *index = self.history.start_unresponsive_period(self.nodes[client]);
                         }
                     }
                     cluster.apply_fault(fault);
                 }
                 Action::ReleaseVictim => self.victim = None,
-                Action::EndSilence(client) => {
-                    self.history.end_silence(self.silences[client].remove(0))
-                }
+                Action::EndUnresponsivePeriod(client) => self
+                    .history
+                    .end_unresponsive_period(self.unresponsive_periods[client].remove(0)),
             }
         }
         cluster.run_for(deadline - cluster.get_time());
@@ -190,7 +190,7 @@ impl FileInjector {
         let max_delay = (config.disk_latency + config.network_latency) * 12;
         let start = cluster.get_time() + self.random.draw_duration(max_delay / 64, max_delay);
         let min_duration = if self.random.draw_one_in(3) {
-            config.settings.hold_term
+            config.settings.open_lease_term
         } else {
             Duration::from_millis(5)
         };
@@ -215,7 +215,7 @@ impl FileInjector {
                 self.actions.push_event(start + duration, Action::Apply(repair));
             }
         }
-        let silent_clients = match kind {
+        let unresponsive_clients = match kind {
             FaultKind::MetadataServerPowerLoss | FaultKind::MetadataServerPause => {
                 0..self.nodes.len()
             }
@@ -224,9 +224,13 @@ impl FileInjector {
             | FaultKind::ClientPause => client..client + 1,
             _ => 0..0,
         };
-        for client in silent_clients {
-            self.silences[client].push(self.history.start_silence(self.nodes[client]));
-            self.actions.push_event(start + duration + RECONNECT_TIME, Action::EndSilence(client));
+        for client in unresponsive_clients {
+            self.unresponsive_periods[client]
+                .push(self.history.start_unresponsive_period(self.nodes[client]));
+            self.actions.push_event(
+                start + duration + RECONNECT_TIME,
+                Action::EndUnresponsivePeriod(client),
+            );
         }
     }
 
@@ -325,7 +329,7 @@ impl FileInjector {
 }
 
 fn get_max_duration(cluster: &Cluster) -> Duration {
-    cluster.get_config().settings.hold_term * 3
+    cluster.get_config().settings.open_lease_term * 3
 }
 
 /// Blocks one or both directions between `client` and each of `servers`.

@@ -33,7 +33,8 @@ pub(super) fn draw_full_shard(
     history.has_filled_shard.set(true);
     let server = MetadataServerId(random.u8(..config.server_count as u8));
     let start = cluster.get_time() + Duration::from_micros(1);
-    let end = start + random.draw_duration(Duration::from_millis(10), config.settings.hold_term);
+    let end =
+        start + random.draw_duration(Duration::from_millis(10), config.settings.open_lease_term);
     injector.schedule_fault(start, Fault::SetDiskSpace(server, DiskSpace::BelowReserve));
     injector.schedule_fault(end, Fault::SetDiskSpace(server, DiskSpace::Ample));
 }

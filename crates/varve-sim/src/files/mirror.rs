@@ -152,7 +152,7 @@ impl Mirroring {
         let copy_count = self.settings.copy_count.get_value().unwrap_or(config.data_replica_count);
         let max_delay = (config.disk_latency + config.network_latency) * 12;
         let start = cluster.get_time() + self.random.draw_duration(max_delay / 64, max_delay);
-        let downtime = self.random.draw_duration(max_delay / 64, config.settings.hold_term);
+        let downtime = self.random.draw_duration(max_delay / 64, config.settings.open_lease_term);
 
         let mut schedule_fault =
             |victim, fault| injector.schedule_fault(start, Fault::DataServer(victim, fault));

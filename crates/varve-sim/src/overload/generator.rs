@@ -41,7 +41,7 @@ impl Generator {
 
     /// Waits until the process may make its next call. Reads take turns too, which spreads them
     /// between the changes.
-    pub(super) async fn wait_for_turn(
+    pub(super) async fn wait_for_call_slot(
         generator: &RefCell<Self>,
         client_index: usize,
         is_change: bool,

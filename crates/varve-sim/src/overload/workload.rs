@@ -168,7 +168,7 @@ impl Process {
         if self.set_up_change_count > 0 {
             return (call().await, None);
         }
-        Generator::wait_for_turn(&self.generator, self.client_index, is_change).await;
+        Generator::wait_for_call_slot(&self.generator, self.client_index, is_change).await;
         let start_time = self.generator.borrow().now;
         let output = call().await;
         self.generator.borrow_mut().record_call(start_time);

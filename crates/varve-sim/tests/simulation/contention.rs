@@ -141,7 +141,7 @@ fn changes_finish_while_clients_keep_asking_for_leases() {
 }
 
 #[test]
-fn every_server_gets_its_turn_at_one_contended_file() {
+fn no_server_starves_at_one_contended_file() {
     let mut cluster = start_cluster(4);
     let directory = cluster.create_directory("/links", &[0, 1, 2, 3]);
     cluster.create_directory("/files", &[3]);

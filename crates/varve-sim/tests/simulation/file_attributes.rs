@@ -96,8 +96,8 @@ fn setuid_bit_survives_the_commit_of_an_earlier_write() {
 #[test]
 fn write_of_a_distant_client_ends_beside_a_loop_that_sets_the_time() {
     let (mut cluster, [_, file]) = open_shared_file();
-    let home = file.get_handle().inode.get_home().to_unreplicated_server();
-    let (source, destination) = (Machine::Client(1), Machine::Server(home));
+    let owner_shard = file.get_handle().inode.get_owner_shard().to_unreplicated_server();
+    let (source, destination) = (Machine::Client(1), Machine::Server(owner_shard));
     cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: 100 * MILLISECOND });
     cluster.spawn_task(0, async |client| {
         let changes = AttributeChanges { modify_time: Some(TimeChange::Now), ..Default::default() };

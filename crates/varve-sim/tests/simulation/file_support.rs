@@ -7,7 +7,7 @@ use varve_client::{File, OpenOptions};
 use varve_proto::{Change, DataChange, DataState};
 use varve_sim::{Cluster, ClusterConfig, SimulatedShardAccess, run_campaign};
 
-pub(crate) const HOLD_TERM: Duration = Duration::from_secs(3);
+pub(crate) const OPEN_LEASE_TERM: Duration = Duration::from_secs(3);
 
 /// Panics unless `seed_count` seeds from `first_seed` on pass, and reach all `expected_marks`.
 pub(crate) fn check_seeds(first_seed: u64, seed_count: u64, expected_marks: &[&str]) {
@@ -34,13 +34,13 @@ pub(crate) fn create_config(
     }
 }
 
-/// Starts a cluster whose hold term is [`HOLD_TERM`].
-pub(crate) fn start_with_short_hold_term(
+/// Starts a cluster whose open lease term is [`OPEN_LEASE_TERM`].
+pub(crate) fn start_with_short_open_lease_term(
     data_server_count: u16,
     data_replica_count: u8,
 ) -> Cluster {
     let mut config = create_config(1, data_server_count, data_replica_count);
-    config.settings.hold_term = HOLD_TERM;
+    config.settings.open_lease_term = OPEN_LEASE_TERM;
     Cluster::start_cluster(config)
 }
 
@@ -55,7 +55,7 @@ pub(crate) fn open_on_both_clients(cluster: &mut Cluster) -> [Rc<File>; 2] {
 
 /// Returns a cluster with one data server, and a file of five bytes that both clients have open.
 pub(crate) fn open_shared_file() -> (Cluster, [Rc<File>; 2]) {
-    let mut cluster = start_with_short_hold_term(1, 1);
+    let mut cluster = start_with_short_open_lease_term(1, 1);
     cluster.run_task(0, async |client| {
         let file = client.create_and_open("/file", 0o666).await.unwrap();
         file.write_at(0, b"first").await.unwrap();

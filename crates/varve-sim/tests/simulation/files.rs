@@ -9,7 +9,7 @@ use varve_proto::{
 };
 use varve_sim::{Cluster, ClusterConfig, DataFault, FIRST_FILE_SEED, Fault, Machine, Task};
 
-use crate::file_support::{HOLD_TERM, check_seeds, open_shared_file, read_bytes};
+use crate::file_support::{OPEN_LEASE_TERM, check_seeds, open_shared_file, read_bytes};
 use crate::support::{MILLISECOND, SECOND};
 
 /// About 350 of these seeds have no fault that may leave orphans, and so check reclamation.
@@ -17,9 +17,9 @@ const SEED_COUNT: u64 = 1450;
 
 const EXPECTED_MARKS: &[&str] = &[
     "data_server_crashed_inside_an_operation",
-    "lease_holder_silent",
-    "lock_taken_from_silent_node",
-    "silent_node_got_estale",
+    "lease_holder_unresponsive",
+    "lock_taken_from_unresponsive_node",
+    "unresponsive_node_got_estale",
     "write_got_enospc",
 ];
 
@@ -51,7 +51,7 @@ fn start_expired_append(cluster: &mut Cluster, files: &[Rc<File>]) -> Task<Resul
     block_data_link(cluster, 0, true);
     let file = files[0].clone();
     let append = cluster.spawn_task(0, async move |_| file.append(b"late").await);
-    cluster.run_for(HOLD_TERM + SECOND);
+    cluster.run_for(OPEN_LEASE_TERM + SECOND);
     append
 }
 
@@ -104,7 +104,7 @@ fn expired_append_does_not_take_a_failed_write_through_for_a_truncation() {
 fn appends_of_two_clients_outlast_a_long_outage_of_their_data_server() {
     let (mut cluster, files) = open_shared_file();
     append_alternately(&mut cluster, &files, b"-");
-    let crash = DataFault::Crash { loses_power: true, downtime: 4 * HOLD_TERM };
+    let crash = DataFault::Crash { loses_power: true, downtime: 4 * OPEN_LEASE_TERM };
     cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
     let appends = [0, 1].map(|client| {
         let file = files[client].clone();
@@ -184,21 +184,21 @@ fn slow_write_from_a_broken_connection_does_not_replace_a_later_one() {
 }
 
 #[test]
-fn pause_of_the_home_does_not_evict_a_writer() {
+fn pause_of_the_owner_shard_does_not_evict_a_writer() {
     let (mut cluster, files) = open_shared_file();
     let file = files[0].clone();
-    let home = file.get_handle().inode.get_home();
+    let owner_shard = file.get_handle().inode.get_owner_shard();
     cluster.run_task(0, async move |_| file.write_at(0, b"extended").await.unwrap());
     let block_writer = |is_blocked| Fault::SetLinkBlocked {
         source: Machine::Client(0),
-        destination: Machine::Server(home.to_unreplicated_server()),
+        destination: Machine::Server(owner_shard.to_unreplicated_server()),
         is_blocked,
     };
-    cluster.apply_fault(Fault::PauseServer(home.to_unreplicated_server()));
-    cluster.run_for(2 * HOLD_TERM);
-    // The reader reaches the home before the writer's renewal does.
+    cluster.apply_fault(Fault::PauseServer(owner_shard.to_unreplicated_server()));
+    cluster.run_for(2 * OPEN_LEASE_TERM);
+    // The reader reaches the owner shard before the writer's renewal does.
     cluster.apply_fault(block_writer(true));
-    cluster.apply_fault(Fault::ResumeServer(home.to_unreplicated_server()));
+    cluster.apply_fault(Fault::ResumeServer(owner_shard.to_unreplicated_server()));
     let file = files[1].clone();
     let read = cluster.spawn_task(1, async move |_| file.read_at(0, 10).await.unwrap());
     cluster.run_for(SECOND);
@@ -208,19 +208,19 @@ fn pause_of_the_home_does_not_evict_a_writer() {
 
 #[test]
 fn unlock_does_not_hide_that_the_lock_was_taken() {
-    let (mut cluster, [silent_file, other_file]) = open_shared_file();
+    let (mut cluster, [unresponsive_file, other_file]) = open_shared_file();
     let mode = Some(LockMode::Exclusive);
     let request =
         LockRequest { class: LockClass::Flock, owner: 1, pid: 1, start: 0, end: u64::MAX, mode };
-    let file = silent_file.clone();
+    let file = unresponsive_file.clone();
     cluster.run_task(0, async move |_| file.set_lock(request).await.unwrap());
     cluster.apply_fault(Fault::PauseClient(0));
-    cluster.run_for(2 * HOLD_TERM);
+    cluster.run_for(2 * OPEN_LEASE_TERM);
     cluster.run_task(1, async move |_| other_file.set_lock(request).await.unwrap());
     cluster.apply_fault(Fault::ResumeClient(0));
     cluster.run_task(0, async move |_| {
-        silent_file.set_lock(LockRequest { mode: None, ..request }).await.unwrap();
-        assert_eq!(silent_file.write_at(0, b"late").await, Err(Errno::ESTALE.into()));
+        unresponsive_file.set_lock(LockRequest { mode: None, ..request }).await.unwrap();
+        assert_eq!(unresponsive_file.write_at(0, b"late").await, Err(Errno::ESTALE.into()));
     });
 }
 
@@ -269,7 +269,7 @@ fn buffered_write_outlasts_a_close_while_another_program_has_its_space() {
         assert_eq!(file.truncate(2).await.unwrap_err(), Errno::ENOSPC);
         assert_eq!(file.close().await.unwrap_err(), Errno::ENOSPC);
     });
-    cluster.run_for(2 * HOLD_TERM);
+    cluster.run_for(2 * OPEN_LEASE_TERM);
     cluster.apply_fault(set_full(false));
     let bytes = cluster.run_task(1, async |client| {
         let file = client.open("/file", OpenOptions::READ).await.unwrap();

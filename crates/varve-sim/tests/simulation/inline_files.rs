@@ -22,14 +22,14 @@ fn quick_inline_seeds_pass() {
         "inline_file_committed",
         "inline_file_contended",
         "inline_file_moved",
-        "lease_holder_silent",
+        "lease_holder_unresponsive",
     ];
     check_seeds(FIRST_INLINE_SEED, 300, &marks);
 }
 
 fn start_cluster() -> Cluster {
     let mut config = create_config(1, 1, 1);
-    config.settings.hold_term = HOLD_TERM;
+    config.settings.open_lease_term = OPEN_LEASE_TERM;
     config.inline_file_bytes = LIMIT as u64;
     Cluster::start_cluster(config)
 }
@@ -113,7 +113,7 @@ fn file_moves_when_it_becomes_write_shared() {
 }
 
 #[test]
-fn unfinished_move_of_a_silent_holder_leaves_no_byte() {
+fn unfinished_move_of_an_unresponsive_holder_leaves_no_byte() {
     let (mut cluster, files) = open_inline_file();
     let file = files[0].clone();
     cluster.run_task(0, async move |_| {
@@ -134,7 +134,7 @@ fn unfinished_move_of_a_silent_holder_leaves_no_byte() {
 }
 
 #[test]
-fn reader_sees_each_commit_of_a_silent_holder() {
+fn reader_sees_each_commit_of_an_unresponsive_holder() {
     let (mut cluster, files) = open_inline_file();
     append_bytes(&mut cluster, &files, 0, b"+1");
     for server in cluster.get_all_servers().iter() {

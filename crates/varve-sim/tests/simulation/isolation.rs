@@ -220,7 +220,8 @@ fn directory_read_does_not_wait_for_a_response_that_a_restart_lost() {
     for event_count in 0.. {
         let mut cluster = start_cluster(3);
         let directory = cluster.create_directory("/striped", &[1, 2]);
-        let peer = (directory.shards - directory.inode.get_home().into()).get_first().unwrap();
+        let peer =
+            (directory.shards - directory.inode.get_owner_shard().into()).get_first().unwrap();
         cluster.wait_until_settled();
         cluster.apply_fault(Fault::RestartClient(0));
         let task = cluster.spawn_task(0, async |client| client.stat("/striped").await);
@@ -360,7 +361,7 @@ fn neither_half_of_an_even_partition_decides() {
 }
 
 #[test]
-fn new_directories_avoid_a_silent_server_before_it_counts_as_down() {
+fn new_directories_avoid_an_unresponsive_server_before_it_counts_as_down() {
     let mut cluster = start_cluster(4);
     cluster.create_directory("/parent", &[0]);
     cluster.create_file("/parent/file");

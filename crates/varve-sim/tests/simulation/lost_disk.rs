@@ -91,7 +91,7 @@ fn is_explained_by_loss(damage: &Damage, lost: ShardId) -> bool {
         Damage::MissingStripe { shard: server, .. } => *server == lost,
         Damage::RootCopiesDiffer { entry } => entry.shard == lost,
         Damage::DanglingEntry { entry } => match entry.node {
-            Node::File(file) => file.inode.get_home() == lost,
+            Node::File(file) => file.inode.get_owner_shard() == lost,
             Node::Directory(directory) => directory.shards == lost.into(),
         },
         Damage::WrongLinkCount { link_count, entry_count, .. } => link_count > entry_count,

@@ -13,8 +13,8 @@ use varve_proto::{
 use varve_sim::{Cluster, DataFault, Fault, Machine, Task};
 
 use crate::file_support::{
-    HOLD_TERM, change_data, open_on_both_clients, read_bytes, read_data_state,
-    start_with_short_hold_term,
+    OPEN_LEASE_TERM, change_data, open_on_both_clients, read_bytes, read_data_state,
+    start_with_short_open_lease_term,
 };
 use crate::support::{MILLISECOND, SECOND};
 
@@ -32,7 +32,7 @@ struct Scenario {
 impl Scenario {
     /// The file is write-shared if `writers` alternate.
     fn new(writers: &[usize]) -> Self {
-        let mut cluster = start_with_short_hold_term(3, 2);
+        let mut cluster = start_with_short_open_lease_term(3, 2);
         cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
         let files = open_on_both_clients(&mut cluster);
         let copies = read_data_state(&mut cluster, &files[0]).layout.stripes[0].copies.clone();
@@ -66,8 +66,8 @@ impl Scenario {
         self.cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked });
     }
 
-    fn get_home(&self) -> Machine {
-        let shard = self.files[0].get_handle().inode.get_home();
+    fn get_owner_shard(&self) -> Machine {
+        let shard = self.files[0].get_handle().inode.get_owner_shard();
         Machine::Server(self.cluster.find_leader(shard).unwrap())
     }
 
@@ -143,7 +143,7 @@ struct SingleFileShard(InodeId);
 
 impl ShardAccess for SingleFileShard {
     fn get_id(&self) -> ShardId {
-        self.0.get_home()
+        self.0.get_owner_shard()
     }
 
     async fn write_checkpoint(&self) -> io::Result<()> {
@@ -227,7 +227,7 @@ fn barrier_commits_only_a_size_whose_bytes_all_copies_have() {
 #[test]
 fn shared_write_that_is_repeated_after_the_end_of_sharing_is_applied_once() {
     let mut scenario = Scenario::new(&[0, 1, 0]);
-    scenario.block_writer(scenario.get_home(), true);
+    scenario.block_writer(scenario.get_owner_shard(), true);
     let write = scenario.start_write(0, 0, b"older");
     assert_eq!(scenario.read_bytes(), b"older");
     scenario.cluster.run_for(2 * SECOND);
@@ -235,7 +235,7 @@ fn shared_write_that_is_repeated_after_the_end_of_sharing_is_applied_once() {
     let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).sharing;
     assert!(matches!(sharing, Sharing::Exclusive(_)) && !write.is_finished());
     scenario.cluster.run_for(2 * SECOND);
-    scenario.block_writer(scenario.get_home(), false);
+    scenario.block_writer(scenario.get_owner_shard(), false);
     scenario.cluster.finish_task(&write);
     assert_eq!(scenario.read_bytes(), b"newer");
 }
@@ -245,10 +245,10 @@ fn flush_is_repeated_for_a_copy_that_is_added_before_its_commit() {
     let mut scenario = Scenario::new(&[]);
     let write = scenario.start_write(0, STRIPE_UNIT_BYTES, b"lease");
     scenario.cluster.finish_task(&write);
-    scenario.block_writer(scenario.get_home(), true);
+    scenario.block_writer(scenario.get_owner_shard(), true);
     let write = scenario.start_write(0, 0, b"0123456789");
     scenario.add_empty_copy(scenario.get_third_server());
-    scenario.block_writer(scenario.get_home(), false);
+    scenario.block_writer(scenario.get_owner_shard(), false);
     scenario.cluster.finish_task(&write);
     scenario.stop_server(scenario.primary);
     scenario.stop_server(scenario.secondary);
@@ -256,7 +256,7 @@ fn flush_is_repeated_for_a_copy_that_is_added_before_its_commit() {
 }
 
 #[test]
-fn calls_continue_within_three_seconds_without_a_silent_copy() {
+fn calls_continue_within_three_seconds_without_an_unresponsive_copy() {
     for writers in [&[0][..], &[0, 1, 0]] {
         for stops_primary in [false, true] {
             let mut scenario = Scenario::new(writers);
@@ -325,7 +325,7 @@ fn reader_waits_rather_than_use_a_joining_copy() {
 }
 
 #[test]
-fn silent_copy_is_kept_if_the_other_has_lost_its_disk() {
+fn unresponsive_copy_is_kept_if_the_other_has_lost_its_disk() {
     let mut scenario = Scenario::new(&[0]);
     let crash = DataFault::Crash { loses_power: false, downtime: 5 * SECOND };
     let format = DataFault::FormatDisk { downtime: MILLISECOND };
@@ -428,7 +428,7 @@ fn unfinished_write_is_reverted_if_a_copy_has_no_space_for_it() {
         scenario.set_disk_full(scenario.secondary, true);
         scenario.block_writer(Machine::DataServer(scenario.secondary), false);
         if uses_worker {
-            scenario.cluster.run_for(2 * HOLD_TERM);
+            scenario.cluster.run_for(2 * OPEN_LEASE_TERM);
             scenario.change_data(|data| DataChange::EndWriting { generation: data.generation });
             scenario.start_repair_worker();
             scenario.cluster.run_for(SECOND);
@@ -508,8 +508,8 @@ fn move_rewrites_the_bad_blocks_of_the_remaining_copies() {
 }
 
 #[test]
-fn truncation_aborts_a_lease_that_only_the_home_lists() {
-    let mut cluster = start_with_short_hold_term(3, 2);
+fn truncation_aborts_a_lease_that_only_the_owner_shard_lists() {
+    let mut cluster = start_with_short_open_lease_term(3, 2);
     let sharing = cluster.run_task(1, async |client| {
         let file = client.create_and_open("/file", 0o666).await.unwrap();
         file.write_at(0, b"first").await.unwrap();
@@ -520,7 +520,7 @@ fn truncation_aborts_a_lease_that_only_the_home_lists() {
     });
     let Sharing::Exclusive(holder) = sharing else { panic!("the file has {sharing:?}") };
     let files = open_on_both_clients(&mut cluster);
-    // A refused abort leaves the same state: the home lists a lease that its holder lacks.
+    // A refused abort leaves the same state: the owner shard lists a lease that its holder lacks.
     let generation = read_data_state(&mut cluster, &files[1]).generation;
     let change = DataChange::AcquireLease {
         content_digest: 0,

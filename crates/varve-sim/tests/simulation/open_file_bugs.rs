@@ -9,7 +9,7 @@ use varve_cluster::testing::expect_failure;
 use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Space};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
-use crate::file_support::{HOLD_TERM, open_shared_file, read_bytes};
+use crate::file_support::{OPEN_LEASE_TERM, open_shared_file, read_bytes};
 use crate::shared_files::open_write_shared_file;
 use crate::support::{MILLISECOND, SECOND};
 
@@ -54,7 +54,7 @@ fn read_ends_soon_after_the_death_of_an_appender() {
 fn pause_writer() -> (Cluster, [Rc<File>; 2]) {
     let (mut cluster, files) = open_shared_file();
     let writer = files[0].clone();
-    cluster.run_for(2 * HOLD_TERM);
+    cluster.run_for(2 * OPEN_LEASE_TERM);
     cluster.run_task(0, async move |client| {
         writer.write_at(0, b"later").await.unwrap();
         client.create_and_open("/marker", 0o666).await.unwrap().close().await.unwrap();
@@ -75,10 +75,10 @@ fn marker_of_a_paused_client_follows_its_earlier_write() {
 }
 
 #[test]
-fn unsynced_write_survives_a_pause_beyond_the_hold_term() {
+fn unsynced_write_survives_a_pause_beyond_the_open_lease_term() {
     let (mut cluster, [writer, appender]) = pause_writer();
     let append = cluster.spawn_task(1, async move |_| appender.append(b"+").await);
-    cluster.run_for(3 * HOLD_TERM);
+    cluster.run_for(3 * OPEN_LEASE_TERM);
     cluster.apply_fault(Fault::ResumeClient(0));
     cluster.finish_task(&append).unwrap();
     let result = cluster.run_task(0, async move |_| writer.sync().await);
@@ -86,18 +86,18 @@ fn unsynced_write_survives_a_pause_beyond_the_hold_term() {
 }
 
 #[test]
-fn lease_holder_writes_without_its_home_while_a_mount_has_the_file_open() {
+fn lease_holder_writes_without_its_owner_shard_while_a_mount_has_the_file_open() {
     let (mut cluster, [writer, _]) = open_shared_file();
     let (file, inode) = (writer.clone(), writer.get_handle().inode);
     let _subscription =
         cluster.run_task(1, async move |client| client.subscribe_to_file(inode).await.unwrap());
     cluster.run_task(0, async move |_| file.write_at(0, b"1").await.unwrap());
-    cluster.apply_fault(Fault::PauseServer(inode.get_home().to_unreplicated_server()));
+    cluster.apply_fault(Fault::PauseServer(inode.get_owner_shard().to_unreplicated_server()));
     let write = cluster.spawn_task(0, async move |_| writer.write_at(0, b"2").await);
     expect_failure("bytes-30", || {
         ensure!(
             cluster.run_until(2 * SECOND, |_| write.is_finished()),
-            "the write waits for the home"
+            "the write waits for the owner shard"
         );
         Ok(())
     });

@@ -39,7 +39,7 @@ fn coordinator_learns_of_an_abort_that_preceded_its_record() {
     cluster.finish_scenario();
 }
 
-/// Moves a directory into a newer one on its own server, whose parent's home is dead. Returns
+/// Moves a directory into a newer one on its own server, whose parent's owner shard is dead. Returns
 /// whether that has succeeded.
 fn move_below_dead_ancestor(is_ancestor_newer: bool) -> bool {
     let mut cluster = start_cluster(5);
@@ -58,12 +58,12 @@ fn move_below_dead_ancestor(is_ancestor_newer: bool) -> bool {
 }
 
 #[test]
-fn move_into_a_newer_directory_does_not_need_the_home_of_an_older_ancestor() {
+fn move_into_a_newer_directory_does_not_need_the_owner_shard_of_an_older_ancestor() {
     assert!(move_below_dead_ancestor(false));
 }
 
 #[test]
-fn move_into_a_newer_directory_does_not_need_the_home_of_a_newer_ancestor() {
+fn move_into_a_newer_directory_does_not_need_the_owner_shard_of_a_newer_ancestor() {
     varve_cluster::testing::expect_failure("shards-4", || {
         anyhow::ensure!(move_below_dead_ancestor(true), "the rename needs the dead server");
         Ok(())
@@ -71,19 +71,19 @@ fn move_into_a_newer_directory_does_not_need_the_home_of_a_newer_ancestor() {
 }
 
 #[test]
-fn writer_whose_requests_keep_arriving_is_not_silent() {
+fn writer_whose_requests_keep_arriving_is_not_unresponsive() {
     let mut cluster = Cluster::start_cluster(create_config(1, 1, 1));
     let file = cluster
         .run_task(0, async |client| Rc::new(client.create_and_open("/file", 0o666).await.unwrap()));
-    let home = file.get_handle().inode.get_home();
-    let parent = cluster.create_directory("/other", &[home.0]);
+    let owner_shard = file.get_handle().inode.get_owner_shard();
+    let parent = cluster.create_directory("/other", &[owner_shard.0]);
     cluster.run_task(0, async move |client| {
         client.create("/other/first", 0o644).await.unwrap();
     });
     let writer = file.clone();
     cluster.run_task(0, async move |_| writer.write_at(0, b"returned").await.unwrap());
     // The notice takes 1.5 s, during which the writer makes another change.
-    let (source, destination) = (get_machine(home.0), Machine::Client(0));
+    let (source, destination) = (get_machine(owner_shard.0), Machine::Client(0));
     let latency = MILLISECOND * 1500;
     cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency });
     let stat = cluster.spawn_task(1, async |client| client.stat("/file").await.unwrap().size);

@@ -97,9 +97,9 @@ fn write_changes_the_time_after_a_write_from_a_faster_clock() {
 fn stat_returns_the_mode_and_the_size_of_one_instant() {
     let (mut cluster, [file, _]) = open_shared_file();
     let node = Node::File(file.get_handle());
-    let home = Machine::Server(node.get_inode().get_home().to_unreplicated_server());
+    let owner_shard = Machine::Server(node.get_inode().get_owner_shard().to_unreplicated_server());
     let (source, latency) = (Machine::Client(1), 10 * MILLISECOND);
-    cluster.apply_fault(Fault::SetAddedLatency { source, destination: home, latency });
+    cluster.apply_fault(Fault::SetAddedLatency { source, destination: owner_shard, latency });
     let changes = |mode| AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
     cluster
         .run_task(0, async move |client| client.set_attributes("/file", changes(5)).await.unwrap());

@@ -65,14 +65,15 @@ fn write_waits_for_a_slow_subscriber_also_after_renewals_and_a_restart() {
     file.check_that_append_waits();
     file.cluster.run_for(2 * varve_proto::SUBSCRIPTION_TERM);
     file.check_that_append_waits();
-    let home = file.cluster.find_leader(file.writer.get_handle().inode.get_home()).unwrap();
-    file.cluster.apply_fault(Fault::CutPower(home));
-    file.cluster.apply_fault(Fault::StartServer(home));
+    let owner_shard =
+        file.cluster.find_leader(file.writer.get_handle().inode.get_owner_shard()).unwrap();
+    file.cluster.apply_fault(Fault::CutPower(owner_shard));
+    file.cluster.apply_fault(Fault::StartServer(owner_shard));
     file.check_that_append_waits();
 }
 
 #[test]
-fn silent_subscriber_delays_one_write_and_is_awaited_again_after_its_return() {
+fn unresponsive_subscriber_delays_one_write_and_is_awaited_again_after_its_return() {
     let mut file = SubscribedFile::open_file();
     file.cluster.apply_fault(Fault::PauseClient(1));
     let (writer, start_time) = (file.writer.clone(), file.cluster.get_time());

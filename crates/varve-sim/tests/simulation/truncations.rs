@@ -24,8 +24,8 @@ fn start_sharing(cluster: &mut Cluster, files: &[Rc<File>]) {
     assert!(read_data_state(cluster, &files[0]).sharing.is_shared());
 }
 
-fn get_home(file: &File) -> Machine {
-    Machine::Server(file.get_handle().inode.get_home().to_unreplicated_server())
+fn get_owner_shard(file: &File) -> Machine {
+    Machine::Server(file.get_handle().inode.get_owner_shard().to_unreplicated_server())
 }
 
 /// Client 0 extends the file in a loop, from `start_size` on.
@@ -66,7 +66,7 @@ fn delayed_truncation_of_a_dead_client_does_not_erase_a_later_write() {
             cluster.run_for(2 * SECOND);
             read_bytes(&mut cluster, &files, 0);
         }
-        let (source, destination) = (Machine::Client(0), get_home(&files[0]));
+        let (source, destination) = (Machine::Client(0), get_owner_shard(&files[0]));
         cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: 2 * SECOND });
         let file = files[0].clone();
         cluster.spawn_task(0, async move |_| file.truncate(0).await);
@@ -86,7 +86,7 @@ fn delayed_truncation_of_a_dead_client_does_not_erase_a_later_write() {
 fn calls_of_a_distant_client_end_beside_a_loop_of_truncations() {
     let (mut cluster, files) = open_shared_file();
     start_sharing(&mut cluster, &files);
-    let (source, destination) = (Machine::Client(1), get_home(&files[0]));
+    let (source, destination) = (Machine::Client(1), get_owner_shard(&files[0]));
     cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: 20 * MILLISECOND });
     start_truncations(&mut cluster, files[0].clone(), 1000);
     for call_index in 0..12 {
@@ -143,7 +143,7 @@ fn file_regains_its_copy_beside_a_loop_of_truncations() {
         writer.sync().await.unwrap();
     });
     start_truncations(&mut cluster, file.clone(), FILE_BYTES);
-    let shard = Rc::new(SimulatedShardAccess::new(file.get_handle().inode.get_home()));
+    let shard = Rc::new(SimulatedShardAccess::new(file.get_handle().inode.get_owner_shard()));
     let worker_shard = shard.clone();
     cluster.spawn_task(1, async move |client| {
         run_repair_worker(&client, &*worker_shard, 600 * SECOND).await
@@ -158,7 +158,7 @@ fn file_regains_its_copy_beside_a_loop_of_truncations() {
 #[test]
 fn truncation_of_a_distant_client_ends_beside_a_loop_that_sets_the_time() {
     let (mut cluster, files) = open_shared_file();
-    let (source, destination) = (Machine::Client(1), get_home(&files[0]));
+    let (source, destination) = (Machine::Client(1), get_owner_shard(&files[0]));
     cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: 100 * MILLISECOND });
     cluster.spawn_task(0, async |client| {
         let changes = AttributeChanges { modify_time: Some(TimeChange::Now), ..Default::default() };

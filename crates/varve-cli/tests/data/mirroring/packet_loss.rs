@@ -76,7 +76,8 @@ async fn lease_holder_replaces_a_blocked_connection_on_which_notices_arrive() {
     let holder = Connector::new(config).unwrap().create_client(ClientOptions::default());
     let file = holder.open("/file", OpenOptions::READ_WRITE).await.unwrap();
     file.write_at(0, &[1; 3 * MAX_PACKET_BYTES as usize]).await.unwrap();
-    let proxy = &proxies[file.get_handle().inode.get_home().to_unreplicated_server().to_index()];
+    let proxy =
+        &proxies[file.get_handle().inode.get_owner_shard().to_unreplicated_server().to_index()];
     let mut connection_count = 0;
     let has_reconnected = async || {
         connection_count += proxy.try_iter().count();

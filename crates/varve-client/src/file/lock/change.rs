@@ -1,4 +1,4 @@
-//! Sends lock changes to the file's home.
+//! Sends lock changes to the file's owner shard.
 //!
 //! A lock that its client has forgotten would last as long as that client. So each change runs in a
 //! task of its own, without a timeout, and the changes of one owner run in the order of their calls.
@@ -52,7 +52,7 @@ impl LockChange<'_> {
             .file
             .client
             .get_engine()
-            .create_error(self.file.inode.get_home(), cause)
+            .create_error(self.file.inode.get_owner_shard(), cause)
             .into_outcome_unknown())
     }
 }
@@ -173,12 +173,12 @@ impl OpenFile {
 
     pub(super) async fn send_lock(&self, request: LockRequest) -> Result<(), Error> {
         let holder = self.service.holder;
-        self.lock_owners.lock().replace_home_flag(request.get_owner(holder), true);
+        self.lock_owners.lock().replace_remote_flag(request.get_owner(holder), true);
         loop {
             self.ensure_open_lease(&self.client).await?;
             let eviction_count = self.state.lock().open_lease.get_verified_eviction_count();
             let change = DataChange::SetLock { holder, eviction_count, request };
-            match self.get_home(&self.client).change_data(change).await {
+            match self.get_owner_shard(&self.client).change_data(change).await {
                 Ok(_) => return self.record_grant(request, eviction_count).await,
                 Err(error) if error == Errno::ESTALE => self.refresh_state(&self.client).await?,
                 Err(error) => return Err(self.convert_error(error)),
@@ -186,7 +186,7 @@ impl OpenFile {
         }
     }
 
-    /// Records `request`, which the home granted when the file had `eviction_count` evictions.
+    /// Records `request`, which the owner shard granted when the file had `eviction_count` evictions.
     async fn record_grant(
         &self,
         request: LockRequest,
@@ -206,7 +206,7 @@ impl OpenFile {
                 }
                 eviction_count = known_count;
             }
-            if !self.has_locks_at_home(&self.client, owner).await? {
+            if !self.has_locks_at_owner_shard(&self.client, owner).await? {
                 return Err(self.mark_stale());
             }
         }
@@ -236,8 +236,9 @@ impl OpenFile {
         let is_last_unlock = !self.lock_owners.lock().has_granted_locks(owner);
         let request = if is_last_unlock { LockRequest::create_release(owner) } else { request };
         let change = DataChange::SetLock { holder, eviction_count: 0, request };
-        let may_be_at_home = self.lock_owners.lock().replace_home_flag(owner, !is_last_unlock);
-        while may_be_at_home
+        let may_be_at_owner_shard =
+            self.lock_owners.lock().replace_remote_flag(owner, !is_last_unlock);
+        while may_be_at_owner_shard
             && !self.is_owner_reopened(owner)
             && let Err(error) = self.change_data(&self.client, change.clone()).await
         {
@@ -266,13 +267,13 @@ impl OpenFile {
         })
     }
 
-    /// Returns false if the home has taken this client's locks, which it does all at once.
+    /// Returns false if the owner shard has taken this client's locks, which it does all at once.
     pub(in crate::file) async fn verify_locks(&self, client: &Client) -> Result<bool, Error> {
         loop {
             let Some((owner, version)) = self.lock_owners.lock().find_grant() else {
                 return Ok(true);
             };
-            if self.has_locks_at_home(client, owner).await? {
+            if self.has_locks_at_owner_shard(client, owner).await? {
                 return Ok(true);
             } else if self.lock_owners.lock().get_version(owner) == Some(version) {
                 return Ok(false);
@@ -280,7 +281,11 @@ impl OpenFile {
         }
     }
 
-    async fn has_locks_at_home(&self, client: &Client, owner: LockOwner) -> Result<bool, Error> {
-        Ok(self.get_home(client).find_lock(LockQuery::FindLock { owner }).await?.is_some())
+    async fn has_locks_at_owner_shard(
+        &self,
+        client: &Client,
+        owner: LockOwner,
+    ) -> Result<bool, Error> {
+        Ok(self.get_owner_shard(client).find_lock(LockQuery::FindLock { owner }).await?.is_some())
     }
 }

@@ -27,12 +27,12 @@ impl FileLocks<'_> {
         }
         let close_end = close_end.shared();
         let announce_owner = |owner| {
-            let home_owner = self.shared.lock_owners.lock().get_home_owner(owner);
+            let remote_owner = self.shared.lock_owners.lock().get_remote_owner(owner);
             let sequence = self.shared.service.allocate_sequence();
-            self.shared.lock_owners.lock().begin_close(home_owner, sequence);
-            let task = self.shared.clone().maintain_hint(owner, home_owner, close_end.clone());
+            self.shared.lock_owners.lock().begin_close(remote_owner, sequence);
+            let task = self.shared.clone().maintain_hint(owner, remote_owner, close_end.clone());
             self.shared.service.engine.spawn_task(task);
-            self.shared.send_hint(LockQuery::BeginClose { owner: home_owner, sequence })
+            self.shared.send_hint(LockQuery::BeginClose { owner: remote_owner, sequence })
         };
         join_all(owners.into_iter().map(announce_owner)).await;
     }
@@ -42,13 +42,13 @@ impl OpenFile {
     /// Ignores errors: without the hint, a conflicting request merely fails until the release.
     async fn send_hint(&self, query: LockQuery) {
         let client = self.client.with_timeout(LOCK_HINT_TERM);
-        let _ = self.get_home(&client).query_locks(query).await;
+        let _ = self.get_owner_shard(&client).query_locks(query).await;
     }
 
     async fn maintain_hint(
         self: Arc<Self>,
         owner: LockOwner,
-        home_owner: LockOwner,
+        remote_owner: LockOwner,
         close_end: impl Future<Output = ()>,
     ) {
         let mut release = pin!(close_end.then(|()| self.wait_for_last_close(owner)));
@@ -58,12 +58,12 @@ impl OpenFile {
                 () = &mut release => break,
                 () = self.service.engine.sleep(RENEWAL_INTERVAL) => {}
             }
-            let sequence = self.lock_owners.lock().get_close_sequence(home_owner);
-            self.send_hint(LockQuery::BeginClose { owner: home_owner, sequence }).await;
+            let sequence = self.lock_owners.lock().get_close_sequence(remote_owner);
+            self.send_hint(LockQuery::BeginClose { owner: remote_owner, sequence }).await;
         }
-        let sequence = self.lock_owners.lock().end_close(home_owner);
+        let sequence = self.lock_owners.lock().end_close(remote_owner);
         if let Some(sequence) = sequence {
-            self.send_hint(LockQuery::CancelClose { owner: home_owner, sequence }).await;
+            self.send_hint(LockQuery::CancelClose { owner: remote_owner, sequence }).await;
         }
     }
 

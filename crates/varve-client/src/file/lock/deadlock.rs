@@ -1,6 +1,6 @@
 //! Finds cycles of processes that wait for each other's range locks.
 //!
-//! A waiter publishes its wait on each shard where it holds a lock. A file's home can therefore
+//! A waiter publishes its wait on each shard where it holds a lock. A file's owner shard can therefore
 //! tell what the owners that block a request are waiting for, and the waiter follows those edges.
 //! It follows only waits with smaller IDs, so exactly one member of a cycle finds it. A waiter that
 //! holds no lock is in no cycle, and sends nothing.
@@ -15,7 +15,7 @@ use varve_proto::{
 };
 
 use crate::Client;
-use crate::file::home::FileHome;
+use crate::file::owner_shard::OwnerShard;
 use crate::file::{DataService, FileLocks};
 
 /// Most waits end sooner. The delay doubles after each search.
@@ -62,7 +62,7 @@ impl<'a> DeadlockDetector<'a> {
         self.next_search_time = now + self.search_delay;
         for file in self.service.list_files() {
             if file.lock_owners.lock().has_granted_locks(self.wait.get_owner()) {
-                self.publications.insert(file.inode.get_home(), file.inode);
+                self.publications.insert(file.inode.get_owner_shard(), file.inode);
             }
         }
         if self.publications.is_empty() {
@@ -84,13 +84,15 @@ impl<'a> DeadlockDetector<'a> {
         self.publish_query(LockQuery::EndWait(self.wait)).await;
     }
 
-    fn get_home(&self, inode: InodeId) -> FileHome<'_> {
-        FileHome { client: &self.client, service: self.service, inode }
+    fn get_owner_shard(&self, inode: InodeId) -> OwnerShard<'_> {
+        OwnerShard { client: &self.client, service: self.service, inode }
     }
 
     async fn publish_query(&self, query: LockQuery) {
-        join_all(self.publications.values().map(|&inode| self.get_home(inode).query_locks(query)))
-            .await;
+        join_all(
+            self.publications.values().map(|&inode| self.get_owner_shard(inode).query_locks(query)),
+        )
+        .await;
     }
 
     /// Returns the waits of a shortest cycle through this one.
@@ -101,7 +103,7 @@ impl<'a> DeadlockDetector<'a> {
         while let Some(wait) = queue.pop_front() {
             let query = LockQuery::ListBlockingWaits { wait, max_id };
             let Ok(QueryOutput::LockWaits(blockers)) =
-                self.get_home(wait.inode).query_locks(query).await
+                self.get_owner_shard(wait.inode).query_locks(query).await
             else {
                 continue;
             };

@@ -18,7 +18,7 @@ struct OwnerState {
     /// The value of `LockOwners::version` after the last change of `granted_locks`.
     version: u64,
     /// A lock request was sent for the owner since its last release.
-    may_be_at_home: bool,
+    may_be_at_owner_shard: bool,
     /// The `File` that the owner last locked through. It is `None` only if the owner has no lock,
     /// also after a request with an unknown outcome.
     file_number: Option<u64>,
@@ -38,7 +38,7 @@ pub(in crate::file) struct LockOwners {
     file_owners: BTreeMap<u64, BTreeSet<LockOwner>>,
     version: u64,
     pub(super) flock_group: FlockGroup,
-    /// By the owner that the home knows.
+    /// By the owner that the owner shard knows.
     running_closes: BTreeMap<LockOwner, RunningCloses>,
     /// Errors after which an unlock tries again.
     pub(super) stalls: ErrorSequence,
@@ -107,29 +107,29 @@ impl LockOwners {
         owners.is_some_and(|owners| owners.contains(&owner))
     }
 
-    pub(super) fn begin_close(&mut self, home_owner: LockOwner, sequence: u64) {
-        let closes = self.running_closes.entry(home_owner).or_default();
+    pub(super) fn begin_close(&mut self, remote_owner: LockOwner, sequence: u64) {
+        let closes = self.running_closes.entry(remote_owner).or_default();
         closes.count += 1;
         closes.latest_sequence = closes.latest_sequence.max(sequence);
     }
 
-    pub(super) fn get_close_sequence(&self, home_owner: LockOwner) -> u64 {
-        self.running_closes[&home_owner].latest_sequence
+    pub(super) fn get_close_sequence(&self, remote_owner: LockOwner) -> u64 {
+        self.running_closes[&remote_owner].latest_sequence
     }
 
-    /// Returns the sequence number to cancel, if no other `close` runs and `home_owner` keeps its locks.
-    pub(super) fn end_close(&mut self, home_owner: LockOwner) -> Option<u64> {
-        let closes = self.running_closes.get_mut(&home_owner).expect("the close has begun");
+    /// Returns the sequence number to cancel, if no other `close` runs and `remote_owner` keeps its locks.
+    pub(super) fn end_close(&mut self, remote_owner: LockOwner) -> Option<u64> {
+        let closes = self.running_closes.get_mut(&remote_owner).expect("the close has begun");
         closes.count -= 1;
         if closes.count > 0 {
             return None;
         }
-        let sequence = self.running_closes.remove(&home_owner)?.latest_sequence;
-        self.has_open_file(home_owner).then_some(sequence)
+        let sequence = self.running_closes.remove(&remote_owner)?.latest_sequence;
+        self.has_open_file(remote_owner).then_some(sequence)
     }
 
-    /// Returns the owner under which the home knows the locks of `owner`.
-    pub(super) fn get_home_owner(&self, owner: LockOwner) -> LockOwner {
+    /// Returns the owner under which the owner shard knows the locks of `owner`.
+    pub(super) fn get_remote_owner(&self, owner: LockOwner) -> LockOwner {
         if self.flock_group.members.contains_key(&owner) {
             get_group_owner(owner.holder)
         } else {
@@ -143,10 +143,14 @@ impl LockOwners {
         !self.flock_group.members.is_empty() || locks.any(|lock| lock.mode == LockMode::Shared)
     }
 
-    /// Sets whether the home may have locks of `owner`, and returns the previous value.
-    pub(super) fn replace_home_flag(&mut self, owner: LockOwner, may_be_at_home: bool) -> bool {
+    /// Sets whether the owner shard may have locks of `owner`, and returns the previous value.
+    pub(super) fn replace_remote_flag(
+        &mut self,
+        owner: LockOwner,
+        may_be_at_owner_shard: bool,
+    ) -> bool {
         let state = self.owners.get_mut(&owner).expect("the owner has a running request");
-        std::mem::replace(&mut state.may_be_at_home, may_be_at_home)
+        std::mem::replace(&mut state.may_be_at_owner_shard, may_be_at_owner_shard)
     }
 
     pub(super) fn set_file_number(&mut self, owner: LockOwner, file_number: Option<u64>) {
@@ -167,7 +171,7 @@ impl LockOwners {
     /// Records a lock after its grant, or an unlock before it is sent.
     pub(super) fn record_change(&mut self, owner: LockOwner, request: &LockRequest) {
         let state = self.owners.get_mut(&owner).expect("the owner has a running request");
-        // The home also refuses a request that splits the owner's locks into too many ranges.
+        // The owner shard also refuses a request that splits the owner's locks into too many ranges.
         if let Ok(locks) = request.apply_to_locks(owner.holder, &state.granted_locks) {
             state.granted_locks = locks;
         }

@@ -1,7 +1,7 @@
-//! Lets a client's owners of shared `flock`s on one file use a single lock at the home.
+//! Lets a client's owners of shared `flock`s on one file use a single lock at the owner shard.
 //!
 //! HDF5 takes such a lock in each reading process. The first owner locks by itself. Later ones join
-//! a group, which is an owner at the home, so a node logs two locks however many processes it runs.
+//! a group, which is an owner at the owner shard, so a node logs two locks however many processes it runs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

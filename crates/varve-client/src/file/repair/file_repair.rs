@@ -18,7 +18,7 @@ use super::servers::ServerView;
 use super::verify::verify_copy;
 use crate::data_engine::{CopyError, CopyFailure};
 use crate::file::copies::{confirm_copy, list_incarnation_changes};
-use crate::file::home::{FileHome, get_data};
+use crate::file::owner_shard::{OwnerShard, get_data};
 use crate::file::reclaim::{delete_objects, list_object_ids};
 use crate::file::starvation::StarvationGuard;
 use crate::{Error, ObjectClient};
@@ -42,7 +42,7 @@ pub(super) enum Scope {
 
 pub(super) struct FileRepair<'a> {
     worker: &'a Worker<'a>,
-    home: FileHome<'a>,
+    owner_shard: OwnerShard<'a>,
     scope: Scope,
     /// See [`Planner::moved_copies`].
     pub(super) moved_copies: Vec<CopyId>,
@@ -58,10 +58,10 @@ pub(super) struct FileRepair<'a> {
 
 impl<'a> FileRepair<'a> {
     pub(super) fn new(worker: &'a Worker<'a>, inode: InodeId, scope: Scope) -> Self {
-        let home = worker.get_home(inode);
+        let owner_shard = worker.get_owner_shard(inode);
         Self {
             worker,
-            home,
+            owner_shard,
             scope,
             moved_copies: Vec::new(),
             failed_copies: Vec::new(),
@@ -75,7 +75,7 @@ impl<'a> FileRepair<'a> {
     /// Returns the state in which nothing more can be done, or `None` after a failure. A reclaimed
     /// file has an empty state.
     pub(super) async fn run_steps(mut self) -> Option<DataState> {
-        let (worker, inode) = (self.worker, self.home.inode);
+        let (worker, inode) = (self.worker, self.owner_shard.inode);
         // Two tasks would send the same units twice.
         let is_exclusive = self.scope != Scope::Reconfigure;
         if is_exclusive && !worker.busy_inodes.lock().insert(inode) {
@@ -99,7 +99,7 @@ impl<'a> FileRepair<'a> {
     async fn may_be_misplaced(&self, result: Option<DataState>) -> bool {
         let data = match result {
             Some(data) => Ok(Some(data)),
-            None => self.home.get_state().await.map(|state| state.data),
+            None => self.owner_shard.get_state().await.map(|state| state.data),
         };
         let needs_scan = |data: DataState| {
             data.get_queue_reason() != Some(QueueReason::MissingCopy)
@@ -118,17 +118,17 @@ impl<'a> FileRepair<'a> {
                 Ok(data) => return data,
                 Err(Error::Errno(Errno::ENOENT)) => {
                     // A request that followed the reclamation has created its object again.
-                    let files = [(self.home.inode, std::mem::take(&mut self.used_copies))];
+                    let files = [(self.owner_shard.inode, std::mem::take(&mut self.used_copies))];
                     delete_objects(
-                        self.home.get_engine(),
+                        self.owner_shard.get_engine(),
                         &files,
-                        self.home.client.compute_deadline(),
+                        self.owner_shard.client.compute_deadline(),
                     )
                     .await;
                     return Some(DataState::default());
                 }
                 Err(error) => {
-                    tracing::debug!(inode = %self.home.inode, %error, "a repair is postponed");
+                    tracing::debug!(inode = %self.owner_shard.inode, %error, "a repair is postponed");
                     break;
                 }
             }
@@ -140,10 +140,10 @@ impl<'a> FileRepair<'a> {
     async fn run_step(&mut self) -> Result<Option<DataState>, Error> {
         // Read before the inode, so that a deletion never has a newer incarnation than its epoch.
         let servers = &*self.worker.get_servers();
-        let state = self.home.get_state().await?;
+        let state = self.owner_shard.get_state().await?;
         let data = get_data(&state)?;
         self.used_copies = list_object_ids(data);
-        if self.starvation_guard.record_attempt(self.home, data).await {
+        if self.starvation_guard.record_attempt(self.owner_shard, data).await {
             self.interrupted_step_count += 1;
         }
         // A file without links is not queued for a move, but may stay open for long.
@@ -151,7 +151,7 @@ impl<'a> FileRepair<'a> {
             self.scope = Scope::Synchronize;
         }
         if let Some(copy_count) = find_new_default_count(data, servers) {
-            self.home
+            self.owner_shard
                 .change_data(DataChange::SetCopyCount { copy_count, is_default: true })
                 .await?;
             return Ok(None);
@@ -159,7 +159,7 @@ impl<'a> FileRepair<'a> {
         let findings = &self.examine_copies(data, servers).await?;
         let moved_copies = &self.moved_copies;
         let planner = Planner { data, file_size: state.size, servers, findings, moved_copies };
-        let random = &mut fastrand::Rng::with_seed(self.home.get_engine().generate_random());
+        let random = &mut fastrand::Rng::with_seed(self.owner_shard.get_engine().generate_random());
         let mut changes = planner.plan_changes(random);
         let extra_copies = match self.scope {
             Scope::Reconfigure => Vec::new(),
@@ -181,7 +181,7 @@ impl<'a> FileRepair<'a> {
         let verifies_copies = !extra_copies.is_empty()
             || (self.scope != Scope::Reconfigure && !obsolete_copies.is_empty());
         if has_writer || verifies_copies || !changes.is_empty() || stripe_indexes.is_some() {
-            changes.extend(list_incarnation_changes(self.home, data));
+            changes.extend(list_incarnation_changes(self.owner_shard, data));
         }
         if !changes.is_empty() {
             self.change_copies(data, changes).await?;
@@ -207,13 +207,13 @@ impl<'a> FileRepair<'a> {
         data: &DataState,
         changes: Vec<CopyChange>,
     ) -> Result<(), Error> {
-        tracing::debug!(inode = %self.home.inode, ?changes, "changing a file's copies");
+        tracing::debug!(inode = %self.owner_shard.inode, ?changes, "changing a file's copies");
         // A copy that joins again, or whose server has restarted, is verified again.
-        self.worker.verified_units.remove_file(self.home.inode);
+        self.worker.verified_units.remove_file(self.owner_shard.inode);
         let change = DataChange::ChangeCopies { epoch: data.epoch, changes: changes.clone() };
-        self.home.change_data(change).await?;
-        let now = self.home.get_engine().get_time();
-        self.worker.recent_additions.record_changes(self.home.inode, data, &changes, now);
+        self.owner_shard.change_data(change).await?;
+        let now = self.owner_shard.get_engine().get_time();
+        self.worker.recent_additions.record_changes(self.owner_shard.inode, data, &changes, now);
         Ok(())
     }
 
@@ -222,17 +222,19 @@ impl<'a> FileRepair<'a> {
         data: &DataState,
         servers: &ServerView,
     ) -> Result<Findings, Error> {
-        let Self { home, .. } = *self;
-        let deadline = home.client.compute_deadline();
+        let Self { owner_shard, .. } = *self;
+        let deadline = owner_shard.client.compute_deadline();
         let is_examined = |id: CopyId| {
             servers.get_status(id.server).is_some() && !self.failed_copies.contains(&id)
         };
         let copies =
             Vec::from_iter(data.layout.list_copies().filter(|it| is_examined(it.1.get_id())));
-        let confirmations = copies.iter().map(|copy| confirm_copy(home, data, *copy, deadline));
+        let confirmations =
+            copies.iter().map(|copy| confirm_copy(owner_shard, data, *copy, deadline));
         let find_object = |id: CopyId| async move {
-            let objects = vec![(id.to_object_id(home.inode), None)];
-            let objects = ObjectClient::new(home.client).inspect_objects(id.server, objects).await;
+            let objects = vec![(id.to_object_id(owner_shard.inode), None)];
+            let objects =
+                ObjectClient::new(owner_shard.client).inspect_objects(id.server, objects).await;
             objects.ok()?.iter().any(|object| object.size > 0).then_some(id)
         };
         let removed_ids = data.removed_copies.iter().map(|it| it.id).filter(|id| is_examined(*id));
@@ -244,11 +246,11 @@ impl<'a> FileRepair<'a> {
             reusable_copies: reusable_copies.into_iter().flatten().collect(),
             excluded_servers: self.failed_copies.iter().map(|id| id.server).collect(),
         };
-        let now = home.get_engine().get_time();
+        let now = owner_shard.get_engine().get_time();
         let is_delayed = |server: &_| {
             let is_recent = |status: &DataServerStatus| {
                 self.worker.recent_additions.is_delayed(
-                    home.inode,
+                    owner_shard.inode,
                     (*server, status.incarnation),
                     now,
                 )
@@ -289,7 +291,8 @@ impl<'a> FileRepair<'a> {
         data: &DataState,
         stripe_indexes: Vec<usize>,
     ) -> Result<(), Error> {
-        let synchronize = |index| synchronize_stripe(self.worker, self.home.inode, data, index);
+        let synchronize =
+            |index| synchronize_stripe(self.worker, self.owner_shard.inode, data, index);
         let mut versions = CopyVersions::default();
         match try_join_all(stripe_indexes.into_iter().map(synchronize)).await {
             Ok(results) => results.iter().for_each(|result| versions.merge_versions(result)),
@@ -303,7 +306,9 @@ impl<'a> FileRepair<'a> {
         self.scope = Scope::Synchronize;
         let is_joining = data.layout.list_copies().any(|(_, copy)| copy.is_joining);
         if is_joining || data.may_differ {
-            self.home.change_data(DataChange::FinishRepair { epoch: data.epoch, versions }).await?;
+            self.owner_shard
+                .change_data(DataChange::FinishRepair { epoch: data.epoch, versions })
+                .await?;
         }
         self.worker.counts.lock().repaired_file_count += u64::from(is_joining);
         Ok(())
@@ -328,10 +333,10 @@ impl<'a> FileRepair<'a> {
                 }
             }
         }
-        let Self { worker, home, .. } = *self;
+        let Self { worker, owner_shard, .. } = *self;
         let verify = |indexes @ (stripe_index, copy_index): (usize, usize)| async move {
             let id = data.layout.stripes[stripe_index].copies[copy_index].get_id();
-            Ok::<_, CopyError>(verify_copy(worker, home, data, indexes).await?.then_some(id))
+            Ok::<_, CopyError>(verify_copy(worker, owner_shard, data, indexes).await?.then_some(id))
         };
         let error = match try_join_all(indexes.into_iter().map(verify)).await {
             Ok(ids) => {
@@ -350,10 +355,10 @@ impl<'a> FileRepair<'a> {
     fn handle_failure(&mut self, error: CopyError) -> Result<(), Error> {
         match error.failure {
             CopyFailure::StaleEpoch | CopyFailure::Restarted(_) => {}
-            CopyFailure::Silent(error) => return Err(error),
+            CopyFailure::Unresponsive(error) => return Err(error),
             CopyFailure::Failed(error) if error.is_retryable() => return Err(error),
             CopyFailure::Lost(_) | CopyFailure::NoSpace | CopyFailure::Failed(_) => {
-                tracing::warn!(inode = %self.home.inode, ?error, "a copy has failed during a repair");
+                tracing::warn!(inode = %self.owner_shard.inode, ?error, "a copy has failed during a repair");
                 self.failed_copies.push(error.copy);
             }
         }
@@ -368,7 +373,7 @@ impl<'a> FileRepair<'a> {
         servers: &ServerView,
         obsolete_copies: &[(usize, CopyId)],
     ) -> Result<bool, Error> {
-        let Self { home, .. } = *self;
+        let Self { owner_shard, .. } = *self;
         let delete_copy = |&RemovedCopy { stripe_index, id }| async move {
             let server = id.server;
             let stripe_index = usize::from(stripe_index);
@@ -381,9 +386,9 @@ impl<'a> FileRepair<'a> {
                 return None;
             }
             let incarnation = servers.get_status(server)?.incarnation;
-            let objects = ObjectClient::new(home.client);
+            let objects = ObjectClient::new(owner_shard.client);
             objects
-                .delete_copy((server, incarnation), id.to_object_id(home.inode), data.epoch)
+                .delete_copy((server, incarnation), id.to_object_id(owner_shard.inode), data.epoch)
                 .await
                 .ok()
                 .and(Some(id))
@@ -393,7 +398,7 @@ impl<'a> FileRepair<'a> {
         if copies.is_empty() {
             return Ok(false);
         }
-        home.change_data(DataChange::ForgetCopies { epoch: data.epoch, copies }).await?;
+        owner_shard.change_data(DataChange::ForgetCopies { epoch: data.epoch, copies }).await?;
         Ok(true)
     }
 }

@@ -115,7 +115,7 @@ pub(super) async fn run_repairs(worker: &Worker<'_>, shard: &impl ShardAccess) -
         delay = if has_changed() {
             COUNT_PERIOD
         } else {
-            worker.service.get_hold_term().min(2 * delay)
+            worker.service.get_open_lease_term().min(2 * delay)
         };
     }
 }

@@ -96,7 +96,7 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
         let delay = if !is_complete || !counts.is_settled() {
             retry_delay
         } else if may_miss_files {
-            worker.service.get_hold_term()
+            worker.service.get_open_lease_term()
         } else {
             Duration::MAX
         };
@@ -370,7 +370,7 @@ async fn repair_damaged_objects(
         let mut objects = client.list_damaged_objects(server, after).await?;
         let Some(last) = objects.last() else { return Ok(()) };
         after = Some(last.id);
-        objects.retain(|object| object.id.inode.get_home() == shard.get_id());
+        objects.retain(|object| object.id.inode.get_owner_shard() == shard.get_id());
         futures::stream::iter(objects)
             .for_each_concurrent(CONCURRENT_FILE_COUNT, &repair_object)
             .await;

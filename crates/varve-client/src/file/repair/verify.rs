@@ -8,21 +8,22 @@ use varve_proto::{DataState, UnitSummary};
 use super::Worker;
 use super::compare::SERVER_WINDOW_UNIT_COUNT;
 use crate::data_engine::{CopyError, StripeAccess};
-use crate::file::home::FileHome;
+use crate::file::owner_shard::OwnerShard;
 
 /// Reads all units of an in-sync copy, and rewrites each bad block that another copy has intact.
 /// Returns whether no bad block remains.
 pub(super) async fn verify_copy(
     worker: &Worker<'_>,
-    home: FileHome<'_>,
+    owner_shard: OwnerShard<'_>,
     data: &DataState,
     (stripe_index, copy_index): (usize, usize),
 ) -> Result<bool, CopyError> {
-    let (engine, inode) = (&*worker.service.engine, home.inode);
+    let (engine, inode) = (&*worker.service.engine, owner_shard.inode);
     let copy = data.layout.stripes[stripe_index].copies[copy_index];
     // Each request has its own deadline, because the source of a rewrite may be down.
-    let access_stripe =
-        || StripeAccess::new(engine, inode, data, stripe_index, home.client.compute_deadline());
+    let access_stripe = || {
+        StripeAccess::new(engine, inode, data, stripe_index, owner_shard.client.compute_deadline())
+    };
     let is_intact = &AtomicBool::new(true);
     let verify_unit = |UnitSummary { index: unit_index, stamp, .. }| async move {
         let unit = (copy.get_id(), unit_index);

@@ -9,7 +9,7 @@ use varve_proto::{
     Sharing, Timestamp, WriteSummary,
 };
 
-/// A client that uses a write-shared file tells its home this often. Safety does not depend on it.
+/// A client that uses a write-shared file tells its owner shard this often. Safety does not depend on it.
 const USAGE_REPORT_PERIOD: Duration = Duration::from_millis(400);
 
 /// Orders a query for the file's state with the calls of `expire_state`. The default precedes all.
@@ -50,7 +50,7 @@ pub(crate) struct InodeCache {
     /// the latest answered query.
     expiration_count: u64,
     refreshed_count: u64,
-    /// When a read and a write of a write-shared file must next be reported to the home.
+    /// When a read and a write of a write-shared file must next be reported to the owner shard.
     read_report_time: MonotonicTime,
     write_report_time: MonotonicTime,
 }
@@ -64,7 +64,7 @@ impl InodeCache {
         self.size
     }
 
-    /// Makes the next access read the file's state from its home.
+    /// Makes the next access read the file's state from its owner shard.
     pub(crate) fn expire_state(&mut self) {
         self.expiration_count += 1;
     }
@@ -134,7 +134,7 @@ impl InodeCache {
         }
     }
 
-    /// Repeats a transition that the home has made from `generation`, which saves a query.
+    /// Repeats a transition that the owner shard has made from `generation`, which saves a query.
     pub(crate) fn apply_transition(&mut self, generation: FileGeneration, sharing: Sharing) {
         if self.data.generation == generation {
             Arc::make_mut(&mut self.data).set_sharing(sharing);
@@ -174,7 +174,7 @@ impl InodeCache {
         }
     }
 
-    /// Records that the home has committed `writes` in `epoch`.
+    /// Records that the owner shard has committed `writes` in `epoch`.
     pub(crate) fn record_commit(&mut self, epoch: DataEpoch, writes: &WriteSummary) {
         if self.data.epoch == epoch {
             self.size = self.size.max(writes.size);

@@ -22,7 +22,7 @@ pub(crate) struct ExclusiveLease {
     generation: FileGeneration,
     /// The modification time of the latest write under this lease, or 0 if it has been replaced.
     write_time: Option<Timestamp>,
-    /// Once this is set, the home may have ended the lease, so no read or write uses it.
+    /// Once this is set, the owner shard may have ended the lease, so no read or write uses it.
     end: Option<LeaseEnd>,
     /// Takes new writes.
     active: WriteBuffer,

@@ -1,4 +1,4 @@
-//! What other clients may do with a silent client's file, and what that client may do afterwards.
+//! What other clients may do with an unresponsive client's file, and what that client may do afterwards.
 
 use std::rc::Rc;
 
@@ -10,13 +10,13 @@ use varve_proto::{
 };
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
-use crate::file_support::{HOLD_TERM, create_config, open_shared_file, read_bytes};
+use crate::file_support::{OPEN_LEASE_TERM, create_config, open_shared_file, read_bytes};
 use crate::support::{MILLISECOND, SECOND};
 
 /// Returns a file with the committed bytes `first`, and client 0's buffered append `+1`.
 fn buffer_append() -> (Cluster, [Rc<File>; 2]) {
     let (mut cluster, files) = open_shared_file();
-    cluster.run_for(2 * HOLD_TERM);
+    cluster.run_for(2 * OPEN_LEASE_TERM);
     let file = files[0].clone();
     cluster.run_task(0, async move |_| {
         file.append(b"+1").await.unwrap();
@@ -39,7 +39,7 @@ fn reads_of_a_paused_writers_file_neither_wait_nor_evict_it() {
             assert_eq!(get_size(&mut cluster), 5);
         }
         assert!(cluster.get_time() - start_time < 1500 * MILLISECOND);
-        cluster.run_for(HOLD_TERM);
+        cluster.run_for(OPEN_LEASE_TERM);
     }
     cluster.apply_fault(Fault::ResumeClient(0));
     let file = files[0].clone();
@@ -50,10 +50,10 @@ fn reads_of_a_paused_writers_file_neither_wait_nor_evict_it() {
 #[test]
 fn first_write_after_a_pause_is_visible_when_it_returns() {
     let (mut cluster, files) = buffer_append();
-    let home = cluster.find_leader(files[0].get_handle().inode.get_home()).unwrap();
+    let owner_shard = cluster.find_leader(files[0].get_handle().inode.get_owner_shard()).unwrap();
     cluster.apply_fault(Fault::PauseClient(0));
     assert_eq!(get_size(&mut cluster), 5);
-    let (source, destination) = (Machine::Client(0), Machine::Server(home));
+    let (source, destination) = (Machine::Client(0), Machine::Server(owner_shard));
     cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: SECOND / 5 });
     cluster.apply_fault(Fault::ResumeClient(0));
     let file = files[0].clone();
@@ -73,10 +73,10 @@ fn first_write_after_a_pause_of_one_short_lease_term_is_visible_when_it_returns(
         file.sync().await.unwrap();
         Rc::new(file)
     });
-    let home = cluster.find_leader(file.get_handle().inode.get_home()).unwrap();
+    let owner_shard = cluster.find_leader(file.get_handle().inode.get_owner_shard()).unwrap();
     cluster.apply_fault(Fault::PauseClient(0));
     assert_eq!(get_size(&mut cluster), 5);
-    let (source, destination) = (Machine::Client(0), Machine::Server(home));
+    let (source, destination) = (Machine::Client(0), Machine::Server(owner_shard));
     cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: SECOND / 5 });
     cluster.apply_fault(Fault::ResumeClient(0));
     let writer = file.clone();
@@ -87,8 +87,8 @@ fn first_write_after_a_pause_of_one_short_lease_term_is_visible_when_it_returns(
 #[test]
 fn read_includes_a_commit_that_arrives_during_the_recall_timeout() {
     let (mut cluster, files) = buffer_append();
-    let home = cluster.find_leader(files[0].get_handle().inode.get_home()).unwrap();
-    let (source, destination) = (Machine::Server(home), Machine::Client(0));
+    let owner_shard = cluster.find_leader(files[0].get_handle().inode.get_owner_shard()).unwrap();
+    let (source, destination) = (Machine::Server(owner_shard), Machine::Client(0));
     cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
     let [writer, reader] = files.clone();
     let read = cluster.spawn_task(1, async move |_| reader.read_at(0, 10).await.unwrap());
@@ -99,36 +99,36 @@ fn read_includes_a_commit_that_arrives_during_the_recall_timeout() {
 }
 
 #[test]
-fn holder_with_a_slow_flush_is_not_silent() {
+fn holder_with_a_slow_flush_is_not_unresponsive() {
     let (mut cluster, files) = buffer_append();
     cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetDiskLatency(4 * SECOND)));
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
 }
 
 #[test]
-fn pause_of_the_home_does_not_make_a_holder_silent() {
+fn pause_of_the_owner_shard_does_not_make_a_holder_unresponsive() {
     let (mut cluster, files) = buffer_append();
-    let home = cluster.find_leader(files[0].get_handle().inode.get_home()).unwrap();
-    let (source, destination) = (Machine::Client(0), Machine::Server(home));
+    let owner_shard = cluster.find_leader(files[0].get_handle().inode.get_owner_shard()).unwrap();
+    let (source, destination) = (Machine::Client(0), Machine::Server(owner_shard));
     let block_reports = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
     cluster.apply_fault(block_reports(true));
     let stat = cluster.spawn_task(1, async |client| client.stat("/file").await.unwrap().size);
     cluster.run_for(50 * MILLISECOND);
-    // The home reads the report just after it has run its timers.
-    cluster.apply_fault(Fault::PauseServer(home));
+    // The owner shard reads the report just after it has run its timers.
+    cluster.apply_fault(Fault::PauseServer(owner_shard));
     cluster.run_for(1900 * MILLISECOND);
-    cluster.apply_fault(Fault::ResumeServer(home));
+    cluster.apply_fault(Fault::ResumeServer(owner_shard));
     cluster.run_for(50 * MILLISECOND);
     cluster.apply_fault(block_reports(false));
     assert_eq!(cluster.finish_task(&stat), 7);
 }
 
 #[test]
-fn backlog_of_the_home_does_not_make_a_holder_silent() {
+fn backlog_of_the_owner_shard_does_not_make_a_holder_unresponsive() {
     let (mut cluster, files) = buffer_append();
-    let home = cluster.find_leader(files[0].get_handle().inode.get_home()).unwrap();
-    cluster.apply_fault(Fault::SetDiskLatency(home, 3 * SECOND));
-    cluster.apply_fault(Fault::RequestCheckpoint(home));
+    let owner_shard = cluster.find_leader(files[0].get_handle().inode.get_owner_shard()).unwrap();
+    cluster.apply_fault(Fault::SetDiskLatency(owner_shard, 3 * SECOND));
+    cluster.apply_fault(Fault::RequestCheckpoint(owner_shard));
     // The recall cannot be sent until this commit is durable.
     let file = files[0].clone();
     let _sync = cluster.spawn_task(0, async move |_| file.sync().await.unwrap());
@@ -178,7 +178,7 @@ fn client_without_a_timeout_writes_through_an_outage_of_all_servers() {
     servers.iter().for_each(|server| cluster.apply_fault(Fault::CutPower(server)));
     let crash = DataFault::Crash { loses_power: true, downtime: 100 * SECOND };
     cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
-    cluster.run_for(2 * HOLD_TERM);
+    cluster.run_for(2 * OPEN_LEASE_TERM);
     let job = cluster.spawn_task(0, async move |_| {
         file.append(b" after").await.unwrap();
         file.close().await.unwrap();
@@ -207,15 +207,15 @@ fn create_directory(cluster: &mut Cluster, shard: ShardId) -> DirectoryHandle {
 
 #[test]
 fn change_on_any_shard_after_a_pause_follows_the_earlier_writes() {
-    for is_home_reachable in [true, false] {
+    for is_owner_shard_reachable in [true, false] {
         let (mut cluster, files) = buffer_append();
-        let home = files[0].get_handle().inode.get_home();
-        let directory = create_directory(&mut cluster, ShardId(1 - home.0));
+        let owner_shard = files[0].get_handle().inode.get_owner_shard();
+        let directory = create_directory(&mut cluster, ShardId(1 - owner_shard.0));
         cluster.apply_fault(Fault::PauseClient(0));
         assert_eq!(get_size(&mut cluster), 5);
         let source = Machine::Client(0);
-        let destination = Machine::Server(cluster.find_leader(home).unwrap());
-        cluster.apply_fault(match is_home_reachable {
+        let destination = Machine::Server(cluster.find_leader(owner_shard).unwrap());
+        cluster.apply_fault(match is_owner_shard_reachable {
             true => Fault::SetAddedLatency { source, destination, latency: SECOND / 5 },
             false => Fault::SetLinkBlocked { source, destination, is_blocked: true },
         });
@@ -228,10 +228,10 @@ fn change_on_any_shard_after_a_pause_follows_the_earlier_writes() {
                     .await
                     .unwrap();
             });
-            assert!(!is_home_reachable || get_size(&mut cluster) == 7);
+            assert!(!is_owner_shard_reachable || get_size(&mut cluster) == 7);
         }
         assert!(cluster.get_time() - start_time < 1200 * MILLISECOND);
-        if !is_home_reachable {
+        if !is_owner_shard_reachable {
             check_reads_wait_for_link(&mut cluster, &files, destination);
         }
     }
@@ -242,7 +242,7 @@ fn check_reads_wait_for_link(cluster: &mut Cluster, files: &[Rc<File>], destinat
     let file = files[1].clone();
     let read = cluster.spawn_task(1, async move |_| file.read_at(0, 10).await.unwrap());
     let stat = cluster.spawn_task(1, async |client| client.stat("/file").await.unwrap().size);
-    cluster.run_for(3 * HOLD_TERM);
+    cluster.run_for(3 * OPEN_LEASE_TERM);
     let source = Machine::Client(0);
     cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: false });
     assert_eq!(cluster.finish_task(&stat), 7);
@@ -252,10 +252,10 @@ fn check_reads_wait_for_link(cluster: &mut Cluster, files: &[Rc<File>], destinat
 #[test]
 fn marker_of_a_partitioned_client_follows_its_earlier_write() {
     let (mut cluster, files) = buffer_append();
-    let home = files[0].get_handle().inode.get_home();
-    let directory = create_directory(&mut cluster, ShardId(1 - home.0));
+    let owner_shard = files[0].get_handle().inode.get_owner_shard();
+    let directory = create_directory(&mut cluster, ShardId(1 - owner_shard.0));
     let (source, destination) =
-        (Machine::Client(0), Machine::Server(home.to_unreplicated_server()));
+        (Machine::Client(0), Machine::Server(owner_shard.to_unreplicated_server()));
     cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
     cluster.run_task(0, async move |client| {
         let name = Name::new("done").unwrap();
@@ -265,15 +265,15 @@ fn marker_of_a_partitioned_client_follows_its_earlier_write() {
 }
 
 #[test]
-fn change_that_reaches_the_home_ends_a_silence() {
+fn change_that_reaches_the_owner_shard_ends_an_unresponsive_period() {
     // The change arrives before or after the first `stat` times out.
     for delay in [SECOND / 2, 1200 * MILLISECOND] {
         let (mut cluster, files) = buffer_append();
-        let home = files[0].get_handle().inode.get_home();
-        let directory = create_directory(&mut cluster, home);
+        let owner_shard = files[0].get_handle().inode.get_owner_shard();
+        let directory = create_directory(&mut cluster, owner_shard);
         let fault = DataFault::SetDiskLatency(4 * SECOND);
         cluster.apply_fault(Fault::DataServer(DataServerId(0), fault));
-        let source = Machine::Server(cluster.find_leader(home).unwrap());
+        let source = Machine::Server(cluster.find_leader(owner_shard).unwrap());
         let destination = Machine::Client(0);
         let block_notices = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
         cluster.apply_fault(block_notices(true));
@@ -300,8 +300,8 @@ fn read_does_not_wait_for_a_partitioned_client_without_buffered_writes() {
     let (mut cluster, files) = buffer_append();
     let file = files[0].clone();
     cluster.run_task(0, async move |_| file.sync().await.unwrap());
-    let home = files[0].get_handle().inode.get_home().to_unreplicated_server();
-    let (source, destination) = (Machine::Client(0), Machine::Server(home));
+    let owner_shard = files[0].get_handle().inode.get_owner_shard().to_unreplicated_server();
+    let (source, destination) = (Machine::Client(0), Machine::Server(owner_shard));
     cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
     let start_time = cluster.get_time();
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
@@ -309,7 +309,7 @@ fn read_does_not_wait_for_a_partitioned_client_without_buffered_writes() {
 }
 
 #[test]
-fn holder_learns_of_a_subscription_that_began_during_its_silence() {
+fn holder_learns_of_a_subscription_that_began_during_its_unresponsive_period() {
     let (mut cluster, [writer, _]) = crate::file_support::open_shared_file();
     let (file, inode) = (writer.clone(), writer.get_handle().inode);
     cluster.run_task(0, async move |_| file.write_at(0, b"1").await.unwrap());

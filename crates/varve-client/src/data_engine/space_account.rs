@@ -11,7 +11,7 @@ struct Renewal {
 }
 
 #[derive(Default)]
-pub(super) struct Ledger {
+pub(super) struct SpaceAccount {
     /// False for a client that has not written, and so should hold no space.
     is_active: bool,
     grant: SpaceGrant,
@@ -26,7 +26,7 @@ pub(super) struct Ledger {
     is_growth_refused: bool,
 }
 
-impl Ledger {
+impl SpaceAccount {
     fn get_usable_space(&self, now: MonotonicTime) -> Space {
         match &self.renewal {
             _ if now >= self.expiry => Space::ZERO,
@@ -76,7 +76,7 @@ impl Ledger {
         self.is_renewal_due = true;
     }
 
-    /// An inactive ledger returns all space that is not reserved.
+    /// An inactive account returns all space that is not reserved.
     pub(super) fn set_active(&mut self, is_active: bool) {
         self.is_renewal_due |= is_active != self.is_active;
         self.is_active = is_active;
@@ -123,11 +123,11 @@ impl Ledger {
         Some(DataRequest::RenewGrant { retained, desired })
     }
 
-    pub(super) fn finish_renewal(&mut self, grant: SpaceGrant, hold_term: Duration) {
+    pub(super) fn finish_renewal(&mut self, grant: SpaceGrant, open_lease_term: Duration) {
         let Some(Renewal { send_time, .. }) = self.renewal.take() else { return };
         self.update_grant(grant);
-        self.expiry = send_time + hold_term;
-        self.periodic_renewal_time = send_time + hold_term / 6;
+        self.expiry = send_time + open_lease_term;
+        self.periodic_renewal_time = send_time + open_lease_term / 6;
         self.is_growth_refused |= self.needs_growth();
     }
 

@@ -1,17 +1,17 @@
-//! Makes a reduction of the hold term safe.
+//! Makes a reduction of the open lease term safe.
 
 use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
 
 use varve_log::server_directory::replace_file;
-use varve_proto::limits::DEFAULT_HOLD_TERM;
+use varve_proto::limits::DEFAULT_OPEN_LEASE_TERM;
 
 /// Holds the term of the server's last start, in seconds.
 const FILE_NAME: &str = "hold-term";
 
 /// Records `term` in `directory`, and returns the term that was recorded before.
-pub(crate) fn adopt_hold_term(directory: &Path, term: Duration) -> Duration {
+pub(crate) fn adopt_open_lease_term(directory: &Path, term: Duration) -> Duration {
     let text = std::fs::read_to_string(directory.join(FILE_NAME));
     let is_first_start = text.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound);
     let seconds = text.ok().and_then(|text| text.parse::<u16>().ok());
@@ -21,9 +21,9 @@ pub(crate) fn adopt_hold_term(directory: &Path, term: Duration) -> Duration {
         && let Err(error) =
             replace_file(directory, FILE_NAME, term.as_secs().to_string().as_bytes())
     {
-        tracing::warn!(%error, "cannot record the hold term");
+        tracing::warn!(%error, "cannot record the open lease term");
     }
-    previous_term.unwrap_or(if is_first_start { term } else { DEFAULT_HOLD_TERM })
+    previous_term.unwrap_or(if is_first_start { term } else { DEFAULT_OPEN_LEASE_TERM })
 }
 
 #[cfg(test)]
@@ -33,7 +33,8 @@ mod tests {
     #[test]
     fn start_returns_the_term_of_the_previous_start() {
         let directory = tempfile::tempdir().unwrap();
-        let adopt_term = |seconds| adopt_hold_term(directory.path(), Duration::from_secs(seconds));
+        let adopt_term =
+            |seconds| adopt_open_lease_term(directory.path(), Duration::from_secs(seconds));
         assert_eq!([90, 10, 10].map(adopt_term), [90, 90, 10].map(Duration::from_secs));
     }
 }

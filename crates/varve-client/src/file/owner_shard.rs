@@ -1,4 +1,4 @@
-//! One client's requests to the home of one file, which it need not have open.
+//! One client's requests to the owner shard of one file, which it need not have open.
 
 use varve_proto::{
     Change, ChangeOutput, DataChange, DataState, Errno, FileHold, FileIntent, FileLock, FileState,
@@ -10,14 +10,14 @@ use crate::data_engine::DataEngine;
 use crate::{Cause, Client, Error};
 
 #[derive(Clone, Copy)]
-pub(super) struct FileHome<'a> {
+pub(super) struct OwnerShard<'a> {
     /// Supplies the credentials and the timeout.
     pub(super) client: &'a Client,
     pub(super) service: &'a DataService,
     pub(super) inode: InodeId,
 }
 
-impl<'a> FileHome<'a> {
+impl<'a> OwnerShard<'a> {
     pub(super) fn new(client: &'a Client, inode: InodeId) -> Result<Self, Error> {
         Ok(Self { client, service: client.get_data_service()?, inode })
     }
@@ -82,7 +82,7 @@ impl<'a> FileHome<'a> {
         if self.get_engine().get_time() < deadline {
             return Ok(());
         }
-        Err(self.client.get_engine().create_error(self.inode.get_home(), Cause::FileInUse))
+        Err(self.client.get_engine().create_error(self.inode.get_owner_shard(), Cause::FileInUse))
     }
 }
 
