@@ -66,7 +66,7 @@ pub use time::*;
 pub use xattr::*;
 
 /// Version of all messages. Both ends of a connection must have the same one.
-pub const WIRE_VERSION: u32 = 4;
+pub const WIRE_VERSION: u32 = 5;
 
 /// Version of a metadata server's directory.
-pub const DISK_VERSION: u32 = 4;
+pub const DISK_VERSION: u32 = 5;

@@ -15,7 +15,7 @@ use varve_proto::{DISK_VERSION, MetadataServerId, WIRE_VERSION};
 
 use crate::support::{
     BackgroundCommand, PROGRAM, block_on, create_root_command, run_line, run_lines,
-    send_admin_request, set_faults, sort_lines, start_faulty_cluster, sum_status_field,
+    send_admin_request, set_faults, sort_lines, sum_status_field,
 };
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -111,8 +111,13 @@ fn get_rename_line(cluster: &TestCluster) -> String {
 
 /// Writes the image of a killed cluster: state in the store and in the log only, file data on two
 /// servers, and a cross-server rename that all participants have prepared and none has decided.
-fn create_image(image_path: &Path) {
-    let cluster = start_faulty_cluster(3, 2);
+/// With replicas, server 1 is killed before the last changes.
+fn create_image(image_path: &Path, specification: ClusterSpecification) {
+    let is_replicated = specification.replica_count > 1;
+    let mut servers: Vec<_> = (0..specification.metadata_server_count as u8).collect();
+    let mut cluster = TestCluster::create(PROGRAM, specification);
+    cluster.metadata_server_arguments.push("--enable-fault-injection".into());
+    cluster.start_all().unwrap();
     let copy_file = |size, path: &str| {
         let local_path = cluster.get_scratch_path("contents");
         fs::write(&local_path, create_file_contents(size)).unwrap();
@@ -122,24 +127,30 @@ fn create_image(image_path: &Path) {
     let names: Vec<_> = (0..WIDE_ENTRY_COUNT).map(|index| format!("/a/{index}")).collect();
     run_lines(&cluster, &[&format!("touch {}", names.join(" ")), "ln -s ../a/large /b/symlink"]);
     copy_file(9_000_000, "/a/large");
-    for server in 0..3 {
+    for &server in &servers {
         send_admin_request(&cluster, server, AdminRequest::WriteCheckpoint);
+    }
+    if is_replicated {
+        cluster.kill_server(MetadataServerId(servers.remove(1))).unwrap();
     }
     copy_file(1000, "/a/moved");
     run_lines(&cluster, &["ln /a/large /striped/link", "chmod 640 /a/large", "rm /a/0"]);
 
     let count_transactions = |field: &str| sum_status_field(&cluster, field);
     wait_until("all transactions are settled", || count_transactions("/unsettled_count") == 0);
-    for server in 0..3 {
+    for &server in &servers {
         set_faults(&cluster, server, Faults { is_withholding_outcomes: true, ..Faults::default() });
     }
     let rename = BackgroundCommand::spawn_line(&cluster, &get_rename_line(&cluster));
+    let count_records = |&server: &u8| {
+        let directory = cluster.get_server_directory(MetadataServerId(server));
+        let dump = cluster.run_successfully(["log", "dump", directory.to_str().unwrap()]);
+        dump.lines().filter(|line| line.contains("\t1,2\t") && line.contains("\"moved\"")).count()
+    };
+    // One shard has at most 3 replicas.
+    let record_count = if is_replicated { 4 } else { 2 };
     wait_until("both participants have logged the rename", || {
-        [1, 2].into_iter().all(|server| {
-            let directory = cluster.get_server_directory(MetadataServerId(server));
-            let dump = cluster.run_successfully(["log", "dump", directory.to_str().unwrap()]);
-            dump.lines().any(|line| line.contains("\t1,2\t") && line.contains("\"moved\""))
-        })
+        servers.iter().map(count_records).sum::<usize>() >= record_count
     });
     drop(rename);
     cluster.kill_servers(&cluster.list_servers().unwrap()).unwrap();
@@ -209,51 +220,76 @@ fn check_contents(cluster: TestCluster) {
     run_lines(&cluster, &["fsck"]);
 }
 
-/// With `VARVE_SAVE_FIXTURE=1`, the image becomes the fixture of the current disk version.
+fn check_replicated_image(image_path: &Path) {
+    let cluster = unpack_image(image_path, 5);
+    cluster.start_all().unwrap();
+    wait_until("all copies are in sync", || {
+        cluster.fetch_redundancy().unwrap().is_some_and(|redundancy| redundancy.has_all_copies())
+    });
+    check_contents(cluster);
+}
+
+/// With `VARVE_SAVE_FIXTURE=1`, the image becomes a fixture of the current disk version.
+fn save_fixture(image_path: &Path, suffix: &str) {
+    if std::env::var_os("VARVE_SAVE_FIXTURE").is_some() {
+        fs::copy(image_path, get_fixture_path(DISK_VERSION, suffix)).unwrap();
+    }
+}
+
 #[test]
 fn an_image_of_this_version_opens() {
     let directory = tempfile::tempdir().unwrap();
     let image_path = directory.path().join("image.tar.gz");
-    create_image(&image_path);
+    let specification = ClusterSpecification {
+        metadata_server_count: 3,
+        data_server_count: 2,
+        ..Default::default()
+    };
+    create_image(&image_path, specification);
     check_image(&image_path);
-    if std::env::var_os("VARVE_SAVE_FIXTURE").is_some() {
-        fs::copy(image_path, get_fixture_path(DISK_VERSION)).unwrap();
-    }
+    save_fixture(&image_path, "");
 }
 
-const LAST_RELEASED_DISK_VERSION: u32 = 3;
+#[test]
+fn an_image_of_this_version_opens_with_replicas() {
+    let directory = tempfile::tempdir().unwrap();
+    let image_path = directory.path().join("image.tar.gz");
+    let specification = ClusterSpecification {
+        metadata_server_count: 5,
+        data_server_count: 2,
+        replica_count: 3,
+        data_replica_count: 2,
+        shard_count: Some(10),
+        ..Default::default()
+    };
+    create_image(&image_path, specification);
+    check_replicated_image(&image_path);
+    save_fixture(&image_path, "-replicated");
+}
 
-fn get_fixture_path(disk_version: u32) -> PathBuf {
-    format!("{FIXTURE_DIRECTORY}/disk-version-{disk_version}.tar.gz").into()
+const LAST_RELEASED_DISK_VERSION: u32 = 4;
+
+fn get_fixture_path(disk_version: u32, suffix: &str) -> PathBuf {
+    format!("{FIXTURE_DIRECTORY}/disk-version-{disk_version}{suffix}.tar.gz").into()
 }
 
 #[test]
 fn the_image_of_every_released_version_opens() {
     (1..=LAST_RELEASED_DISK_VERSION)
-        .for_each(|disk_version| check_image(&get_fixture_path(disk_version)));
+        .for_each(|disk_version| check_image(&get_fixture_path(disk_version, "")));
 }
 
 #[test]
 fn replicated_image_with_an_outdated_server_opens() {
     for disk_version in 2..=LAST_RELEASED_DISK_VERSION {
-        let image_path = Path::new(FIXTURE_DIRECTORY)
-            .join(format!("disk-version-{disk_version}-replicated.tar.gz"));
-        let cluster = unpack_image(&image_path, 5);
-        cluster.start_all().unwrap();
-        wait_until("all copies are in sync", || {
-            cluster
-                .fetch_redundancy()
-                .unwrap()
-                .is_some_and(|redundancy| redundancy.has_all_copies())
-        });
-        check_contents(cluster);
+        check_replicated_image(&get_fixture_path(disk_version, "-replicated"));
     }
 }
 
 #[test]
 fn files_of_every_released_version_get_a_second_copy() {
     for disk_version in 1..=LAST_RELEASED_DISK_VERSION {
-        let cluster = unpack_image(&get_fixture_path(disk_version), 3);
+        let cluster = unpack_image(&get_fixture_path(disk_version, ""), 3);
         cluster.start_all().unwrap();
         run_lines(&cluster, &["set-data-replicas 2 --wait", "fsck --compare-contents"]);
         cluster.kill_server(ServerAddress::from_data_index(disk_version as u16 % 2)).unwrap();

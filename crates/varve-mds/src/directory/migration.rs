@@ -1,4 +1,4 @@
-//! Converts the files of a server's directory from disk formats 1 to 3. The values in the stores
+//! Converts the files of a server's directory from disk formats 1 to 4. The values in the stores
 //! are converted as they change, because a shard may have hundreds of millions.
 
 use std::fs;
