@@ -8,6 +8,7 @@ cd "$(dirname "$0")/.."
 # VARVE names an installed binary to run instead.
 if [[ -z ${VARVE:-} ]]; then
     scripts/install-packages.sh fuse3
+    scripts/build-rocksdb.sh >/dev/null
     cargo build --release --locked
     VARVE=${CARGO_TARGET_DIR:-target}/release/varve
 fi

@@ -13,5 +13,8 @@ done
 echo "Installing ${missing_packages[*]}" >&2
 apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet --yes)
 [[ $EUID -eq 0 ]] || apt_get=(sudo "${apt_get[@]}")
+# APT fails if another instance runs, and the stages of .ci/run call this script concurrently.
+exec {lock_descriptor}<"$0"
+flock "$lock_descriptor"
 "${apt_get[@]}" update
 "${apt_get[@]}" install --no-install-recommends "${missing_packages[@]}"

@@ -13,6 +13,7 @@
 //! ```
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io::Write;
 use std::ops::{Deref, DerefMut, Range};
 use std::path::{Path, PathBuf};
@@ -200,12 +201,12 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-/// Fails the test if `VARVE_FORBID_SKIPS` is set, as it is in CI. Otherwise it writes past the test
-/// harness's capture, so that the reason shows although the test passes.
+/// Fails the test if `VARVE_FORBID_SKIPS` is set, as it is in CI. Otherwise it writes a notice.
 pub fn report_skip(reason: &str) {
     assert!(std::env::var_os("VARVE_FORBID_SKIPS").is_none(), "the test cannot run: {reason}");
-    let test_name = std::thread::current().name().unwrap_or_default().to_owned();
-    std::io::stderr().write_all(format!("SKIPPED {test_name}: {reason}\n").as_bytes()).unwrap();
+    let test_name = (std::env::var("NEXTEST_TEST_NAME").ok())
+        .unwrap_or_else(|| std::thread::current().name().unwrap_or_default().to_owned());
+    write_notice(&format!("SKIPPED {test_name}: {reason}\n"));
 }
 
 /// Returns whether this process is root, and reports a skip otherwise.
@@ -246,10 +247,18 @@ pub fn expect_intermittent_failure(bug_id: &str, test: impl FnOnce() -> anyhow::
     }
 }
 
-/// Writes past the test harness's capture.
 fn report_expected_failure(bug_id: &str, error: &anyhow::Error) {
-    let line = format!("EXPECTED FAILURE {bug_id}: {error:#}\n");
-    std::io::stderr().write_all(line.as_bytes()).unwrap();
+    write_notice(&format!("EXPECTED FAILURE {bug_id}: {error:#}\n"));
+}
+
+/// Shows `line` although the test passes. It appends to the file in `VARVE_TEST_NOTICES`, which
+/// `scripts/test.sh` prints, or else writes to stderr past the capture of `cargo test`.
+fn write_notice(line: &str) {
+    match std::env::var_os("VARVE_TEST_NOTICES") {
+        Some(path) => File::options().append(true).open(path).unwrap().write_all(line.as_bytes()),
+        None => std::io::stderr().write_all(line.as_bytes()),
+    }
+    .unwrap();
 }
 
 #[cfg(test)]
