@@ -1,16 +1,18 @@
 #!/bin/sh
-# Runs the command in the arguments in its own network, mount and PID namespaces, if they can be
+# Runs the command in the arguments in its own network, mount, IPC and PID namespaces, if they can be
 # created. Its ports and mounts are then private, and its servers end with it, also after a timeout.
 set -eu
-namespaces='--net --mount --pid --mount-proc --kill-child'
+options='--net --mount --ipc --pid --mount-proc --kill-child'
 # shellcheck disable=SC2086
-unshare $namespaces ip link set lo up 2>/dev/null || exec "$@"
+unshare $options ip link set lo up 2>/dev/null || exec "$@"
 
-# A copy of one of the machine's Varve mounts would keep its daemon running after `umount`.
-# The shell remains as process 1, which reaps orphans.
 # shellcheck disable=SC2016,SC2086
-exec unshare $namespaces sh -c '
-    ip link set lo up || exit
-    umount --all --lazy --no-canonicalize --types fuse.varve 2>/dev/null
+exec unshare $options sh -ec '
+    ip link set lo up
+    # Open MPI names its segments by process ID, which is not unique between the namespaces.
+    case $PWD:${TMPDIR:-} in *"/dev/shm"*) ;; *) mount -t tmpfs tmpfs /dev/shm ;; esac
+    # A copy of a Varve mount from outside would keep its daemon running after its `umount`.
+    umount --all --lazy --no-canonicalize --types fuse.varve,fuseblk.varve 2>/dev/null || true
+    # The shell remains as process 1, which reaps orphans.
     "$@"
-    exit $?' sh "$@"
+    exit' sh "$@"

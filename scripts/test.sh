@@ -14,6 +14,8 @@ VARVE_TEST_NOTICES=$(mktemp)
 export VARVE_TEST_NOTICES
 trap 'sort "$VARVE_TEST_NOTICES"; rm "$VARVE_TEST_NOTICES"' EXIT
 
+# A test's cluster keeps about two cores busy.
+export NEXTEST_TEST_THREADS=${NEXTEST_TEST_THREADS:-$(($(nproc) / 2 + 1))}
 exit_code=0
 [[ $# -gt 0 ]] || cargo test --doc --quiet --workspace --locked --no-fail-fast || exit_code=$?
 cargo nextest run --workspace --locked "$@" || exit_code=$?
