@@ -4,18 +4,18 @@
 //! for another inode. `stat` and listings show the inode number.
 
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
-use varve_proto::{
-    Attributes, DirectoryHandle, FileHandle, FileKind, InodeId, Name, Node, Permissions,
-};
+use varve_proto::{Attributes, DirectoryHandle, FileHandle, FileKind, InodeId, Name, Node};
 
 use crate::convert::convert_inode;
 use crate::dentry_table::DentryTable;
 use crate::lookup::EntryContents;
+use crate::namespace::PendingRefresh;
 
 /// No inode number reaches this: it would take 2^49 transactions on one server.
 const FIRST_ALIAS: u64 = 1 << 63;
@@ -28,21 +28,18 @@ pub struct DentryKey {
     pub name: Name,
 }
 
-/// A reply that repeated old permissions, because the inode's servers were unreachable.
-struct UnverifiedReply {
-    permissions: Permissions,
-    /// When the servers first answered again.
-    recovery_time: Option<Instant>,
-}
-
 struct CachedInode {
     node: Node,
     /// Entry replies that the kernel has not yet forgotten.
     lookup_count: u64,
-    /// From the latest reply that had true permissions.
+    /// From the latest read. Their permissions never return to those of an earlier read.
     attributes: Option<Attributes>,
+    /// When those permissions were first recorded.
+    permissions_time: Option<Instant>,
     link_target: Option<Bytes>,
-    unverified_reply: Option<Box<UnverifiedReply>>,
+    /// Since the latest read, a reply has repeated old permissions or a placeholder.
+    has_unverified_reply: bool,
+    pending_refresh: Option<Arc<PendingRefresh>>,
 }
 
 impl CachedInode {
@@ -51,16 +48,32 @@ impl CachedInode {
             node,
             lookup_count: 0,
             attributes: None,
+            permissions_time: None,
             link_target: None,
-            unverified_reply: None,
+            has_unverified_reply: false,
+            pending_refresh: None,
         })
     }
 
-    fn set_attributes(&mut self, attributes: Attributes) {
-        self.attributes = Some(attributes);
-        if let Some(reply) = &mut self.unverified_reply {
-            reply.recovery_time.get_or_insert_with(Instant::now);
+    /// Returns false, and keeps the recorded attributes, if `attributes` have other permissions and may
+    /// be older. Their read started at `read_time`.
+    fn record_attributes(&mut self, attributes: Attributes, read_time: Instant) -> bool {
+        let follows_outage = std::mem::take(&mut self.has_unverified_reply);
+        let is_changed =
+            self.attributes.map_or(follows_outage, |it| it.permissions != attributes.permissions);
+        if is_changed && self.node.is_directory() {
+            let follows_outage =
+                follows_outage || self.pending_refresh.as_ref().is_some_and(|it| it.follows_outage);
+            self.pending_refresh = Some(PendingRefresh::new(follows_outage));
         }
+        if is_changed || self.attributes.is_none() {
+            if self.permissions_time > Some(read_time) {
+                return false;
+            }
+            self.permissions_time = Some(Instant::now());
+        }
+        self.attributes = Some(attributes);
+        true
     }
 }
 
@@ -126,16 +139,20 @@ impl InodeTable {
         }
         let inode = self.inodes.entry(number).or_insert_with(|| CachedInode::new(node));
         if !contents.is_placeholder {
-            inode.set_attributes(contents.attributes);
+            inode.record_attributes(contents.attributes, contents.read_time);
             inode.link_target = contents.link_target.take();
         } else if inode.lookup_count > 0 {
             contents.attributes = inode.attributes.unwrap_or(contents.attributes);
-            let permissions = contents.attributes.permissions;
-            inode.unverified_reply =
-                Some(UnverifiedReply { permissions, recovery_time: None }.into());
+            inode.has_unverified_reply = true;
         }
         inode.lookup_count += 1;
         number
+    }
+
+    /// Counts an entry reply that has the recorded attributes of `number`, and returns those.
+    pub(crate) fn repeat_lookup(&mut self, number: INodeNo) -> Option<Attributes> {
+        let inode = self.inodes.get_mut(&number)?;
+        inode.attributes.inspect(|_| inode.lookup_count += 1)
     }
 
     pub(crate) fn forget_lookups(&mut self, number: INodeNo, lookup_count: u64) {
@@ -160,19 +177,26 @@ impl InodeTable {
         self.inodes.get(&number)?.attributes
     }
 
-    /// Records the true `attributes` of `number`. Returns false if the kernel may discard them for
-    /// other permissions, in a reply that has overtaken the request of `start_time`.
+    /// Records the true `attributes` of `number` for a reply. Returns false if a read that overlapped
+    /// theirs, which started at `read_time`, has recorded other permissions.
     pub(crate) fn update_attributes(
         &mut self,
         number: INodeNo,
         attributes: Attributes,
-        start_time: Instant,
+        read_time: Instant,
     ) -> bool {
-        let Some(inode) = self.inodes.get_mut(&number) else { return true };
-        inode.set_attributes(attributes);
-        inode.unverified_reply.as_ref().is_none_or(|reply| {
-            reply.permissions == attributes.permissions || reply.recovery_time < Some(start_time)
-        })
+        self.inodes.get_mut(&number).is_none_or(|it| it.record_attributes(attributes, read_time))
+    }
+
+    /// Returns `None` if no reply can leave the kernel with other than the recorded permissions.
+    pub(crate) fn find_pending_refresh(&self, number: INodeNo) -> Option<Arc<PendingRefresh>> {
+        self.inodes.get(&number)?.pending_refresh.clone()
+    }
+
+    pub(crate) fn end_refresh(&mut self, number: INodeNo, refresh: &Arc<PendingRefresh>) {
+        if let Some(inode) = self.inodes.get_mut(&number) {
+            inode.pending_refresh.take_if(|it| Arc::ptr_eq(it, refresh));
+        }
     }
 
     pub(crate) fn find_link_target(&self, number: INodeNo) -> Option<Bytes> {
@@ -192,6 +216,8 @@ fn create_regular_file(number: INodeNo) -> Node {
 
 #[cfg(test)]
 mod tests {
+    use varve_proto::Permissions;
+
     use super::*;
     use crate::attributes::create_partial_attributes;
 
@@ -223,6 +249,26 @@ mod tests {
         table.forget_lookups(first, 2);
         table.forget_lookups(second, 2);
         assert_eq!((table.inodes.len(), table.dentries.is_empty()), (1, true));
+    }
+
+    #[test]
+    fn slow_read_does_not_restore_old_permissions() {
+        let root = DirectoryHandle::create_root(2);
+        let mut table = InodeTable::new(root);
+        let record_mode = |table: &mut InodeTable, mode, read_time| {
+            let permissions = Permissions { mode, uid: 0, gid: 0 };
+            let attributes = create_partial_attributes(Node::Directory(root), permissions);
+            table.update_attributes(INodeNo::ROOT, attributes, read_time)
+        };
+        assert!(record_mode(&mut table, 0o700, Instant::now()));
+        assert!(table.find_pending_refresh(INodeNo::ROOT).is_none());
+        let slow_read_time = Instant::now();
+        assert!(record_mode(&mut table, 0o755, Instant::now()));
+        let refresh = table.find_pending_refresh(INodeNo::ROOT).unwrap();
+        assert!(!record_mode(&mut table, 0o700, slow_read_time));
+        assert_eq!(table.find_attributes(INodeNo::ROOT).unwrap().permissions.mode, 0o755);
+        table.end_refresh(INodeNo::ROOT, &refresh);
+        assert!(table.find_pending_refresh(INodeNo::ROOT).is_some());
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Lookups, which the kernel sends for every component of every path.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use varve_client::{Client, Error};
 use varve_proto::{Attributes, DirectoryHandle, Errno, FileKind, Name, Node};
@@ -13,6 +15,8 @@ pub(crate) struct EntryContents {
     pub(crate) link_target: Option<Bytes>,
     /// The inode's servers are unreachable, so only `attributes.node` is true.
     pub(crate) is_placeholder: bool,
+    /// The start of the read of `attributes`.
+    pub(crate) read_time: Instant,
 }
 
 impl EntryContents {
@@ -23,7 +27,7 @@ impl EntryContents {
 
 impl From<Attributes> for EntryContents {
     fn from(attributes: Attributes) -> Self {
-        Self { attributes, link_target: None, is_placeholder: false }
+        Self { attributes, link_target: None, is_placeholder: false, read_time: Instant::now() }
     }
 }
 
@@ -34,7 +38,7 @@ pub(crate) async fn read_entry(
     name: &Name,
     last_known: Option<Attributes>,
 ) -> Result<EntryContents, Error> {
-    let mut removed_node = None;
+    let (mut removed_node, read_time) = (None, Instant::now());
     loop {
         let (node, attributes) = match client.lookup_with_attributes_at(parent, name.clone()).await
         {
@@ -75,7 +79,7 @@ pub(crate) async fn read_entry(
             Err(error) if error == Errno::ENOENT && removed_node != Some(node) => {
                 removed_node = Some(node);
             }
-            result => return result,
+            result => return result.map(|contents| EntryContents { read_time, ..contents }),
         }
     }
 }

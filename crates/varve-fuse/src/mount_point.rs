@@ -81,6 +81,20 @@ impl MountPoint {
         read_device(CWD, &self.path) == Ok(self.device)
     }
 
+    fn open_root(&self) -> Result<OwnedFd, Errno> {
+        let root = rustix::fs::open(&self.path, WALK_FLAGS, Mode::empty())?;
+        if read_device(&root, Path::new(""))? == self.device { Ok(root) } else { Err(Errno::XDEV) }
+    }
+
+    /// Makes the kernel request the attributes of the directory at `names`, from the root of the mount.
+    pub(crate) fn request_attributes(&self, names: &[Name]) -> Result<(), Errno> {
+        if !names.is_empty() {
+            return self.walk_path(names, || {}).map(drop);
+        }
+        let flags = AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH;
+        rustix::fs::statx(self.open_root()?, "", flags, StatxFlags::MODE).map(drop)
+    }
+
     /// Makes the kernel look up the directories `names`, from the root of the mount. Calls
     /// `end_step` after each, and returns the parent of the last.
     pub(crate) fn walk_path(
@@ -88,11 +102,7 @@ impl MountPoint {
         names: &[Name],
         mut end_step: impl FnMut(),
     ) -> Result<OwnedFd, Errno> {
-        let root = rustix::fs::open(&self.path, WALK_FLAGS, Mode::empty())?;
-        if read_device(&root, Path::new(""))? != self.device {
-            return Err(Errno::XDEV);
-        }
-        match walk_from(root, names, &mut end_step) {
+        match walk_from(self.open_root()?, names, &mut end_step) {
             // A copy of the mount has no other mounts on its directories.
             Err(Errno::XDEV) => walk_from(self.clone_mount()?, names, end_step),
             result => result,

@@ -3,15 +3,15 @@
 mod attribute_reads;
 mod entry_changes;
 mod entry_lookup;
+mod permission_refresh;
 mod rename_checks;
 mod replaced_file;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use bytes::Bytes;
-use fuser::{FileAttr, INodeNo};
+use fuser::{FileAttr, INodeNo, Notifier};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use varve_client::{Client, Error};
@@ -20,6 +20,7 @@ use varve_proto::{
     MonotonicTime, NewFile, Node, Permissions,
 };
 
+pub(crate) use self::permission_refresh::PendingRefresh;
 use crate::attributes::{
     ReplyAttributes, create_partial_attributes, create_placeholder, read_attributes,
     read_directory_permissions,
@@ -47,6 +48,7 @@ pub struct Namespace {
     pub(crate) prefetcher: Prefetcher,
     /// Set once the file system is mounted.
     relocator: OnceLock<Arc<Relocator>>,
+    notifier: OnceLock<Notifier>,
     protects_dentries: AtomicBool,
 }
 
@@ -60,11 +62,13 @@ impl Namespace {
             inodes,
             recent_lookups: Mutex::default(),
             relocator: OnceLock::new(),
+            notifier: OnceLock::new(),
             protects_dentries: AtomicBool::new(false),
         }
     }
 
-    pub(crate) fn enable_relocation(&self, mount_point: MountPoint) {
+    pub(crate) fn attach_mount(&self, mount_point: MountPoint, notifier: Notifier) {
+        self.notifier.get_or_init(|| notifier);
         let relocator = Relocator::new(&self.client, self.inodes.clone(), mount_point);
         tokio::spawn(relocator.clone().follow_revocations());
         self.relocator.get_or_init(|| relocator);
@@ -221,29 +225,25 @@ impl Namespace {
         let client = caller.create_primary_client(&self.client);
         let node = self.get_node(number);
         let last_known = self.inodes.lock().find_attributes(number);
-        let result = match node {
-            Node::Directory(directory) => {
-                read_directory_permissions(&client, directory, last_known).await
+        let read = || async {
+            match node {
+                Node::Directory(directory) => {
+                    read_directory_permissions(&client, directory, last_known).await
+                }
+                Node::File(_) => read_attributes(&client, node).await,
             }
-            Node::File(_) => read_attributes(&client, node).await,
         };
-        let attributes = match result {
-            Ok(attributes) => attributes,
+        match self.read_and_record(number, read).await {
+            Ok(attributes) => Ok(attributes),
             Err(error) if error == Errno::ENOENT => {
                 // Permission checks that are running on the removed inode may use these.
                 let looked_up = self.with_record(caller, |record| record.find_attributes(node));
                 let attributes =
                     looked_up.or(last_known).unwrap_or_else(|| create_placeholder(&client, node));
-                return Ok(Attributes {
-                    link_count: 0,
-                    contents: ContentState::Provisional,
-                    ..attributes
-                });
+                Ok(Attributes { link_count: 0, contents: ContentState::Provisional, ..attributes })
             }
-            Err(_) => return Err(Errno::EIO),
-        };
-        self.inodes.lock().update_attributes(number, attributes, Instant::now());
-        Ok(attributes)
+            Err(_) => Err(Errno::EIO),
+        }
     }
 
     pub async fn read_link(&self, caller: Caller, number: INodeNo) -> Result<Bytes, Error> {

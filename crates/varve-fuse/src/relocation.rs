@@ -3,6 +3,7 @@
 //! FUSE has no notification that moves a dentry. But a lookup that returns a cached directory under
 //! a new name does. So the mount looks the new path up itself. See journal/mount-moved-directories.md.
 
+mod cached_walk;
 mod own_walk;
 mod position;
 mod walk_check;
@@ -18,6 +19,7 @@ use tokio::sync::{Notify, RwLock, watch};
 use varve_client::{Client, Error};
 use varve_proto::{Errno, InodeId};
 
+use self::cached_walk::CachedPath;
 use self::own_walk::OwnWalk;
 pub(crate) use self::position::run_with_access;
 pub(crate) use self::walk_check::{WalkCertainty, WalkStep};
@@ -62,6 +64,7 @@ pub(crate) struct Relocator {
     failure_times: Mutex<FxHashMap<INodeNo, Instant>>,
     /// By the ID of the mount's thread.
     own_walks: Mutex<FxHashMap<u32, OwnWalk>>,
+    cached_walks: Mutex<FxHashMap<u32, CachedPath>>,
     /// A task holds this exclusively to pause other path walks.
     walk_gate: RwLock<()>,
 }
@@ -79,6 +82,7 @@ impl Relocator {
             tasks: Mutex::default(),
             failure_times: Mutex::default(),
             own_walks: Mutex::default(),
+            cached_walks: Mutex::default(),
             walk_gate: RwLock::default(),
         })
     }

@@ -96,7 +96,7 @@ impl Session {
         });
         tokio::spawn(page_cache.clone().refresh_open_files());
         mount_point.raise_read_ahead();
-        file_system.namespace.enable_relocation(mount_point.clone());
+        file_system.namespace.attach_mount(mount_point.clone(), session.notifier());
         let thread = std::thread::spawn(move || session.run());
         page_cache.context.inode_directory.cache_entry();
         if !classifier.verify_symbols(&mount_point.path) {

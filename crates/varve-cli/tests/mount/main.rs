@@ -3,6 +3,7 @@
 mod appends;
 mod bench;
 mod byte_model;
+mod changed_permissions;
 mod coherence;
 mod command;
 #[cfg(target_arch = "x86_64")]

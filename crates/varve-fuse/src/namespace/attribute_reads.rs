@@ -24,9 +24,8 @@ impl Namespace {
         number: INodeNo,
     ) -> Result<ReplyAttributes, Error> {
         if let Some(relocator) = self.find_own_walk(caller) {
-            return Box::pin(relocator.get_attributes(number)).await;
+            return Box::pin(relocator.get_attributes(caller.thread_id, number)).await;
         }
-        let start_time = Instant::now();
         let node = self.get_node(number);
         let (entry, recent) = self.with_record(caller, |record| {
             let entry = record.find_adjacent_entry(node);
@@ -47,9 +46,12 @@ impl Namespace {
                     self.inodes.lock().dentries.record_arrival(number, &entry.key);
                 }
                 self.prepare_walk(&client, caller, number, entry.is_some()).await?;
-                self.read_directory_attributes(&client, caller, number, directory).await
+                let read = || self.read_directory_attributes(&client, caller, number, directory);
+                self.read_and_record(number, read).await
             }
-            (Node::File(_), _) => read_attributes(&client, node).await,
+            (Node::File(_), _) => {
+                self.read_and_record(number, || read_attributes(&client, node)).await
+            }
         };
         let is_removed =
             result.as_ref().map_or_else(|it| *it == Errno::ENOENT, |it| it.link_count == 0);
@@ -72,16 +74,6 @@ impl Namespace {
             }
             result => result?,
         };
-        let is_applied = self.inodes.lock().update_attributes(number, attributes, start_time);
-        if !is_applied {
-            let call = self.classifier.wait_for_call(caller.thread_id).await;
-            if call.is_permission_check()
-                || call == KernelCall::Hidden
-                || (entry.is_some() && call != KernelCall::PathStat)
-            {
-                return Err(Errno::ESTALE.into());
-            }
-        }
         // The kernel does not know of root squash. A refusal of the next lookup could cost its dentry.
         if caller.uid == 0
             && node.is_directory()
@@ -92,6 +84,10 @@ impl Namespace {
             && self.is_walk_check(caller).await
         {
             return Err(Errno::EACCES.into());
+        }
+        let pending_refresh = self.inodes.lock().find_pending_refresh(number);
+        if let Some(refresh) = pending_refresh {
+            Box::pin(self.prepare_permission_check(caller, number, &refresh)).await?;
         }
         Ok(attributes.into())
     }

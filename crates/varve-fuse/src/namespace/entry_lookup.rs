@@ -166,8 +166,8 @@ impl Namespace {
         let origin = LookupOrigin::read_origin(caller.thread_id).await;
         match contents.attributes.node {
             Node::File(_) if origin.is_walk => Err(Errno::EAGAIN.into()),
-            // Other callers' permission checks may be waiting, and this reply would overtake theirs.
-            Node::Directory(directory) if origin.is_unlocked && last_known.is_none() => {
+            // A `chmod` checks the owner in this reply, without another request.
+            Node::Directory(directory) if origin.is_unlocked => {
                 let client = caller.create_primary_client(&self.client);
                 _ = Box::pin(read_directory_permissions(&client, directory, None)).await;
                 Box::pin(read_contents()).await

@@ -34,6 +34,7 @@ pub(super) struct OwnWalk {
 impl Relocator {
     pub(crate) fn is_own_walk(&self, thread_id: u32) -> bool {
         self.own_walks.lock().contains_key(&thread_id)
+            || self.cached_walks.lock().contains_key(&thread_id)
     }
 
     /// Moves the dentry of `number` to `path`, which was read after `read_time`.
@@ -108,6 +109,9 @@ impl Relocator {
         thread_id: u32,
         key: DentryKey,
     ) -> Result<ReplyAttributes, Error> {
+        if let Some(path) = self.cached_walks.lock().get(&thread_id) {
+            return self.repeat_entry(path, &key);
+        }
         let displaced = self.own_walks.lock().get_mut(&thread_id).and_then(|walk| {
             // The kernel has not applied the previous reply of this step.
             walk.pending_move = None;
@@ -174,14 +178,22 @@ impl Relocator {
         Ok(number)
     }
 
-    /// Serves a GETATTR of the mount's thread.
-    pub(crate) async fn get_attributes(&self, number: INodeNo) -> Result<ReplyAttributes, Error> {
+    /// Serves a GETATTR of the mount's thread `thread_id`.
+    pub(crate) async fn get_attributes(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+    ) -> Result<ReplyAttributes, Error> {
+        if self.cached_walks.lock().contains_key(&thread_id) {
+            return Ok(self.inodes.lock().find_attributes(number).ok_or(Errno::EIO)?.into());
+        }
         let Node::Directory(directory) = self.inodes.lock().get_node(number) else {
             return Err(Errno::ENOTDIR.into());
         };
         let last_known = self.inodes.lock().find_attributes(number);
+        let read_time = Instant::now();
         let attributes = read_directory_permissions(&self.client, directory, last_known).await?;
-        self.inodes.lock().update_attributes(number, attributes, Instant::now());
+        self.inodes.lock().update_attributes(number, attributes, read_time);
         Ok(attributes.into())
     }
 }
