@@ -38,6 +38,7 @@ fn run_outage_script(mounts: &MountedCluster, run_count: usize, script: &str) ->
 fn checks_that_are_queued_at_the_end_of_an_outage_use_no_placeholder() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"
+import concurrent.futures.thread
 def open_input_in_threads(descriptor, start_reader):
     def open_input(index):
         if index > 0:
