@@ -117,7 +117,7 @@ pub enum CopyChange {
     Remove(CopyId),
     /// Adds a joining copy. It reuses the object of a removed copy on `server`.
     Add { stripe_index: u8, server: DataServerId, incarnation: u32 },
-    /// Makes an in-sync copy the primary. It has every committed write, so the comparison that
-    /// follows reverts only unfinished ones.
+    /// Makes an in-sync copy the primary, which it may be already. It has every committed write, so
+    /// the comparison that follows reverts only unfinished ones.
     Promote(CopyId),
 }

@@ -61,7 +61,7 @@ pub struct DataState {
     pub removed_copies: Vec<RemovedCopy>,
     /// A write may have reached only some in-sync copies, so a read must make them equal.
     pub may_differ: bool,
-    /// The subjects of `CopyChange::Promote` since the copies were last compared.
+    /// Only format 4 sets it, and nothing reads it.
     pub promoted_copies: Vec<CopyId>,
     /// A data server that has applied an epoch refuses the requests of earlier ones.
     pub epoch: DataEpoch,
@@ -178,17 +178,6 @@ impl DataState {
                 .chain(self.skipped_epochs.iter().cloned())
                 .collect(),
         }
-    }
-
-    /// Returns the stripe index and the copy index of `id`, if it may become the primary. It may do
-    /// so once per comparison, or two full copies that each lack a block of the other would alternate.
-    pub fn find_promotable_copy(&self, id: CopyId) -> Option<(usize, usize)> {
-        let (stripe_index, copy) = self.layout.find_copy(id)?;
-        let copy_index =
-            self.layout.stripes[stripe_index].copies.iter().position(|it| it == copy)?;
-        let is_promotable =
-            copy_index > 0 && !copy.is_joining && !self.promoted_copies.contains(&id);
-        is_promotable.then_some((stripe_index, copy_index))
     }
 
     /// Raises the disk versions of the listed copies to those in `versions`.

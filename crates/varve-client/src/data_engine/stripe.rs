@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, select_ok};
+use futures::future::{join_all, select_ok, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use varve_proto::{
@@ -82,8 +82,8 @@ impl<'a> StripeAccess<'a> {
         }
         let copies = self.0.list_copies();
         if copies.len() > 1 && !copies.iter().any(|copy| reservation.covers_copy(copy.get_id())) {
-            // A refused write-through must not stay on the primary: the next comparison would remove
-            // the full copy. A check reserves nothing, so the writes run one at a time.
+            // A check costs less than reverting a write on the primary. It reserves nothing, so the
+            // writes run one at a time.
             for write in writes {
                 self.run_on_copies(PRIMARY + 1, |index| self.check_space(index, write)).await?;
                 Box::pin(self.mirror_write(write, None, reservation)).await?;
@@ -102,7 +102,7 @@ impl<'a> StripeAccess<'a> {
         id: WriteId,
         time: Timestamp,
     ) -> Result<(), CopyError> {
-        // The primary's write cannot be undone, so a lack of space must be known before it.
+        // Reverting the primary's write would take a new epoch.
         self.run_on_copies(PRIMARY + 1, |index| self.check_space(index, write)).await?;
         self.mirror_write(write, Some((id, time)), &SpaceReservation::default()).await
     }
@@ -290,6 +290,28 @@ impl<'a> StripeAccess<'a> {
         self.record_unit(unit_index, stamp, status);
         let length = stamp.length.saturating_sub((range.offset % STRIPE_UNIT_BYTES) as u32);
         Ok(limit_length(bytes, range.length.min(length)))
+    }
+
+    /// Reads `ranges` as [`Self::read_mirrored`] does, which makes the copies of their units equal.
+    pub(crate) async fn equalize_units(&self, ranges: &[ObjectRange]) -> Result<(), CopyError> {
+        let reads = Vec::from_iter(ranges.iter().map(|range| self.read_mirrored(*range)));
+        let results = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_UNIT_COUNT);
+        CopyError::merge_results(results.map(|result| result.map(drop)).collect().await)
+    }
+
+    /// Returns those of `unit_indexes` in which the copies have different stamps.
+    pub(crate) async fn list_differing_units(
+        &self,
+        unit_indexes: impl Iterator<Item = u64>,
+    ) -> Result<Vec<u64>, CopyError> {
+        let compare_unit = async |unit_index| {
+            let indexes = 0..self.0.list_copies().len();
+            let reads = Vec::from_iter(indexes.map(|index| self.read_stamp(index, unit_index)));
+            let stamps = try_join_all(reads).await?;
+            Ok(stamps.iter().any(|stamp| *stamp != stamps[0]).then_some(unit_index))
+        };
+        let results = try_join_all(Vec::from_iter(unit_indexes.map(&compare_unit))).await?;
+        Ok(results.into_iter().flatten().collect())
     }
 
     fn decode_data(

@@ -10,8 +10,8 @@ use varve_proto::{
     MonotonicTime, ObjectRange, ObjectReference,
 };
 
-use super::owner_shard::OwnerShard;
-use crate::data_engine::{CopyError, CopyFailure};
+use super::owner_shard::{OwnerShard, get_data};
+use crate::data_engine::{CopyError, CopyFailure, StripeAccess};
 use crate::{Cause, Error};
 
 /// After this time without a survivor's reply, the failed copy is tried again.
@@ -19,7 +19,7 @@ const SURVIVOR_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for the other stripes of an unresponsive server, which the caller does not need yet.
 const OTHER_SURVIVOR_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Records the incarnation of the copy of `error`, or promotes or removes it. Returns whether the
+/// Records the incarnation of the copy of `error`, or removes it. Returns whether the
 /// file's epoch now exceeds that of `data`. If it does not, the stripe has no reachable copy yet. In
 /// both cases the caller rereads the inode and repeats its request, until its deadline.
 pub(super) async fn replace_failed_copy(
@@ -37,9 +37,9 @@ pub(super) async fn replace_failed_copy(
             changes.push(CopyChange::RecordIncarnation { server, incarnation });
             changes
         }
-        // Reverting the unfinished write needs no space, and keeps all copies of the committed bytes.
-        CopyFailure::NoSpace if data.find_promotable_copy(error.copy).is_some() => {
-            vec![CopyChange::Promote(error.copy)]
+        // Only a joining copy is removed for a lack of space.
+        CopyFailure::NoSpace if !get_copy(data, error.copy).1.is_joining => {
+            return Err(error.into_error());
         }
         _ => {
             let is_unresponsive = matches!(error.failure, CopyFailure::Unresponsive(_));
@@ -81,6 +81,52 @@ pub(super) async fn replace_failed_copy(
         Err(error) if error != Errno::ESTALE => Err(error),
         _ => Ok(true),
     }
+}
+
+/// Makes the in-sync `full_copy` the primary, and the other copies equal to it in the units of
+/// `ranges`. That reverts the unfinished writes for which it has no space, and keeps all copies of
+/// the committed bytes. Returns false if another change or failure has intervened.
+///
+/// Gives `ENOSPC` if no copy can serve as the primary, because each is full and lacks a block.
+pub(super) async fn revert_unfinished_writes(
+    owner_shard: OwnerShard<'_>,
+    data: &DataState,
+    full_copy: CopyId,
+    ranges: &[ObjectRange],
+    deadline: MonotonicTime,
+) -> Result<bool, Error> {
+    let (stripe_index, _) = get_copy(data, full_copy);
+    let copies = data.layout.stripes[stripe_index].list_in_sync_copies();
+    let mut candidates = Vec::from_iter(copies.map(DataCopy::get_id));
+    let (mut epoch, mut full_copy) = (data.epoch, full_copy);
+    while !candidates.is_empty() {
+        // A primary that has failed lacks the space to rewrite a bad block. Any other copy may do.
+        let primary =
+            candidates.remove(candidates.iter().position(|it| *it == full_copy).unwrap_or(0));
+        // In the new epoch, no other copy's later stamp covers the primary's.
+        let change =
+            DataChange::ChangeCopies { epoch, changes: vec![CopyChange::Promote(primary)] };
+        match owner_shard.change_data_until(change, deadline).await {
+            Err(error) if error == Errno::ESTALE => return Ok(false),
+            result => result?,
+        };
+        let state = owner_shard.get_state().await?;
+        let data = get_data(&state)?;
+        if data.layout.stripes[stripe_index].get_primary().get_id() != primary {
+            return Ok(false);
+        }
+        let engine = owner_shard.get_engine();
+        let stripe = StripeAccess::new(engine, owner_shard.inode, data, stripe_index, deadline);
+        match stripe.equalize_units(ranges).await {
+            Err(CopyError { copy, failure: CopyFailure::NoSpace })
+                if !get_copy(data, copy).1.is_joining =>
+            {
+                (epoch, full_copy) = (data.epoch, copy)
+            }
+            result => return Ok(result.is_ok()),
+        }
+    }
+    Err(Errno::ENOSPC.into())
 }
 
 /// Returns the changes that record the known incarnations of the file's connected servers.

@@ -7,13 +7,14 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::select_all;
 use futures::stream::FuturesUnordered;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use varve_proto::{
-    CopyId, DataChange, DataState, Errno, MonotonicTime, ObjectRange, Sharing, Timestamp, WriteId,
-    WriteSummary,
+    CopyId, DataState, Errno, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES, Sharing, Timestamp,
+    WriteId, WriteSummary, list_unit_indexes,
 };
 
-use super::copies::replace_failed_copy;
+use super::copies::{replace_failed_copy, revert_unfinished_writes};
 use super::owner_shard::{OwnerShard, get_data};
 use crate::Error;
 use crate::data_engine::{CopyError, CopyFailure, ObjectWrite, SpaceReservation, StripeAccess};
@@ -98,7 +99,7 @@ impl<'a> StripeIo<'a> {
             }
         };
         let Some(result) = self.run_operation(stripe_index, read).await else { return Ok(None) };
-        let bytes = self.handle_result(result, |_| true).await?;
+        let bytes = self.handle_read_result(result, range).await?;
         Ok(bytes.map(|bytes| (bytes, stripe.get_summary())))
     }
 
@@ -110,15 +111,9 @@ impl<'a> StripeIo<'a> {
         reservation: &SpaceReservation,
     ) -> Result<Option<WriteSummary>, Error> {
         let stripe = self.open_stripe(stripe_index);
-        let copies = &self.data.layout.stripes[stripe_index].copies;
-        // Writes that have returned take precedence over a copy that was added after them.
-        let is_later_copy = |id| {
-            !reservation.covers_copy(id)
-                && copies.iter().any(|copy| reservation.covers_copy(copy.get_id()))
-        };
         let write = stripe.write_batch(writes, reservation);
         let Some(result) = self.run_operation(stripe_index, write).await else { return Ok(None) };
-        Ok(self.handle_result(result, is_later_copy).await?.map(|()| stripe.get_summary()))
+        self.handle_write_result(&stripe, result, writes, false).await
     }
 
     /// Makes `write`, which lies in one unit, durable. It is applied once for each `id`.
@@ -130,19 +125,12 @@ impl<'a> StripeIo<'a> {
         time: Timestamp,
     ) -> Result<Option<WriteSummary>, Error> {
         let stripe = self.open_stripe(stripe_index);
-        let write = stripe.write_shared(write, id, time);
-        let Some(result) = self.run_operation(stripe_index, write).await else { return Ok(None) };
-        // A write that only some copies have must be completed or reverted, in a new epoch.
+        let operation = stripe.write_shared(write, id, time);
+        let Some(result) = self.run_operation(stripe_index, operation).await else {
+            return Ok(None);
+        };
         let is_applied = !stripe.get_summary().copy_versions.is_empty();
-        if let Err(CopyError { copy, failure: CopyFailure::NoSpace }) = result
-            && copy == self.data.layout.stripes[stripe_index].get_primary().get_id()
-            && is_applied
-        {
-            // The other copies' stamps then no longer cover the primary's.
-            self.owner_shard.change_data_until(DataChange::RaiseEpoch, self.deadline).await?;
-            return Err(Errno::ENOSPC.into());
-        }
-        Ok(self.handle_result(result, |_| is_applied).await?.map(|()| stripe.get_summary()))
+        self.handle_write_result(&stripe, result, std::slice::from_ref(write), is_applied).await
     }
 
     /// Applies the epoch and its truncations on all copies, and returns the writes that they hold.
@@ -163,7 +151,8 @@ impl<'a> StripeIo<'a> {
         stripe_index: usize,
     ) -> Result<Option<WriteSummary>, Error> {
         let stripe = self.open_stripe(stripe_index);
-        let read = stripe.read_mirrored(ObjectRange { offset: 0, length: 0 });
+        let mut range = ObjectRange { offset: 0, length: 0 };
+        let read = stripe.read_mirrored(range);
         let Some(mut result) = self.run_operation(stripe_index, read).await else {
             return Ok(None);
         };
@@ -172,35 +161,87 @@ impl<'a> StripeIo<'a> {
         if is_applied && object_size > 0 && self.data.may_differ && self.data.sharing.is_shared() {
             // The size may be from an unfinished write, whose bytes must not be lost once it is
             // committed.
-            result = stripe.read_mirrored(ObjectRange { offset: object_size - 1, length: 1 }).await;
+            range = ObjectRange { offset: object_size - 1, length: 1 };
+            result = stripe.read_mirrored(range).await;
         }
         let is_lost = matches!(result, Err(CopyError { failure: CopyFailure::Lost(_), .. }));
-        match self.handle_result(result, |_| is_applied).await {
+        match self.handle_read_result(result, range).await {
             // A lost stripe accepts no write, and the inode has the size of those that returned.
             Err(Error::Rejected(_)) if is_applied || is_lost => Ok(Some(WriteSummary::default())),
             result => Ok(result?.map(|_| stripe.get_summary())),
         }
     }
 
-    /// After a failure, records a copy's new incarnation or removes it, if that lets the operation
-    /// succeed. A copy without space fails it, unless the copy is joining or `is_dispensable`.
-    async fn handle_result<T>(
-        self,
-        result: Result<T, CopyError>,
-        is_dispensable: impl FnOnce(CopyId) -> bool,
-    ) -> Result<Option<T>, Error> {
-        match result {
-            Ok(output) => Ok(Some(output)),
-            Err(error) => {
-                let copy = self.data.layout.find_copy(error.copy);
-                let is_dispensable =
-                    copy.is_some_and(|(_, copy)| copy.is_joining) || is_dispensable(error.copy);
-                Box::pin(self.handle_failure(error, is_dispensable)).await.map(|()| None)
-            }
+    /// Returns the copy that has failed `result` for a lack of space, if it is one of several and in sync.
+    fn find_full_copy<T>(self, result: &Result<T, CopyError>) -> Option<(usize, CopyId)> {
+        let Err(CopyError { copy: id, failure: CopyFailure::NoSpace }) = *result else {
+            return None;
+        };
+        let (stripe_index, copy) = self.data.layout.find_copy(id)?;
+        let is_mirrored = self.data.layout.stripes[stripe_index].copies.len() > 1;
+        (is_mirrored && !copy.is_joining).then_some((stripe_index, id))
+    }
+
+    async fn revert_writes(self, full_copy: CopyId, ranges: &[ObjectRange]) -> Result<bool, Error> {
+        let Self { owner_shard, data, deadline } = self;
+        match Box::pin(revert_unfinished_writes(owner_shard, data, full_copy, ranges, deadline))
+            .await
+        {
+            // The caller learns from the inode that the file was reclaimed.
+            Err(error) if error == Errno::ENOENT => Ok(false),
+            result => result.map_err(Error::into_not_applied),
         }
     }
 
-    async fn handle_failure(self, error: CopyError, is_dispensable: bool) -> Result<(), Error> {
+    /// Like [`Self::handle_result`]. Also reverts the unfinished writes in `range` for which a copy
+    /// has no space.
+    async fn handle_read_result<T>(
+        self,
+        result: Result<T, CopyError>,
+        range: ObjectRange,
+    ) -> Result<Option<T>, Error> {
+        match self.find_full_copy(&result) {
+            Some((_, copy)) => self.revert_writes(copy, &[range]).await.map(|_| None),
+            None => self.handle_result(result).await,
+        }
+    }
+
+    /// Like [`Self::handle_result`]. Before it gives `ENOSPC`, it reverts those of `writes` that only
+    /// some copies have. With `is_applied`, a copy has taken the write, and applies it only once.
+    async fn handle_write_result(
+        self,
+        stripe: &StripeAccess<'_>,
+        result: Result<(), CopyError>,
+        writes: &[ObjectWrite],
+        is_applied: bool,
+    ) -> Result<Option<WriteSummary>, Error> {
+        let Some((stripe_index, full_copy)) = self.find_full_copy(&result) else {
+            return Ok(self.handle_result(result).await?.map(|()| stripe.get_summary()));
+        };
+        let unit_indexes =
+            BTreeSet::from_iter(writes.iter().flat_map(|write| list_unit_indexes(&write.ranges)));
+        let comparison = Box::pin(stripe.list_differing_units(unit_indexes.into_iter())).await;
+        let Some(unit_indexes) = self.handle_result(comparison).await? else { return Ok(None) };
+        let create_range = |index| ObjectRange { offset: index * STRIPE_UNIT_BYTES, length: 1 };
+        let ranges = Vec::from_iter(unit_indexes.into_iter().map(create_range));
+        if !ranges.is_empty() && !self.revert_writes(full_copy, &ranges).await? {
+            return Ok(None);
+        }
+        // A reader may have sent the primary's unit to the full copy meanwhile. A repetition shows that.
+        let is_primary = self.data.layout.stripes[stripe_index].get_primary().get_id() == full_copy;
+        if is_applied && !is_primary { Ok(None) } else { Err(Errno::ENOSPC.into()) }
+    }
+
+    /// After a failure, records a copy's new incarnation or removes it, if that lets the operation
+    /// succeed.
+    async fn handle_result<T>(self, result: Result<T, CopyError>) -> Result<Option<T>, Error> {
+        match result {
+            Ok(output) => Ok(Some(output)),
+            Err(error) => Box::pin(self.handle_failure(error)).await.map(|()| None),
+        }
+    }
+
+    async fn handle_failure(self, error: CopyError) -> Result<(), Error> {
         let Self { owner_shard, data, deadline } = self;
         let is_unreachable =
             matches!(&error.failure, CopyFailure::Failed(cause) if cause.is_retryable());
@@ -224,7 +265,6 @@ impl<'a> StripeIo<'a> {
                 let message = format!("data epoch {epoch} of inode {inode} was refused as old");
                 Err(Error::Rejected(message.into()))
             }
-            CopyFailure::NoSpace if !is_dispensable => Err(error.into_error()),
             _ => match replace_failed_copy(owner_shard, data, error, deadline).await {
                 Err(error) if error != Errno::ENOENT => Err(error.into_not_applied()),
                 _ => Ok(()),

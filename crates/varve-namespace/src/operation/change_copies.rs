@@ -47,15 +47,15 @@ fn remove_copy(data: &mut DataState, id: CopyId) -> Result<(), Errno> {
     let primary_index = copies.iter().position(|copy| !copy.is_joining).ok_or(Errno::EINVAL)?;
     copies.swap(0, primary_index);
     data.copy_versions.remove_version(id);
-    data.promoted_copies.retain(|promoted| *promoted != id);
     data.removed_copies.push(RemovedCopy { stripe_index: stripe_index as u8, id });
     Ok(())
 }
 
 fn promote_copy(data: &mut DataState, id: CopyId) -> Result<(), Errno> {
-    let (stripe_index, copy_index) = data.find_promotable_copy(id).ok_or(Errno::EINVAL)?;
-    data.layout.stripes[stripe_index].copies.swap(0, copy_index);
-    data.promoted_copies.push(id);
+    let (stripe_index, _) = data.layout.find_copy(id).ok_or(Errno::EINVAL)?;
+    let copies = &mut data.layout.stripes[stripe_index].copies;
+    let copy_index = copies.iter().position(|copy| copy.get_id() == id && !copy.is_joining);
+    copies.swap(0, copy_index.ok_or(Errno::EINVAL)?);
     data.may_differ = true;
     Ok(())
 }
@@ -93,7 +93,6 @@ pub(super) fn finish_repair(
         copy.is_joining = false;
     }
     data.may_differ &= data.sharing.is_shared();
-    data.promoted_copies.clear();
     data.layout.revision += 1;
     Ok(())
 }

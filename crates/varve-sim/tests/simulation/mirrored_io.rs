@@ -4,7 +4,7 @@
 use std::io;
 use std::rc::Rc;
 
-use varve_client::{File, ShardAccess, run_repair_worker};
+use varve_client::{File, OpenOptions, ShardAccess, run_repair_worker};
 use varve_proto::{
     AttributeChanges, ClientId, CopyChange, DataChange, DataRepairStatus, DataServerId,
     DataSettings, DataState, Errno, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch,
@@ -415,6 +415,86 @@ fn shared_write_fails_rather_than_remove_a_copy_whose_grant_was_taken() {
         assert_eq!(scenario.read_hole(), [0; 4]);
         assert_eq!(scenario.read_bytes()[..5], *b"first");
     }
+}
+
+#[test]
+fn copy_that_is_full_repeatedly_stays_and_no_refused_write_appears() {
+    const ROUND_COUNT: u64 = 6;
+    for stopped_copy_index in [0, 1] {
+        let mut scenario = Scenario::new(&[0, 1, 0]);
+        let end_offset = (ROUND_COUNT + 1) * HOLE_OFFSET;
+        assert!(scenario.start_write(0, end_offset, b"last").is_finished());
+        for offset in (1..=ROUND_COUNT).map(|index| index * HOLE_OFFSET) {
+            // Two writers keep the file write-shared.
+            [1, 0].into_iter().for_each(|client| scenario.write_bytes(client, b"first"));
+            let full_server = scenario.list_in_sync_servers()[1];
+            scenario.set_disk_full(full_server, true);
+            let file = scenario.files[0].clone();
+            let result =
+                scenario.cluster.run_task(0, async move |_| file.write_at(offset, b"full").await);
+            assert_eq!(result, Err(Errno::ENOSPC.into()), "offset {offset}");
+            assert_eq!(scenario.list_in_sync_servers().len(), 2, "offset {offset}");
+            scenario.set_disk_full(full_server, false);
+        }
+        let stopped_server = scenario.list_in_sync_servers()[stopped_copy_index];
+        scenario.stop_server(stopped_server);
+        let file = scenario.files[1].clone();
+        let read = async move |_| file.read_at(5, end_offset as usize - 5).await.unwrap();
+        assert!(scenario.cluster.run_task(1, read).iter().all(|byte| *byte == 0));
+    }
+}
+
+#[test]
+fn buffered_write_waits_for_a_full_copy_that_was_added_after_it() {
+    let mut scenario = Scenario::new(&[0]);
+    let file = scenario.files[0].clone();
+    scenario.cluster.run_task(0, async move |_| file.write_at(HOLE_OFFSET, b"kept").await.unwrap());
+    let third_server = scenario.get_third_server();
+    scenario.add_empty_copy(third_server);
+    scenario.set_disk_full(third_server, true);
+    let file = scenario.files[0].clone();
+    let result = scenario.cluster.run_task(0, async move |_| file.sync().await);
+    assert_eq!(result, Err(Errno::ENOSPC.into()));
+    assert!(scenario.list_in_sync_servers().contains(&third_server));
+    scenario.set_disk_full(third_server, false);
+    assert_eq!(scenario.read_hole(), b"kept");
+}
+
+#[test]
+fn full_copies_that_each_lack_an_unfinished_write_both_stay() {
+    let mut scenario = Scenario::new(&[0, 1, 0]);
+    assert!(scenario.start_write(0, 2 * HOLE_OFFSET, b"last").is_finished());
+    let servers = [scenario.primary, scenario.secondary];
+    for (index, offset) in [HOLE_OFFSET, 3 * HOLE_OFFSET].into_iter().enumerate() {
+        let other_server = Machine::DataServer(servers[1 - index]);
+        scenario.change_data(|data| {
+            let copies = &data.layout.stripes[0].copies;
+            let id = copies.iter().find(|copy| copy.server == servers[index]).unwrap().get_id();
+            DataChange::ChangeCopies { epoch: data.epoch, changes: vec![CopyChange::Promote(id)] }
+        });
+        // The client learns the epoch and obtains grants, so that the next write reaches the primary.
+        assert!(scenario.start_write(0, 3 * STRIPE_UNIT_BYTES, b"grant").is_finished());
+        scenario.block_writer(other_server, true);
+        assert!(!scenario.start_write(0, offset, b"half").is_finished());
+        scenario.cluster.apply_fault(Fault::RestartClient(0));
+        // The dead client's request still arrives, and must fail.
+        scenario.set_disk_full(servers[1 - index], true);
+        scenario.block_writer(other_server, false);
+        scenario.cluster.run_for(SECOND / 2);
+        scenario.set_disk_full(servers[1 - index], false);
+        scenario.files[0] = scenario.cluster.run_task(0, async |client| {
+            client.open("/file", OpenOptions::READ_WRITE).await.unwrap().into()
+        });
+    }
+    servers.into_iter().for_each(|server| scenario.set_disk_full(server, true));
+    let file = scenario.files[1].clone();
+    let result = scenario.cluster.run_task(1, async move |_| file.read_at(0, 5).await);
+    assert_eq!(result, Err(Errno::ENOSPC.into()));
+    scenario.start_repair_worker();
+    scenario.cluster.run_for(3 * OPEN_LEASE_TERM);
+    assert_eq!(scenario.list_in_sync_servers().len(), 2);
+    servers.into_iter().for_each(|server| scenario.set_disk_full(server, false));
+    assert_eq!(scenario.read_bytes()[..5], *b"first");
 }
 
 #[test]

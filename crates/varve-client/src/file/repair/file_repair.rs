@@ -48,6 +48,8 @@ pub(super) struct FileRepair<'a> {
     pub(super) moved_copies: Vec<CopyId>,
     /// The copies that have failed a transfer.
     failed_copies: Vec<CopyId>,
+    /// The copies that this repair has made the primary.
+    promoted_copies: Vec<CopyId>,
     /// The objects that the latest step may have created.
     used_copies: Vec<CopyId>,
     /// The copies that this repair has read in full, without a remaining bad block.
@@ -65,6 +67,7 @@ impl<'a> FileRepair<'a> {
             scope,
             moved_copies: Vec::new(),
             failed_copies: Vec::new(),
+            promoted_copies: Vec::new(),
             used_copies: Vec::new(),
             intact_copies: Vec::new(),
             starvation_guard: StarvationGuard::default(),
@@ -266,6 +269,8 @@ impl<'a> FileRepair<'a> {
             match reply? {
                 Ok(()) => findings.confirmed_copies.push(copy.get_id()),
                 Err(DataError::StaleEpoch { .. }) => return Err(Errno::ESTALE.into()),
+                // The copy is intact, but cannot apply the epoch yet.
+                Err(DataError::NoSpace) if !copy.is_joining => {}
                 Err(_) => findings.failed_copies.push(copy.get_id()),
             }
         }
@@ -297,9 +302,9 @@ impl<'a> FileRepair<'a> {
         match try_join_all(stripe_indexes.into_iter().map(synchronize)).await {
             Ok(results) => results.iter().for_each(|result| versions.merge_versions(result)),
             Err(CopyError { copy, failure: CopyFailure::NoSpace })
-                if data.find_promotable_copy(copy).is_some() =>
+                if data.layout.find_copy(copy).is_some_and(|(_, copy)| !copy.is_joining) =>
             {
-                return self.change_copies(data, vec![CopyChange::Promote(copy)]).await;
+                return self.promote_full_copy(data, copy).await;
             }
             Err(error) => return self.handle_failure(error),
         }
@@ -311,6 +316,18 @@ impl<'a> FileRepair<'a> {
                 .await?;
         }
         self.worker.counts.lock().repaired_file_count += u64::from(is_joining);
+        Ok(())
+    }
+
+    /// Makes the next comparison revert the unfinished writes for which the in-sync `copy` has no
+    /// space. Two full copies that each lack a block of the other wait for space.
+    async fn promote_full_copy(&mut self, data: &DataState, copy: CopyId) -> Result<(), Error> {
+        let is_primary = data.layout.stripes.iter().any(|it| it.get_primary().get_id() == copy);
+        if is_primary || self.promoted_copies.contains(&copy) {
+            return Err(Errno::ENOSPC.into());
+        }
+        self.change_copies(data, vec![CopyChange::Promote(copy)]).await?;
+        self.promoted_copies.push(copy);
         Ok(())
     }
 
