@@ -16,8 +16,8 @@ use std::ops::{ControlFlow, Range};
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::decode_value;
 use varve_proto::{
-    ClientId, Errno, FileLock, InodeId, LockOwner, LockQuery, LockRequest, MAX_LOCK_WAIT_COUNT,
-    QueryOutput,
+    ClientId, Errno, FileLock, InodeId, LOCK_HINT_TERM, LockOwner, LockQuery, LockRequest,
+    MAX_LOCK_WAIT_COUNT, QueryOutput,
 };
 
 pub(crate) use self::table::FileLockTable;
@@ -57,7 +57,7 @@ impl Namespace {
             (Some(StoreKey::FileLocks((inode, owner))), Ok(locks))
                 if locks.iter().all(|lock| lock.get_owner() == owner && lock.start <= lock.end) =>
             {
-                self.file_locks.replace_locks(inode, owner, locks);
+                self.file_locks.replace_locks(inode, owner, locks, Default::default());
                 ControlFlow::Continue(())
             }
             _ => {
@@ -106,7 +106,8 @@ impl Namespace {
                     LockConflicts::Held(lock) => Ok(QueryOutput::Lock(Some(lock))),
                     LockConflicts::Closing(lock)
                         if ignores_closes
-                            && !self.file_locks.is_close_renewed(inode, lock.get_owner()) =>
+                            && !self.file_locks.is_close_renewed(inode, lock.get_owner())
+                            && !self.may_have_lost_hint(inode, lock.get_owner()) =>
                     {
                         Ok(QueryOutput::Lock(Some(lock)))
                     }
@@ -133,7 +134,8 @@ impl Namespace {
                 return Ok(QueryOutput::LockWaits(waits.take(MAX_LOCK_WAIT_COUNT).collect()));
             }
             LockQuery::BeginClose { owner, sequence } => {
-                self.file_locks.begin_close(inode, owner, sequence, now)
+                let may_be_renewal = self.may_have_lost_hint(inode, owner);
+                self.file_locks.begin_close(inode, owner, sequence, now, may_be_renewal)
             }
             LockQuery::CancelClose { owner, sequence } => {
                 self.file_locks.cancel_close(inode, owner, sequence)
@@ -142,6 +144,13 @@ impl Namespace {
             LockQuery::EndWait(wait) => self.lock_waits.remove_wait(&wait),
         }
         Ok(QueryOutput::Done)
+    }
+
+    /// Returns whether the shard's previous leader may have had a `BeginClose` of `owner`, whose next
+    /// renewal may still arrive.
+    fn may_have_lost_hint(&self, inode: InodeId, owner: LockOwner) -> bool {
+        self.holds.get_serving_time() < LOCK_HINT_TERM
+            && self.file_locks.is_granted_before(inode, owner, self.holds.get_start_time())
     }
 
     pub(crate) fn find_lock_conflicts(
@@ -163,7 +172,9 @@ impl Namespace {
                 expired_holders.insert(lock.holder);
             } else if self.holds.is_expiry_pending(lock.holder) {
                 is_expiry_pending = true;
-            } else if self.file_locks.is_closing(inode, lock.get_owner(), self.holds.get_time()) {
+            } else if self.file_locks.is_closing(inode, lock.get_owner(), self.holds.get_time())
+                || self.may_have_lost_hint(inode, lock.get_owner())
+            {
                 closing_lock = Some(lock);
             } else {
                 return Ok(LockConflicts::Held(lock));
@@ -201,7 +212,7 @@ impl Namespace {
         let value = (!locks.is_empty()).then(|| locks.clone());
         if is_present || value.is_some() {
             self.cache.put_value(FileLocksKey((inode, owner)), value, is_present);
-            self.file_locks.replace_locks(inode, owner, locks);
+            self.file_locks.replace_locks(inode, owner, locks, self.holds.get_time());
         }
     }
 }

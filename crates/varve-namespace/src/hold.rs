@@ -107,6 +107,10 @@ impl OpenFileLeases {
         self.holder_expiries.get(&holder).copied()
     }
 
+    pub(crate) fn get_start_time(&self) -> MonotonicTime {
+        self.start_time
+    }
+
     pub(crate) fn get_time(&self) -> MonotonicTime {
         self.clock.get_time()
     }

@@ -23,6 +23,8 @@ struct OwnerLocks {
     /// Not empty, disjoint, and ordered by start.
     locks: Vec<FileLock>,
     close_hint: CloseHint,
+    /// The serving clock's time at the owner's first lock. It precedes the shard's start after a replay.
+    grant_time: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -97,10 +99,12 @@ impl FileLockTable {
         inode: InodeId,
         owner: LockOwner,
         mut locks: Vec<FileLock>,
+        now: MonotonicTime,
     ) {
         locks.sort_by_key(|lock| lock.start);
         let LockedFile { owners, index } = self.files.entry(inode).or_default();
-        let old = owners.remove(&owner).unwrap_or_default();
+        let old =
+            owners.remove(&owner).unwrap_or(OwnerLocks { grant_time: now, ..Default::default() });
         for lock in subtract_locks(&old.locks, &locks) {
             index.remove_lock(lock);
         }
@@ -120,12 +124,23 @@ impl FileLockTable {
         owner: LockOwner,
         sequence: u64,
         now: MonotonicTime,
+        may_be_renewal: bool,
     ) {
         let Some(hint) = self.find_close_hint(inode, owner) else { return };
         let is_renewed = hint.sequence == sequence && hint.expiry != MonotonicTime::default();
         if hint.sequence < sequence || is_renewed {
+            let is_renewed = is_renewed || may_be_renewal;
             *hint = CloseHint { sequence, expiry: now + LOCK_HINT_TERM, is_renewed };
         }
+    }
+
+    pub(super) fn is_granted_before(
+        &self,
+        inode: InodeId,
+        owner: LockOwner,
+        time: MonotonicTime,
+    ) -> bool {
+        self.find_owner(inode, owner).is_some_and(|owner| owner.grant_time < time)
     }
 
     pub(super) fn is_close_renewed(&self, inode: InodeId, owner: LockOwner) -> bool {

@@ -41,7 +41,7 @@ fn table_finds_the_same_conflicts_as_a_scan_of_all_locks() {
         if expected.is_empty() {
             all_locks = request.apply_to_locks(holder, &all_locks).unwrap();
             let locks = table.compute_locks(INODE, holder, &request).unwrap();
-            table.replace_locks(INODE, request.get_owner(holder), locks);
+            table.replace_locks(INODE, request.get_owner(holder), locks, Default::default());
         } else {
             conflict_count += 1;
         }
