@@ -9,6 +9,7 @@ mod disk_faults;
 mod fsck;
 mod full_disk;
 mod inline_files;
+mod lock_closes;
 mod locks;
 mod loop_disk;
 mod mirroring;

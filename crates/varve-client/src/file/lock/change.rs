@@ -74,8 +74,8 @@ impl OpenFile {
         self.start_conditional_unlock(request, None)
     }
 
-    /// Releases the locks of `owner` for the close of the `File` with `file_number`, unless a request
-    /// that is ahead in the queue locks through another `File`.
+    /// Releases the locks of `owner` for the close of the `File` with `file_number`. If it has locked
+    /// through another `File` since, it keeps the locks that it has taken through other `File`s.
     pub(super) fn start_file_release(
         self: &Arc<Self>,
         owner: LockOwner,
@@ -97,9 +97,18 @@ impl OpenFile {
         let file = self.clone();
         self.spawn_request(owner, async move {
             let file_number = file.lock_owners.lock().get_file_number(owner);
-            let is_needed =
-                file_number.is_some() && expected_file_number.or(file_number) == file_number;
-            let _ = sender.send(if is_needed { file.send_unlock(request).await } else { Ok(()) });
+            let unlocks = match (file_number, expected_file_number) {
+                (None, _) => Vec::new(),
+                (Some(number), Some(expected_number)) if number != expected_number => {
+                    file.lock_owners.lock().take_file_unlocks(owner, expected_number)
+                }
+                _ => vec![request],
+            };
+            let mut result = Ok(());
+            for unlock in unlocks {
+                result = result.and(file.send_unlock(unlock).await);
+            }
+            let _ = sender.send(result);
         });
         LockChange { file: self, receiver: Some(receiver) }
     }

@@ -22,6 +22,9 @@ struct OwnerState {
     /// The `File` that the owner last locked through. It is `None` only if the owner has no lock,
     /// also after a request with an unknown outcome.
     file_number: Option<u64>,
+    /// The parts of `granted_locks`, by the `File` that each was last locked through. Only for
+    /// `LockClass::Range`, and from the owner's first use of a second `File`.
+    file_locks: BTreeMap<u64, Vec<FileLock>>,
 }
 
 /// The `close` calls of one owner whose `LockQuery::BeginClose` is still needed.
@@ -34,7 +37,7 @@ struct RunningCloses {
 #[derive(Default)]
 pub(in crate::file) struct LockOwners {
     owners: BTreeMap<LockOwner, OwnerState>,
-    /// The inverse of `OwnerState::file_number`, for the `File`s that are open.
+    /// The inverse of `OwnerState::file_number` and `OwnerState::file_locks`, for the `File`s that are open.
     file_owners: BTreeMap<u64, BTreeSet<LockOwner>>,
     version: u64,
     pub(super) flock_group: FlockGroup,
@@ -155,17 +158,45 @@ impl LockOwners {
 
     pub(super) fn set_file_number(&mut self, owner: LockOwner, file_number: Option<u64>) {
         let state = self.owners.get_mut(&owner).expect("the owner has a running request");
-        if let Some(old_number) = std::mem::replace(&mut state.file_number, file_number)
-            && let Some(owners) = self.file_owners.get_mut(&old_number)
+        let old_number = std::mem::replace(&mut state.file_number, file_number);
+        let mut unused_numbers = Vec::from_iter(old_number);
+        if file_number.is_none() {
+            unused_numbers.extend(std::mem::take(&mut state.file_locks).into_keys());
+        } else if owner.class == LockClass::Range
+            && let Some(new_number) = file_number
+            && let Some(old_number) = unused_numbers.pop_if(|it| *it != new_number)
         {
-            owners.remove(&owner);
-            if owners.is_empty() {
-                self.file_owners.remove(&old_number);
+            if state.file_locks.is_empty() {
+                state.file_locks.insert(old_number, state.granted_locks.clone());
+            }
+            state.file_locks.entry(new_number).or_default();
+        }
+        for number in unused_numbers {
+            if let Some(owners) = self.file_owners.get_mut(&number) {
+                owners.remove(&owner);
+                if owners.is_empty() {
+                    self.file_owners.remove(&number);
+                }
             }
         }
         if let Some(number) = file_number {
             self.file_owners.entry(number).or_default().insert(owner);
         }
+    }
+
+    /// Returns the unlocks for the close of `file_number`, which `owner` has not used last.
+    pub(super) fn take_file_unlocks(
+        &mut self,
+        owner: LockOwner,
+        file_number: u64,
+    ) -> Vec<LockRequest> {
+        let locks = self.owners.get_mut(&owner).and_then(|it| it.file_locks.remove(&file_number));
+        let create_unlock = |FileLock { start, end, .. }| LockRequest {
+            start,
+            end,
+            ..LockRequest::create_release(owner)
+        };
+        locks.into_iter().flatten().map(create_unlock).collect()
     }
 
     /// Records a lock after its grant, or an unlock before it is sent.
@@ -174,6 +205,13 @@ impl LockOwners {
         // The owner shard also refuses a request that splits the owner's locks into too many ranges.
         if let Ok(locks) = request.apply_to_locks(owner.holder, &state.granted_locks) {
             state.granted_locks = locks;
+            for (&number, locks) in &mut state.file_locks {
+                let mode = request.mode.filter(|_| state.file_number == Some(number));
+                // Without a record, the locks end with the `File` that the owner has used last.
+                *locks = LockRequest { mode, ..*request }
+                    .apply_to_locks(owner.holder, locks)
+                    .unwrap_or_default();
+            }
         }
         self.version += 1;
         state.version = self.version;
