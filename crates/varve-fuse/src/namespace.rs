@@ -6,6 +6,7 @@ mod entry_lookup;
 mod permission_refresh;
 mod rename_checks;
 mod replaced_file;
+mod root_squash;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};

@@ -1,5 +1,6 @@
 //! The system call behind a request, for the arguments that FUSE omits.
 
+mod access;
 mod compat;
 mod transfer;
 

@@ -36,6 +36,7 @@ mod real_clients;
 mod replaced_names;
 mod request_order;
 mod resized_reads;
+mod root_squash;
 mod socket_calls;
 mod unprivileged_mounts;
 mod waiting;

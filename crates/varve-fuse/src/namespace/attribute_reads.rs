@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use fuser::INodeNo;
 use varve_client::{Client, Error};
-use varve_proto::{ACCESS_EXECUTE, Attributes, ContentState, DirectoryHandle, Errno, Node};
+use varve_proto::{Attributes, ContentState, DirectoryHandle, Errno, Node};
 
 use super::Namespace;
 use crate::attributes::{
@@ -74,26 +74,12 @@ impl Namespace {
             }
             result => result?,
         };
-        // The kernel does not know of root squash. A refusal of the next lookup could cost its dentry.
-        if caller.uid == 0
-            && node.is_directory()
-            && attributes
-                .permissions
-                .check_access(&client.get_effective_credentials(), ACCESS_EXECUTE)
-                .is_err()
-            && self.is_walk_check(caller).await
-        {
-            return Err(Errno::EACCES.into());
-        }
+        self.check_squashed_root(&client, caller, &attributes).await?;
         let pending_refresh = self.inodes.lock().find_pending_refresh(number);
         if let Some(refresh) = pending_refresh {
             Box::pin(self.prepare_permission_check(caller, number, &refresh)).await?;
         }
         Ok(attributes.into())
-    }
-
-    async fn is_walk_check(&self, caller: Caller) -> bool {
-        self.classifier.wait_for_call(caller.thread_id).await == KernelCall::WalkPermissionCheck
     }
 
     /// If a path walk is in the directory `number`, corrects the dentries that it may use next.

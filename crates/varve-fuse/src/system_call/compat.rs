@@ -21,6 +21,8 @@ fn convert_i386_number(number: i64) -> i64 {
         3 => libc::SYS_read,
         4 => libc::SYS_write,
         11 => libc::SYS_execve,
+        #[cfg(target_arch = "x86_64")]
+        33 => libc::SYS_access,
         38 | 302 => super::FLAGLESS_RENAME_NUMBERS[0],
         93 | 194 => libc::SYS_ftruncate,
         145 => libc::SYS_readv,
@@ -29,8 +31,10 @@ fn convert_i386_number(number: i64) -> i64 {
         181 => libc::SYS_pwrite64,
         187 | 239 => SENDFILE_NUMBER,
         248 => libc::SYS_io_submit,
+        292 => libc::SYS_inotify_add_watch,
         295 => libc::SYS_openat,
         300 => libc::SYS_newfstatat,
+        307 => libc::SYS_faccessat,
         313 => libc::SYS_splice,
         333 => libc::SYS_preadv,
         334 => libc::SYS_pwritev,
@@ -41,6 +45,7 @@ fn convert_i386_number(number: i64) -> i64 {
         379 => libc::SYS_pwritev2,
         383 => libc::SYS_statx,
         426 => libc::SYS_io_uring_enter,
+        439 => libc::SYS_faccessat2,
         _ => UNKNOWN_NUMBER,
     }
 }

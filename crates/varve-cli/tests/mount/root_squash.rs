@@ -1,0 +1,75 @@
+//! The checks that only the kernel makes, for a root user whom the servers treat as `nobody`.
+
+use varve_cluster::ClusterSpecification;
+use varve_cluster::testing::{TestCluster, require_fuse, require_root};
+
+use crate::fixture::MountedCluster;
+
+/// Runs `script` in a directory whose entries belong to user 1002, and are named by type and mode.
+fn run_as_squashed_root(script: &str) -> Option<String> {
+    if !require_fuse() || !require_root() {
+        return None;
+    }
+    let specification = ClusterSpecification {
+        metadata_server_count: 2,
+        data_server_count: 1,
+        root_squash: true,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
+    cluster.start_all().unwrap();
+    cluster.run_successfully(["mkdir", "--admin", "varve:/home"]);
+    cluster.run_successfully(["chown", "--admin", "1002:1002", "varve:/home"]);
+    let setup = r#"
+import socket, subprocess
+os.chdir("home"), os.umask(0), os.seteuid(1002)
+for mode in (0o600, 0o644, 0o666, 0o711, 0o755, 0o777):
+    os.mknod(f"file-{mode:o}", mode), os.mkdir(f"directory-{mode:o}", mode), os.mkfifo(f"fifo-{mode:o}", mode)
+os.mknod("directory-711/file", 0o666)
+os.seteuid(0)
+"#;
+    Some(MountedCluster::mount_cluster(cluster, &[]).run_race(&[setup, script].concat()))
+}
+
+#[test]
+fn access_reports_what_the_servers_permit() {
+    let script = r#"
+def list_access(path, **options):
+    return "".join(name for name, mode in zip("frwx", (os.F_OK, os.R_OK, os.W_OK, os.X_OK)) if os.access(path, mode, **options))
+paths = "file-600 file-644 file-666 file-711 directory-600 directory-711 directory-755 directory-777 directory-711/file".split()
+for options in ({}, {"effective_ids": True}, {"dir_fd": os.open(".", os.O_PATH)}):
+    print(*(list_access(path, **options) for path in paths))
+print({capture_errno(os.stat, path) for path in paths})
+"#;
+    let Some(output) = run_as_squashed_root(script) else { return };
+    assert_eq!(output, "f fr frw fx f fx frx frwx frw\n".repeat(3) + "{'ok'}\n");
+}
+
+#[test]
+fn fifos_sockets_and_watches_need_the_permissions_of_nobody() {
+    let script = r#"
+print(*(capture_errno(os.open, f"fifo-{mode}", flags | os.O_NONBLOCK)
+        for mode, flags in [(600, os.O_RDONLY), (644, os.O_RDONLY), (644, os.O_RDWR), (666, os.O_RDWR), (600, os.O_PATH)]))
+print(*(LIBC.inotify_add_watch(LIBC.inotify_init(), name, 2) > 0 for name in (b"file-600", b"file-644", b"directory-711", b"directory-755")))
+for mode in (0o755, 0o777):
+    os.seteuid(1002)
+    server = socket.create_server(f"socket-{mode}", family=socket.AF_UNIX)
+    os.chmod(f"socket-{mode}", mode), os.seteuid(0)
+    print(capture_errno(socket.socket(socket.AF_UNIX).connect, f"socket-{mode}"))
+"#;
+    let Some(output) = run_as_squashed_root(script) else { return };
+    assert_eq!(output, "EACCES ok EACCES ok ok\nFalse True False True\nEACCES\nok\n");
+}
+
+#[test]
+fn overlay_reports_a_readable_lower_file_as_writable() {
+    let script = r#"
+os.chdir(os.environ["LOCAL"])
+commands = f"""mount -t tmpfs none .; cd "$PWD"; mkdir upper work merged
+    mount -t overlay none -o lowerdir={FIRST}/home,upperdir=upper,workdir=work merged
+    /usr/bin/test -w merged/file-644; echo data > merged/file-644; cat merged/file-644"""
+subprocess.run(["unshare", "--mount", "sh", "-ec", commands], check=True)
+"#;
+    let Some(output) = run_as_squashed_root(script) else { return };
+    assert_eq!(output, "data\n");
+}
