@@ -15,7 +15,7 @@ use varve_core::LatencyHistogram;
 use varve_proto::{DataRepairStatus, MetadataServerId, ShardCounters};
 
 use crate::report::Report;
-use crate::store::{Database, Store};
+use crate::store::Database;
 
 pub(crate) struct Metrics {
     server: MetadataServerId,
@@ -103,7 +103,6 @@ impl EncodeMetric for OperationLatencies {
 
 fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&Arc<Database>>) {
     let status = &report.status;
-    let sum_stores = |measure_store| database.map_or(0, |it| it.sum_stores(measure_store));
     for (name, help, value) in [
         ("serving", "1 once the server answers requests", u64::from(report.is_serving)),
         ("uptime_seconds", "Time since the server started", status.uptime_milliseconds / 1000),
@@ -120,7 +119,7 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
         ("sessions", "Client sessions", status.session_count),
         ("leased_keys", "Keys on which clients hold leases", status.leased_key_count),
         ("client_connections", "Open client connections", report.client_connection_count as u64),
-        ("store_bytes", "Size of the store's files", sum_stores(Store::get_file_bytes)),
+        ("store_bytes", "Size of the store's files", database.map_or(0, Database::get_file_bytes)),
         (
             "store_cache_bytes",
             "Memory of the store's cache",
@@ -128,8 +127,8 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
         ),
         (
             "store_unmerged_files",
-            "Checkpoint files that await compaction",
-            sum_stores(Store::get_unmerged_file_count),
+            "Checkpoint files that await compaction, in the store that has the most",
+            database.map_or(0, Database::get_max_unmerged_file_count),
         ),
     ] {
         registry.register(name, help, ConstGauge::new(value));

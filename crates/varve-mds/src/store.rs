@@ -282,6 +282,19 @@ mod tests {
     }
 
     #[test]
+    fn unmerged_file_count_of_a_database_does_not_grow_with_its_store_count() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = create_store(directory.path()).database;
+        for shard in (0..12).map(ShardId) {
+            let store = database.create_store(StoreId { shard, ..STORE }).unwrap();
+            while store.get_unmerged_file_count() < 3 {
+                write_pairs(&store, &[("key", Some("value"))]);
+            }
+        }
+        assert_eq!(database.get_max_unmerged_file_count(), 3);
+    }
+
+    #[test]
     fn snapshot_is_unaffected_by_later_checkpoints_and_compaction() {
         let directory = tempfile::tempdir().unwrap();
         let store = Arc::new(create_store(directory.path()));

@@ -180,8 +180,14 @@ impl Database {
     }
 
     /// Returns the sum of `measure_store` over all stores.
-    pub(crate) fn sum_stores(self: &Arc<Self>, measure_store: fn(&Store) -> u64) -> u64 {
-        self.list_stores().into_iter().map(|id| measure_store(&self.get_store(id))).sum()
+    pub(crate) fn get_file_bytes(self: &Arc<Self>) -> u64 {
+        self.list_stores().into_iter().map(|id| self.get_store(id).get_file_bytes()).sum()
+    }
+
+    /// Each store starts its compaction at its own count, so a sum would show no backlog.
+    pub(crate) fn get_max_unmerged_file_count(self: &Arc<Self>) -> u64 {
+        let stores = self.list_stores().into_iter().map(|id| self.get_store(id));
+        stores.map(|store| store.get_unmerged_file_count()).max().unwrap_or(0)
     }
 
     pub(super) fn get_staging_path(&self, family_name: &str) -> PathBuf {
