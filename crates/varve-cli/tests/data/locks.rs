@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use varve_client::OpenOptions;
-use varve_proto::{Errno, LockClass, LockMode, LockRequest};
+use varve_client::{Client, File, OpenOptions};
+use varve_proto::{
+    Errno, LockClass, LockMode, LockQuery, LockRequest, LockWait, LockWaitId, Query, QueryOutput,
+    Timestamp,
+};
 
 use crate::support::*;
 
@@ -97,6 +100,17 @@ async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() 
     writer.set_lock(LOCK).await.unwrap();
 }
 
+/// Returns whether the holder of a lock on `file` has published a wait for another lock.
+async fn has_waiting_holder(client: &Client, file: &File) -> bool {
+    let inode = file.get_handle().inode;
+    let id =
+        LockWaitId { start_time: Timestamp(i64::MAX), holder: client.get_client_id(), sequence: 0 };
+    let query =
+        LockQuery::ListBlockingWaits { wait: LockWait { id, inode, request: LOCK }, max_id: id };
+    let output = client.query(Query::FileLocks { inode, query: Box::new(query) }).await.unwrap();
+    matches!(output, QueryOutput::LockWaits(waits) if !waits.is_empty())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn cycle_over_three_clients_and_two_owner_shards_fails_only_its_last_wait() {
     let cluster = start_inline_cluster(1);
@@ -113,9 +127,14 @@ async fn cycle_over_three_clients_and_two_owner_shards_fails_only_its_last_wait(
         locked_files[index].set_lock(LOCK).await.unwrap();
         next_files.push(client.open(paths[(index + 1) % 3], OpenOptions::WRITE).await.unwrap());
     }
+    let observer = create_client(&cluster);
     let wait_and_unlock = async |index: usize| {
         // Until the last wait starts, the others form a chain, which is no deadlock.
-        tokio::time::sleep(Duration::from_millis(300 * index as u64)).await;
+        if let Some(previous_index) = index.checked_sub(1) {
+            let is_waiting =
+                async || has_waiting_holder(&observer, &locked_files[previous_index]).await;
+            wait_until("the previous client waits", is_waiting).await;
+        }
         let result = next_files[index]
             .wait_for_lock(LOCK, tokio::time::sleep(Duration::from_secs(60)))
             .await;

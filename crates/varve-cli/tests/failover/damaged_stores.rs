@@ -421,6 +421,8 @@ fn copies_without_their_newest_table_repair_a_copy_with_a_bad_block() {
         fs::remove_file(path).unwrap();
     }
     cluster.start_all().unwrap();
+    let names = cluster.run_successfully(["ls", "--timeout=15", "/files"]);
+    assert_eq!(names.lines().count(), FILE_COUNT + 1);
     wait_until("the followers are repaired", || {
         let redundancy = fetch_redundancy(&cluster);
         let statuses = followers.map(|server| redundancy.find_status(server));

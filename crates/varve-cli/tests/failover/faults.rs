@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use varve_cluster::faults::Fault;
 use varve_cluster::testing::TestCluster;
+use varve_cluster::testing::expect_failure;
 use varve_cluster::{ClusterSpecification, Redundancy};
 use varve_net::AdminRequest;
 use varve_proto::{MetadataServerId, MetadataServerSet};
@@ -221,26 +222,28 @@ fn check_staggered_power_loss() -> bool {
 }
 
 #[test]
+#[ignore = "it searches for a window of milliseconds, which takes minutes"]
 fn power_loss_during_the_removal_of_a_member_needs_no_recovery() {
-    varve_cluster::testing::expect_intermittent_failure("shards-5", || {
+    let lose_power_after = |delay_milliseconds| {
         let cluster = start_cluster(6);
         wait_for_redundancy(&cluster, "all copies exist", varve_cluster::Redundancy::is_settled);
         let [absent, _, first_failed] = get_first_targets(&cluster);
         let all_servers = cluster.list_metadata_servers().unwrap();
         cluster.kill_server(first_failed).unwrap();
-        std::thread::sleep(std::time::Duration::from_millis(500));
+        std::thread::sleep(std::time::Duration::from_millis(delay_milliseconds));
         cluster.kill_running_servers(all_servers - first_failed.into()).unwrap();
         cluster.start_metadata_servers(all_servers - absent.into()).unwrap();
         let output =
             cluster.run_command(["mkdir", "--timeout=10", "--stripe-count=-1", "/directory"]);
-        anyhow::ensure!(output.exit_code == Some(0), "{}", output.stderr);
+        anyhow::ensure!(output.exit_code == Some(0), "{delay_milliseconds} ms: {}", output.stderr);
         Ok(())
-    });
+    };
+    expect_failure("shards-5", || (0..1000).step_by(5).try_for_each(lose_power_after));
 }
 
 #[test]
 fn set_of_two_commits_while_all_other_servers_are_down() {
-    varve_cluster::testing::expect_intermittent_failure("shards-22", || {
+    expect_failure("shards-22", || {
         let cluster = start_cluster(4);
         cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
         wait_for_redundancy(&cluster, "all copies exist", varve_cluster::Redundancy::is_settled);

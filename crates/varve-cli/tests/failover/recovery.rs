@@ -1,6 +1,6 @@
 //! `varve recover`: unresponsive members, and rejected, damaged or old copies.
 
-use varve_cluster::testing::{TestCluster, expect_intermittent_failure, wait_until};
+use varve_cluster::testing::{TestCluster, expect_failure, wait_until};
 use varve_cluster::{ClusterSpecification, LocalCluster, Redundancy, Signal};
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
@@ -229,13 +229,20 @@ fn outdated_sole_survivor_does_not_take_over_by_itself() {
 }
 
 /// Server 0 of 3 returns to an earlier copy of its directory with `restore_disk`.
-/// Only server 1 has seen its later state, and is down. Fails if server 0 answers from the copy.
+/// Only server 1 has seen its later state, and is down. Fails if server 0 answers from the copy
+/// within `timeout`.
 fn start_only_copy_on_an_old_disk(
     restore_disk: fn(&LocalCluster, MetadataServerId) -> anyhow::Result<()>,
+    timeout: &str,
 ) -> anyhow::Result<TestCluster> {
     let cluster = TestCluster::start(PROGRAM, 3, 0);
     let [server, informed, uninformed] = [0, 1, 2].map(MetadataServerId);
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    // Otherwise the copy may have the mkdir in doubt, and answer nothing for that reason.
+    wait_until("no transaction is unsettled", || {
+        let status = cluster.run_command(["status", "--json"]).expect_json();
+        status["servers"].as_array().unwrap().iter().all(|it| it["unsettled_count"] == 0)
+    });
     cluster.kill_server(uninformed).unwrap();
     cluster.save_disk(server).unwrap();
     cluster.start_server(server).unwrap();
@@ -245,22 +252,22 @@ fn start_only_copy_on_an_old_disk(
     restore_disk(&cluster, server).unwrap();
     cluster.start_server(uninformed).unwrap();
     cluster.launch_server(server.into()).unwrap();
-    let output = cluster.run_command(["stat", "--timeout", "3", "/directory/file"]);
+    let output = cluster.run_command(["stat", "--timeout", timeout, "/directory/file"]);
     anyhow::ensure!(output.exit_code == Some(75), "{}", output.stderr);
     Ok(cluster)
 }
 
 #[test]
 fn only_copy_on_an_old_disk_does_not_serve_while_its_peers_are_down() {
-    let cluster = start_only_copy_on_an_old_disk(LocalCluster::restore_disk).unwrap();
+    let cluster = start_only_copy_on_an_old_disk(LocalCluster::restore_disk, "3").unwrap();
     cluster.start_server(MetadataServerId(1)).unwrap();
     wait_until("the old disk is refused", || cluster.get_pid(MetadataServerId(0)).is_none());
 }
 
 #[test]
 fn only_copy_on_a_snapshot_of_its_volume_does_not_serve_while_its_peers_are_down() {
-    expect_intermittent_failure("shards-21", || {
-        start_only_copy_on_an_old_disk(restore_volume_snapshot).map(drop)
+    expect_failure("shards-21", || {
+        start_only_copy_on_an_old_disk(restore_volume_snapshot, "60").map(drop)
     });
 }
 

@@ -32,11 +32,13 @@ print(capture_errno(os.fchmod, descriptor, 0o700))
 fn getcwd_lags_behind_a_rename() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"
-os.mkdir("old"), os.chdir("old")
-os.rename(f"{SECOND}/old", f"{SECOND}/new")
-print(os.readlink("/proc/self/cwd").removeprefix(FIRST))
+def lags_behind_rename(index):
+    os.mkdir(f"{FIRST}/old"), os.chdir(f"{FIRST}/old")
+    os.rename(f"{SECOND}/old", f"{SECOND}/{index}")
+    return os.readlink("/proc/self/cwd") != f"{FIRST}/{index}"
+print("old path" if any(map(lags_behind_rename, range(1000))) else "ok")
 "#;
-    expect_intermittent_failure("names-8", || check_output(&mounts, script, "/new"));
+    expect_failure("names-8", || check_output(&mounts, script, "ok"));
 }
 
 #[test]
@@ -58,7 +60,7 @@ os.unlink(f"{SECOND}/file")
 os.stat(".")
 print(capture_errno(os.fstat, descriptor))
 "#;
-    expect_intermittent_failure("names-9", || check_output(&mounts, script, "ok"));
+    expect_failure("names-9", || check_output(&mounts, script, "ok"));
 }
 
 #[test]
@@ -67,9 +69,12 @@ fn link_of_a_file_that_is_replaced_twice_is_stale() {
     let script = r#"
 create_replacer = lambda path: lambda: (os.mknod(path), os.rename(path, f"{SECOND}/file"))
 with repeat_in_background(*(create_replacer(f"{SECOND}/{index}") for index in range(4))):
-    print({capture_errno(os.link, "file", f"link-{index}") for index in iterate_rounds(300, seconds=3)})
+    results = (capture_errno(os.link, "file", f"link-{index}") for index in iterate_rounds(30_000, seconds=120))
+    result = next((it for it in results if it != "ok"), "ok")
+assert result in ("ok", "ESTALE"), result
+print(result)
 "#;
-    expect_intermittent_failure("names-9", || check_output(&mounts, script, "{'ok'}"));
+    expect_failure("names-9", || check_output(&mounts, script, "ok"));
 }
 
 #[test]
@@ -80,7 +85,7 @@ import subprocess
 os.mkdir(f"{SECOND}/directory"), os.utime(f"{SECOND}/directory", (1000, 1000))
 subprocess.run(["stat", "--cached=always", "--format=%Y", "directory"], check=True)
 "#;
-    expect_intermittent_failure("names-9", || check_output(&mounts, script, "1000"));
+    expect_failure("names-9", || check_output(&mounts, script, "1000"));
 }
 
 #[test]

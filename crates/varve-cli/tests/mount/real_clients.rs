@@ -55,9 +55,11 @@ fn run_client(probe: &str, script: &str) -> Option<String> {
 
 #[test]
 fn pjdfstest_has_no_failure() {
+    // The paths of its sockets must fit in 108 bytes, whatever the length of `TMPDIR`.
     let script = r#"mkdir striped; mkdir striped/single
-        pjdfstest -c "$SOURCES/varve-cli/tests/mount/pjdfstest.toml" -p "$FIRST/striped/single"
-        pjdfstest -c "$SOURCES/varve-cli/tests/mount/pjdfstest.toml" -p "$FIRST""#;
+        alias=$(mktemp --dry-run /tmp/XXXXXX); ln -s "$FIRST" "$alias"; trap 'rm "$alias"' EXIT
+        pjdfstest -c "$SOURCES/varve-cli/tests/mount/pjdfstest.toml" -p "$alias/striped/single"
+        pjdfstest -c "$SOURCES/varve-cli/tests/mount/pjdfstest.toml" -p "$alias""#;
     if require_root()
         && let Some(stdout) = run_client("command -v pjdfstest", script)
     {

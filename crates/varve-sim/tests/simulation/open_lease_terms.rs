@@ -1,6 +1,7 @@
 //! Open files, locks and appends outlast every outage or unresponsive period that is shorter than the open lease term.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use varve_client::{File, OpenOptions, run_reclaim_worker, run_repair_worker};
 use varve_proto::limits::{DEFAULT_OPEN_LEASE_TERM, add_drift_margin};
@@ -208,8 +209,12 @@ fn owner_shard_that_no_client_reaches_keeps_open_files() {
     }
 }
 
-#[test]
-fn waiter_that_reconnects_first_does_not_take_a_lock() {
+/// Cuts a lock's holder and a waiter off for three terms. The waiter then reconnects and requests
+/// the lock, and the holder reconnects `holder_delay` later. Returns the result of that request, and
+/// of the holder's next synced write.
+fn request_lock_before_its_holder_reconnects(
+    holder_delay: Duration,
+) -> [Result<(), varve_client::Error>; 2] {
     let mut cluster = start_default_cluster();
     let [holder, waiter] = open_on_both_clients(&mut cluster);
     let destination =
@@ -224,10 +229,31 @@ fn waiter_that_reconnects_first_does_not_take_a_lock() {
     (0..2).for_each(|index| cluster.apply_fault(block_client(index, true)));
     cluster.run_for(3 * DEFAULT_OPEN_LEASE_TERM);
     cluster.apply_fault(block_client(1, false));
-    let request = cluster.spawn_task(1, async move |_| waiter.set_lock(EXCLUSIVE_LOCK).await);
-    cluster.run_for(6 * SECOND);
+    let file = waiter.clone();
+    let request = cluster.spawn_task(1, async move |_| file.set_lock(EXCLUSIVE_LOCK).await);
+    cluster.run_for(holder_delay);
     cluster.apply_fault(block_client(0, false));
-    assert_eq!(cluster.finish_task(&request), Err(Errno::EAGAIN.into()));
+    let request_result = cluster.finish_task(&request);
+    let write_result = cluster.run_task(0, async move |_| {
+        holder.write_at(0, b"locked").await?;
+        holder.sync().await
+    });
+    [request_result, write_result]
+}
+
+/// docs/data.md gives the holder 12 s.
+#[test]
+fn waiter_that_reconnects_first_does_not_take_a_lock() {
+    for delay_seconds in 0..12 {
+        let results = request_lock_before_its_holder_reconnects(delay_seconds * SECOND);
+        assert_eq!(results, [Err(Errno::EAGAIN.into()), Ok(())], "delay of {delay_seconds} s");
+    }
+}
+
+#[test]
+fn holder_that_stays_cut_off_after_an_outage_never_writes_beside_the_waiter() {
+    let results = request_lock_before_its_holder_reconnects(DEFAULT_OPEN_LEASE_TERM);
+    assert_eq!(results, [Ok(()), Err(Errno::ESTALE.into())]);
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Copies that are listed but give no protection, and removed copies that are still needed.
 
 use std::os::fd::AsRawFd;
+use std::process::Command;
 use std::time::Duration;
 
 use varve_client::{Client, OpenOptions};
+use varve_cluster::testing::CommandOutput;
 use varve_proto::{Change, DataChange, DataState};
 
 use super::*;
@@ -222,7 +224,20 @@ async fn truncation_inside_a_bad_block_keeps_it_restorable() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn read_of_a_write_shared_file_ends_while_its_primary_hangs_on_reads() {
+    // A server detects the hang after 25 probes of its disk. In memory, these take 5 s whatever
+    // other programs write.
+    const DETECTION_DURATION: Duration = Duration::from_secs(5);
+    let memory_directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let cluster = start_mirrored_cluster(2, 600);
+    for server in [0, 1].map(get_data_server) {
+        cluster.stop_server(server).unwrap();
+        let directory = cluster.get_server_directory(server);
+        let new_directory = memory_directory.path().join(server.index.to_string());
+        CommandOutput::capture(Command::new("mv").args([&directory, &new_directory]))
+            .expect_success();
+        std::os::unix::fs::symlink(new_directory, directory).unwrap();
+    }
+    cluster.start_all().unwrap();
     let client = connect_client(&cluster).await;
     let contents = generate_bytes(1, 100_000);
     write_file(&client, "/file", &contents).await.unwrap();
@@ -250,7 +265,7 @@ async fn read_of_a_write_shared_file_ends_while_its_primary_hangs_on_reads() {
         requires_sharing: true,
     };
     client.change(Change::Data { inode, change }).await.unwrap();
-    let client = client.with_timeout(Duration::from_secs(40));
+    let client = client.with_timeout(DETECTION_DURATION + Duration::from_secs(5));
     assert_same_bytes(&read_file(&client, "/file").await.unwrap(), &contents, "/file");
 }
 
