@@ -1,0 +1,51 @@
+# A shorter test cycle
+
+CI took 32 minutes, and an edit of the client took 3 minutes before its first test. All times here are from 32 cores that other builds and tests also used.
+
+## A process per test
+
+`cargo test` ran the suites one after another, with 8 threads. With nextest and 16 processes, the 1,389 tests took 319 s at a load average of 50. No debug assertion fired.
+
+Port blocks were already locked across processes, by abstract sockets. Two other things were not safe:
+
+- A server has its own session, so it would survive the termination of its test.
+- A test's `unshare --mount` copies every other test's mounts, which then outlive their `umount`.
+
+So each test gets its own namespaces, which costs about 30 ms. That broke the three MPI tests with `SIGSEGV`: Open MPI names its segments in `/dev/shm` by process ID. `/dev/shm` is now private too.
+A private `/tmp` was rejected, because the checkout may be there.
+
+Nextest also hides the stderr of a test that passes, which would have made skips silent. They go to a file that `scripts/test.sh` prints.
+
+## One build of RocksDB
+
+| Option | Result |
+|---|---|
+| The scripts export `ROCKSDB_LIB_DIR` | Rejected: a plain `cargo build` after each script would compile RocksDB again, for 40 CPU-minutes |
+| `[env]` in `.cargo/config.toml` | Rejected: a plain build of a fresh clone would find no library |
+| An optional `include` of a file in `target/` | Chosen. It exists only while the library does |
+
+## Marks that accepted either result
+
+| Test | Bug seen | Now |
+|---|---|---|
+| names-9, `O_PATH` and cached attributes; shards-22 | 12, 12 and 10 runs of as many | Strict |
+| names-8; names-9, `link`; bytes-11 | 12 of 12 each | Strict, and the race repeats until it occurs |
+| shards-21 | 6 of 10 | Strict. Wrong guess: its 3 s were too short. With 60 s it still gave no answer. The saved disk could have the test's `mkdir` in doubt, so the test now waits until that is settled: 8 of 8. Its sibling without a snapshot could pass for the same wrong reason |
+| shards-5 | 0 of 10 | An ignored search over the time of the power loss |
+| shards-10, slow link and handover | 0 of 8 seeds; first at seed 4 | Ignored searches over seeds. Any change of the protocol selects other seeds, so a strict mark on one seed would fail unrelated changes. The other expectations stay in the ordinary run |
+
+## Weakened tests
+
+| Test | Now |
+|---|---|
+| `waiter_that_reconnects_first_*` | The holder returns after each of 0 to 11 s instead of 6 s, and must still be able to write. A second test leaves it cut off, and requires `ESTALE`. The first version's `EAGAIN` for a holder that never returns was data-36 |
+| The hung read | 10 s instead of 40: the server's 5 s of detection and the first version's 5 s. Detection counts synchronous probes, so the data servers are on tmpfs. It takes 5.7 s with its set-up |
+| `copies_without_their_newest_table_*` | `ls --timeout=15` follows the start directly again, before any wait for the repair |
+
+## Two reproductions that did not end
+
+Both ran on 613eebc.
+
+- A synced write of zeros after a call that precedes the first `open`: the script pauses the data servers, starts a read-ahead, and resumes them only after `open(O_RDWR)` returns. That `open` now waits in
+  `fuse_file_open` while the read-ahead cannot end, so the script waits for itself. When a timer resumed the servers, the `open` returned and the bytes were right.
+- A rename into a directory at depth 66,000: it passed in 59 s, of which the rename took 2.8 s. The rest is its 66,000 synchronous `mkdir` calls, which exceed the script's 175 s once a commit takes 2.6 ms.
