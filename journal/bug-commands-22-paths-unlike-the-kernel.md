@@ -11,7 +11,13 @@ for a directory.
 **Fix.** With that setting, they refuse a third user's link in the last component, in a sticky directory that all may
 write. They trigger an operand's automount before they read the table. A mount's root may be a file.
 
-**Limit.** The check of a link and the call that follows it are separate steps.
+**The first fix raced.** The command checked the link in a walk of its own, discarded that walk, and gave the path to the library, which followed whatever was there by then.
+A user who exchanged a file and a link made root's `varve chmod 666` change a 0600 file within four tries. The check had the same flaw inside: it read the link's target by handle and its owner by name.
 
-**Tests.** `links::another_users_link_in_a_shared_directory_is_not_followed_if_the_kernel_would_refuse`,
+**Options.** Passing the checked handle on would have changed 20 call sites, and each future command would have had to remember it. Instead the check moved into the library's own walk
+(`Client::with_protected_symlinks`), which every call by path uses, and it reads the owner and the target of one inode. A local link is read through one `O_PATH` descriptor. The separate walk is gone, so
+a cluster path costs one walk again instead of two; following a trailing link costs two more queries. The library's default stays off, because the result of a call must not depend on the machine in the model tests.
+
+**Tests.** `links::another_users_link_that_appears_during_a_command_is_not_followed` (fails on 613eebc),
+`links::another_users_link_in_a_shared_directory_is_not_followed_if_the_kernel_would_refuse`,
 `mount_table::bind_mount_of_a_file_is_read`. The automount has none, because the test machine has no autofs.

@@ -20,6 +20,8 @@ const EXIT_RETRYABLE: u8 = 75;
 /// Shells report a process that a signal ended as this value plus the signal's number.
 const EXIT_SIGNAL_BASE: u8 = 128;
 
+const PROTECTED_SYMLINKS_PATH: &str = "/proc/sys/fs/protected_symlinks";
+
 /// How long a signal waits for the guards of [`defer_interruption`].
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -167,6 +169,9 @@ impl ClientArgs {
         // Without a cache a command holds no lease, so even SIGKILL delays no other client.
         let options =
             ClientOptions { timeout: Some(self.timeout), cache_capacity: 0, ..Default::default() };
+        // An unreadable setting counts as enabled.
+        let protects_symlinks =
+            !std::fs::read(PROTECTED_SYMLINKS_PATH).is_ok_and(|value| value.starts_with(b"0"));
         let mut workers: Vec<Worker> = Vec::new();
         for runtime in &handles {
             let _context = runtime.enter();
@@ -176,6 +181,7 @@ impl ClientArgs {
                 // Workers exchange handles, which are valid on one connection.
                 (Route::Mount(_), Some(first_worker)) => first_worker.client.clone(),
             };
+            let client = client.with_protected_symlinks(protects_symlinks);
             workers.push(Worker { client, runtime: runtime.clone() });
         }
         let result = runtime.block_on(async {

@@ -17,7 +17,7 @@ use varve_cluster::{MountTableEntry, read_mount_table, read_visible_mounts};
 use varve_proto::{Errno, FileKind, Node};
 
 pub(crate) use self::walk::list_entries_from_root;
-use self::walk::{ARE_SYMLINKS_PROTECTED, Level, Walk};
+use self::walk::{Level, Walk};
 use crate::client::find_client_error;
 use crate::default_cluster::{find_containing_mount, is_same_cluster};
 use crate::text::VarvePath;
@@ -102,6 +102,10 @@ pub(crate) struct ResolvedOperand {
 }
 
 impl ResolvedOperand {
+    fn from_cluster_path(text: &[u8]) -> Self {
+        Self { path: VarvePath(text.into()), local_path: None, is_mount_point: false }
+    }
+
     /// Fails if this path from the cluster's root leads to nothing through an absolute symbolic
     /// link. On a mount that link may well name a directory, so it must not be replaced.
     pub(crate) async fn check_dangling_link(&self, client: &Client) -> anyhow::Result<()> {
@@ -274,7 +278,7 @@ impl OperandResolver {
         if !text.is_empty() && !text.starts_with(b"/") {
             return self.resolve_shell_path(client, text, symlinks).await;
         }
-        self.resolve_cluster_path(client, if text.is_empty() { b"/" } else { text }, symlinks).await
+        Ok(ResolvedOperand::from_cluster_path(if text.is_empty() { b"/" } else { text }))
     }
 
     async fn is_existing_shell_path(&self, client: &Client, text: &[u8]) -> anyhow::Result<bool> {
@@ -291,22 +295,6 @@ impl OperandResolver {
         }
     }
 
-    async fn resolve_cluster_path(
-        &self,
-        client: &Client,
-        text: &[u8],
-        symlinks: Symlinks,
-    ) -> anyhow::Result<ResolvedOperand> {
-        if symlinks == Symlinks::Follow && *ARE_SYMLINKS_PROTECTED {
-            Walk::from_cluster_root(client).follow_path(text, symlinks).await?;
-        }
-        Ok(ResolvedOperand {
-            path: VarvePath(text.into()),
-            local_path: None,
-            is_mount_point: false,
-        })
-    }
-
     async fn resolve_shell_path(
         &self,
         client: &Client,
@@ -316,7 +304,7 @@ impl OperandResolver {
         let is_absolute = text.starts_with(b"/");
         if text.is_empty() || is_absolute && !self.mounts.iter().any(|mount| mount.is_varve) {
             self.check_bare_path(client, text).await?;
-            return self.resolve_cluster_path(client, text, symlinks).await;
+            return Ok(ResolvedOperand::from_cluster_path(text));
         }
         let mut walk = Walk::from_local_root(client, &self.mounts);
         if !is_absolute {
@@ -328,7 +316,7 @@ impl OperandResolver {
         let Some(Level { cluster_path: Some(path), is_read_only, .. }) = walk.levels.pop() else {
             ensure!(is_absolute && !walk.has_entered_varve, OutsideCluster(walk.local_path));
             self.check_bare_path(client, text).await?;
-            return self.resolve_cluster_path(client, text, symlinks).await;
+            return Ok(ResolvedOperand::from_cluster_path(text));
         };
         ensure!(!is_read_only || self.access == Access::Read, Error::from(Errno::EROFS));
         // These endings require a directory, and `.` and `..` name no entry.

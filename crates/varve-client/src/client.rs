@@ -120,8 +120,9 @@ impl Drop for Shared {
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) credentials: Arc<Credentials>,
-    timeout: Option<Duration>,
+    pub(crate) timeout: Option<Duration>,
     pub(crate) call_label: u32,
+    pub(crate) protects_symlinks: bool,
 }
 
 impl fmt::Debug for Client {
@@ -149,7 +150,13 @@ impl Client {
 
     pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
         let timeout = shared.engine.get_config().options.timeout;
-        Self { shared, credentials: Arc::default(), timeout, call_label: 0 }
+        Self {
+            shared,
+            credentials: Arc::default(),
+            timeout,
+            call_label: 0,
+            protects_symlinks: false,
+        }
     }
 
     /// Returns a handle that acts as `credentials`.

@@ -39,6 +39,7 @@ mod listing;
 mod listing_spool;
 mod path;
 mod path_change;
+mod protected_link;
 pub mod proxy;
 mod request;
 mod status;

@@ -309,11 +309,10 @@ impl<'a> Walk<'a> {
         if self.symlink_count == MAX_SYMLINK_DEPTH {
             return Err(Errno::ELOOP.into());
         }
-        let query = Query::ReadLink { file: link };
-        let mut path = match self.client.query_until(query, self.get_deadline()).await {
+        let mut path = match self.read_link_target(link).await {
             // The link was removed or replaced after the lookup, so the component is read again.
             Err(Error::Errno(Errno::ENOENT)) => return self.check_link_is_gone(link).await,
-            result => extract_bytes(result?)?,
+            result => result?,
         };
         self.symlink_count += 1;
         match path.first() {
@@ -328,6 +327,14 @@ impl<'a> Walk<'a> {
         self.component = find_component(&path, 0);
         self.path = path.into();
         Ok(())
+    }
+
+    async fn read_link_target(&mut self, link: FileHandle) -> Result<Vec<u8>, Error> {
+        if find_component(&self.path, self.component.end).is_empty() {
+            self.client.check_trailing_link(self.directory, link).await?;
+        }
+        let query = Query::ReadLink { file: link };
+        extract_bytes(self.client.query_until(query, self.get_deadline()).await?)
     }
 
     /// Prevents an endless walk if an entry names a missing inode, as after the loss of a disk.

@@ -231,6 +231,7 @@ async fn plan_touch(
     for _ in 0..=MAX_SYMLINK_DEPTH {
         match (find_node(client, &path, Symlinks::NoFollow).await?, creation_mode) {
             (Some(Node::File(file)), _) if file.kind == FileKind::Symlink => {
+                client.check_trailing_link(client.resolve_parent(&path).await?.0, file).await?;
                 path = path.resolve_link_target(&client.readlink_of(file).await?);
             }
             (Some(node), _) => {

@@ -1,29 +1,20 @@
 //! Follows a path through the mounts of this machine and the directories of the cluster.
 
 use std::ffi::OsStr;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 
 use anyhow::{bail, ensure};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstat, open, readlinkat, statx};
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::limits::MAX_SYMLINK_DEPTH;
 use varve_proto::{
-    DirectoryHandle, Errno, FileKind, MODE_STICKY, Name, Node, PathEntry, Permissions,
+    DirectoryHandle, Errno, FileHandle, FileKind, Name, Node, PathEntry, Permissions,
 };
 
 use super::Mount;
 use crate::text::VarvePath;
-
-/// Sticky, and writable by all.
-const SHARED_DIRECTORY_BITS: u16 = MODE_STICKY | 0o002;
-
-/// The setting `fs.protected_symlinks`.
-pub(super) static ARE_SYMLINKS_PROTECTED: LazyLock<bool> = LazyLock::new(|| {
-    std::fs::read("/proc/sys/fs/protected_symlinks").is_ok_and(|value| value.starts_with(b"1"))
-});
 
 /// One component of the local path that a walk has reached.
 #[derive(Default)]
@@ -94,10 +85,10 @@ impl<'a> Walk<'a> {
                 self.leave_level();
             } else if name != b"." {
                 let is_followed = !names.is_empty() || symlinks == Symlinks::Follow;
-                let Some(target) = self.enter_level(&name, is_followed).await? else { continue };
-                if names.is_empty() && *ARE_SYMLINKS_PROTECTED {
-                    self.check_protected_link(&name).await?;
-                }
+                let Some(target) = self.enter_level(&name, is_followed, names.is_empty()).await?
+                else {
+                    continue;
+                };
                 self.has_followed_absolute_link |= target.starts_with(b"/");
                 self.symlink_count += 1;
                 ensure!(self.symlink_count <= MAX_SYMLINK_DEPTH, Error::from(Errno::ELOOP));
@@ -111,20 +102,39 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
-    /// Checks the link `name`, which is the current level.
-    async fn check_protected_link(&self, name: &[u8]) -> anyhow::Result<()> {
-        if let Some(parent @ Node::Directory(directory)) = self.levels[self.levels.len() - 2].node {
-            let link =
-                self.client.stat_at(directory, Name::new(name).map_err(Error::from)?).await?;
-            return Ok(check_link_owner(
-                self.client.get_permissions_of(parent).await?,
-                link.permissions.uid,
-            )?);
+    /// Returns the target of `link`, which is the entry `name` of `parent`.
+    async fn read_cluster_link(
+        &self,
+        (parent, name): (DirectoryHandle, &[u8]),
+        link: FileHandle,
+        is_trailing: bool,
+    ) -> Result<Vec<u8>, Error> {
+        let read_target = async {
+            if is_trailing {
+                self.client.check_trailing_link(parent, link).await?;
+            }
+            self.client.readlink_of(link).await
+        };
+        match read_target.await {
+            // It was replaced after the lookup, which is therefore repeated.
+            Err(Error::Errno(Errno::ENOENT)) => Ok(name.into()),
+            result => result,
         }
-        let parent = self.local_path.parent().unwrap_or(&self.local_path).metadata()?;
-        let parent =
-            Permissions { mode: parent.mode() as u16, uid: parent.uid(), gid: parent.gid() };
-        Ok(check_link_owner(parent, self.local_path.symlink_metadata()?.uid())?)
+    }
+
+    /// Returns the target of `local_path`, if that is a symbolic link. One descriptor gives its
+    /// owner and its target, because another user may replace the name.
+    fn read_local_link(&self, is_trailing: bool) -> anyhow::Result<Option<Vec<u8>>> {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let Ok(link) = open(&self.local_path, flags, Mode::empty()) else { return Ok(None) };
+        let Ok(target) = readlinkat(&link, "", Vec::new()) else { return Ok(None) };
+        if is_trailing {
+            let parent = self.local_path.parent().unwrap_or(&self.local_path).metadata()?;
+            let parent =
+                Permissions { mode: parent.mode() as u16, uid: parent.uid(), gid: parent.gid() };
+            self.client.check_link_owner(parent, fstat(&link)?.st_uid).map_err(Error::from)?;
+        }
+        Ok(Some(target.into_bytes()))
     }
 
     fn leave_level(&mut self) {
@@ -139,6 +149,7 @@ impl<'a> Walk<'a> {
         &mut self,
         name: &[u8],
         is_followed: bool,
+        is_trailing: bool,
     ) -> anyhow::Result<Option<Vec<u8>>> {
         self.local_path.push(OsStr::from_bytes(name));
         if let Some(mount) = self.mounts.iter().rfind(|mount| mount.mount_point == self.local_path)
@@ -154,17 +165,13 @@ impl<'a> Walk<'a> {
             match self.client.lookup_at(parent, Name::new(name).map_err(Error::from)?).await {
                 Ok(node @ Node::Directory(_)) => level.node = Some(node),
                 Ok(Node::File(link)) if link.kind == FileKind::Symlink => {
-                    target = match self.client.readlink_of(link).await {
-                        // It was replaced after the lookup, which is therefore repeated.
-                        Err(Error::Errno(Errno::ENOENT)) => Some(name.into()),
-                        result => Some(result?),
-                    };
+                    target = Some(self.read_cluster_link((parent, name), link, is_trailing).await?);
                 }
                 Ok(Node::File(_)) | Err(Error::Errno(_)) => {}
                 Err(error) => bail!(error),
             }
         } else if is_followed && level.cluster_path.is_none() {
-            target = self.local_path.read_link().ok().map(|path| path.into_os_string().into_vec());
+            target = self.read_local_link(is_trailing)?;
         }
         self.levels.push(level);
         Ok(target)
@@ -233,11 +240,4 @@ pub(crate) async fn list_entries_from_root(
         entries.push((parent, Name::new(name.as_bytes()).map_err(Error::from)?));
     }
     Ok(entries)
-}
-
-/// With `fs.protected_symlinks`, nobody follows a link that a third user has put into a shared directory.
-fn check_link_owner(parent: Permissions, link_uid: u32) -> Result<(), Error> {
-    let is_trusted = [parent.uid, rustix::process::geteuid().as_raw()].contains(&link_uid);
-    let is_shared = parent.mode & SHARED_DIRECTORY_BITS == SHARED_DIRECTORY_BITS;
-    if is_shared && !is_trusted { Err(Errno::EACCES.into()) } else { Ok(()) }
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use varve_cluster::testing::require_root;
 
 use crate::import::run_script;
@@ -110,6 +111,32 @@ fn another_users_link_in_a_shared_directory_is_not_followed_if_the_kernel_would_
     }
     run_command("chmod 600 own varve:/own").expect_success();
     run_command("rm foreign").expect_success();
+}
+
+#[test]
+fn another_users_link_that_appears_during_a_command_is_not_followed() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    run_script(
+        &mount,
+        "echo secret > private; chmod 600 private; touch -d @0 private; echo 1 > ../setting
+         ln -s private log; touch other; chown -h 1234 log other",
+    );
+    let script = r#"mount --bind ../setting /proc/sys/fs/protected_symlinks
+        for round in $(seq 25); do for path in varve:/log log; do
+            for command in "chmod 666" "chown 1234" touch "cp /dev/null"; do
+                $0 $command $path && echo applied || echo refused
+            done
+        done; done"#;
+    let output = std::thread::scope(|scope| {
+        let commands = scope.spawn(|| run_in_namespace(&cluster, &mount, script).expect_success());
+        let (link, file) = (mount.join("log"), mount.join("other"));
+        while !commands.is_finished() {
+            renameat_with(CWD, &link, CWD, &file, RenameFlags::EXCHANGE).unwrap();
+        }
+        commands.join().unwrap()
+    });
+    assert!(output.contains("applied") && output.contains("refused"), "no race: {output}");
+    assert_eq!(run_script(&mount, "stat -c '%a %u %s %Y' private"), "600 0 7 0\n");
 }
 
 #[test]
