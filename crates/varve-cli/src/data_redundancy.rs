@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use indicatif::{BinaryBytes, HumanCount};
 use serde::Serialize;
-use varve_client::{Client, Error, ObjectClient};
+use varve_client::{Client, Error};
+use varve_maintenance::ObjectClient;
 use varve_net::ClusterConfig;
 use varve_proto::{
     DataRepairStatus, DataServerMode, DataServerStatus, DataSettings, InodeId, ShardStatus,

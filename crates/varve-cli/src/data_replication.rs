@@ -4,7 +4,8 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use varve_client::{Client, ObjectClient};
+use varve_client::Client;
+use varve_maintenance::ObjectClient;
 use varve_net::ClusterConfig;
 use varve_proto::{DataServerId, DataServerMode, DataSettings, MAX_DATA_COPY_COUNT};
 

@@ -9,11 +9,12 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
-use varve_client::{Client, Connector, ObjectClient};
+use varve_client::{Client, Connector};
 use varve_fsck::{
     Cluster, DataCheckOptions, DataCounts, Finding, FsckReport, Progress, RepairSummary,
     repair_cluster, retire_disk,
 };
+use varve_maintenance::ObjectClient;
 use varve_net::{AdminConnection, ClusterConfig, TlsCredentials};
 use varve_proto::{DataServerId, MetadataServerId, ShardId, ShardSet};
 

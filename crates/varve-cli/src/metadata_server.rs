@@ -10,10 +10,9 @@ use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::LocalPoolHandle;
-use varve_client::{
-    Client, ClientOptions, Connector, ShardAccess, run_reclaim_worker, run_repair_worker,
-};
+use varve_client::{Client, ClientOptions, Connector};
 use varve_core::{scan_files, scan_queue};
+use varve_maintenance::{ShardAccess, run_reclaim_worker, run_repair_worker};
 use varve_proto::{
     ClientId, DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId,
     QueueReason, ReclaimBatch, ReclaimStep, ShardId,

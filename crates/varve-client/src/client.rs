@@ -274,7 +274,8 @@ impl Client {
     }
 
     #[inline]
-    pub(crate) fn compute_deadline(&self) -> MonotonicTime {
+    #[doc(hidden)]
+    pub fn compute_deadline(&self) -> MonotonicTime {
         self.compute_deadline_from(self.get_engine().get_time())
     }
 

@@ -132,7 +132,8 @@ impl Error {
 
     /// Returns the error for a reply whose type does not match the request.
     #[cold]
-    pub(crate) fn from_unexpected_reply(reply: impl fmt::Debug) -> Self {
+    #[doc(hidden)]
+    pub fn from_unexpected_reply(reply: impl fmt::Debug) -> Self {
         Self::Rejected(format!("unexpected reply from a metadata server: {reply:.200?}").into())
     }
 }

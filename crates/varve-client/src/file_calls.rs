@@ -153,7 +153,8 @@ impl Client {
         DataService::attach_to_client(self, engine);
     }
 
-    pub(crate) fn get_data_service(&self) -> Result<&Arc<DataService>, Error> {
+    #[doc(hidden)]
+    pub fn get_data_service(&self) -> Result<&Arc<DataService>, Error> {
         let message = "file data needs a client with a data engine";
         self.shared.data_service.get().ok_or_else(|| Error::Rejected(message.into()))
     }

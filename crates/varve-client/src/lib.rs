@@ -49,10 +49,9 @@ mod walk;
 pub use cache::{EntryRevocationListener, InodeLease};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
-pub use file::{
-    ChangeListener, CopyChecker, CopyReport, FileSubscription, ObjectClient, OpenOptions,
-    PageLease, ShardAccess, run_reclaim_worker, run_repair_worker,
-};
+#[doc(hidden)]
+pub use file::internal;
+pub use file::{ChangeListener, FileSubscription, OpenOptions, PageLease};
 pub use file_backend::File;
 pub use file_calls::DataSpace;
 pub use listing::DirectoryReader;

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use futures::StreamExt;
 use futures::future::try_join_all;
-use varve_client::{Cause, Client, CopyChecker, CopyReport, ObjectClient};
+use varve_client::{Cause, Client};
+use varve_maintenance::{CopyChecker, CopyReport, ObjectClient};
 use varve_proto::{
     Change, CopyId, DataChange, DataEpoch, DataServerId, DataServerStatus, DataState, Errno,
     InodeId, OBJECT_BUCKET_COUNT, ObjectSummary, Sharing,

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use varve_check::coherence::FileOperation;
-use varve_client::{Client, ClientOptions, run_reclaim_worker};
+use varve_client::{Client, ClientOptions};
 use varve_core::Settings;
+use varve_maintenance::run_reclaim_worker;
 use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES};
 
 use self::caller::{Caller, WINDOW_BYTES, Workload};

@@ -7,7 +7,7 @@ use crate::{Cause, Error};
 
 /// In the order in which a caller should handle them, if several copies fail.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) enum CopyFailure {
+pub enum CopyFailure {
     /// The inode has a later epoch.
     StaleEpoch,
     /// The server has this incarnation, which the inode lacks.
@@ -22,9 +22,9 @@ pub(crate) enum CopyFailure {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct CopyError {
-    pub(crate) copy: CopyId,
-    pub(crate) failure: CopyFailure,
+pub struct CopyError {
+    pub copy: CopyId,
+    pub failure: CopyFailure,
 }
 
 impl CopyError {
@@ -54,7 +54,7 @@ impl CopyError {
         results.into_iter().filter_map(Result::err).min_by_key(get_rank).map_or(Ok(()), Err)
     }
 
-    pub(crate) fn into_error(self) -> Error {
+    pub fn into_error(self) -> Error {
         match self.failure {
             CopyFailure::Lost(error)
             | CopyFailure::Unresponsive(error)

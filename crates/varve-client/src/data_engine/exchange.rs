@@ -26,7 +26,7 @@ pub(crate) enum RequestFailure {
 }
 
 /// Returns the caller's error for an `error` that a retry cannot cure.
-pub(crate) fn convert_data_error(server: DataServerId, error: DataError) -> Error {
+pub fn convert_data_error(server: DataServerId, error: DataError) -> Error {
     match error {
         DataError::NoSpace => Errno::ENOSPC.into(),
         error => Error::Rejected(format!("data server {server}: {error}").into()),
@@ -135,7 +135,7 @@ impl DataEngine {
     }
 
     /// Returns the status in the latest heartbeat of `server`, or why it is not connected.
-    pub(crate) fn get_status(&self, server: DataServerId) -> Result<DataServerStatus, Error> {
+    pub fn get_status(&self, server: DataServerId) -> Result<DataServerStatus, Error> {
         self.update_link(server, |link| link.get_status())
     }
 
@@ -219,7 +219,7 @@ impl DataEngine {
     }
 
     /// Sends one request without a payload.
-    pub(crate) async fn send_request(
+    pub async fn send_request(
         &self,
         server: DataServerId,
         deadline: MonotonicTime,

@@ -28,12 +28,12 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use varve_proto::{ClientId, DataReply, DataRequest, DataServerId, MonotonicTime, Timestamp};
 
-pub(crate) use self::copy_error::{CopyError, CopyFailure};
-pub(crate) use self::exchange::convert_data_error;
+pub use self::copy_error::{CopyError, CopyFailure};
+pub use self::exchange::convert_data_error;
 use self::link::Link;
 pub(crate) use self::object_write::{ObjectWrite, split_into_units};
 pub(crate) use self::space::SpaceReservation;
-pub(crate) use self::stripe::StripeAccess;
+pub use self::stripe::StripeAccess;
 use self::timer::{Sleep, Timers};
 pub(crate) use self::write_slots::PendingWrite;
 use self::write_slots::WriteSlots;
@@ -178,15 +178,15 @@ impl DataEngine {
         }
     }
 
-    pub(crate) fn get_config(&self) -> &DataEngineConfig {
+    pub fn get_config(&self) -> &DataEngineConfig {
         &self.config
     }
 
-    pub(crate) fn get_driver(&self) -> &Arc<dyn DataDriver> {
+    pub fn get_driver(&self) -> &Arc<dyn DataDriver> {
         &self.driver
     }
 
-    pub(crate) fn get_time(&self) -> MonotonicTime {
+    pub fn get_time(&self) -> MonotonicTime {
         self.driver.get_time()
     }
 
@@ -194,7 +194,7 @@ impl DataEngine {
         self.driver.spawn_task(Box::pin(task));
     }
 
-    pub(crate) fn generate_random(&self) -> u64 {
+    pub fn generate_random(&self) -> u64 {
         self.random.lock().u64(..)
     }
 
@@ -202,7 +202,7 @@ impl DataEngine {
         delay.mul_f32(0.5 + self.random.lock().f32())
     }
 
-    pub(crate) fn sleep(&self, duration: Duration) -> Sleep<'_> {
+    pub fn sleep(&self, duration: Duration) -> Sleep<'_> {
         self.sleep_until(self.get_time() + duration)
     }
 
@@ -211,7 +211,7 @@ impl DataEngine {
     }
 
     /// Returns the output of `future`, or `None` at `deadline`.
-    pub(crate) async fn run_until<T>(
+    pub async fn run_until<T>(
         &self,
         deadline: MonotonicTime,
         future: impl Future<Output = T>,

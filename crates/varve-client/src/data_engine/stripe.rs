@@ -30,10 +30,10 @@ const COMPARISON_DELAYS: [Duration; 3] =
 const MAX_CONCURRENT_UNIT_COUNT: usize = 4;
 
 /// One stripe of a file, in one data epoch. A *copy index* is a position in the stripe's list.
-pub(crate) struct StripeAccess<'a>(StripeCopies<'a>);
+pub struct StripeAccess<'a>(StripeCopies<'a>);
 
 impl<'a> StripeAccess<'a> {
-    pub(crate) fn new(
+    pub fn new(
         engine: &'a DataEngine,
         inode: InodeId,
         data: &'a DataState,
@@ -51,7 +51,7 @@ impl<'a> StripeAccess<'a> {
     }
 
     /// Returns the file size, the time and the disk versions on which the results so far depend.
-    pub(crate) fn get_summary(&self) -> WriteSummary {
+    pub fn get_summary(&self) -> WriteSummary {
         self.0.summary.lock().clone()
     }
 
@@ -352,7 +352,7 @@ impl<'a> StripeAccess<'a> {
     }
 
     /// Makes copy `index` cover the primary's present stamp of a unit, which may be a hole.
-    pub(crate) async fn copy_unit(&self, unit_index: u64, index: usize) -> Result<(), CopyError> {
+    pub async fn copy_unit(&self, unit_index: u64, index: usize) -> Result<(), CopyError> {
         self.transfer_unit(unit_index, index, &SpaceReservation::default()).await
     }
 
@@ -396,7 +396,7 @@ impl<'a> StripeAccess<'a> {
 
     /// Makes the server of copy `index` read a unit, and rewrites the bad blocks that it finds. The
     /// inner error reports blocks that are bad on all copies.
-    pub(crate) async fn verify_unit(
+    pub async fn verify_unit(
         &self,
         unit_index: u64,
         index: usize,
@@ -412,11 +412,7 @@ impl<'a> StripeAccess<'a> {
 
     /// Rewrites the bad blocks in a unit of copy `index` from the other in-sync copies. Gives `Lost`
     /// only if one of them has the whole unit with another stamp, and so can replace this copy.
-    pub(crate) async fn restore_unit(
-        &self,
-        unit_index: u64,
-        index: usize,
-    ) -> Result<(), CopyError> {
+    pub async fn restore_unit(&self, unit_index: u64, index: usize) -> Result<(), CopyError> {
         self.rewrite_bad_blocks(unit_index, index).await?
     }
 
@@ -555,7 +551,7 @@ impl<'a> StripeAccess<'a> {
 
     /// Returns the units of copy `index` that are not holes, from `first_unit_index` up to the
     /// returned index. That is `u64::MAX` at the end.
-    pub(crate) async fn list_units(
+    pub async fn list_units(
         &self,
         index: usize,
         first_unit_index: u64,

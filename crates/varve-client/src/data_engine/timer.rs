@@ -41,7 +41,7 @@ impl Timers {
 }
 
 /// Completes at its deadline.
-pub(crate) struct Sleep<'a> {
+pub struct Sleep<'a> {
     engine: &'a DataEngine,
     deadline: MonotonicTime,
     timer_id: Option<u64>,

@@ -20,7 +20,7 @@ use crate::{Changed, Client, Error};
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the file's state with the size and the times of all writes that have returned.
-pub(super) async fn stat_file(owner_shard: OwnerShard<'_>) -> Result<FileState, Error> {
+pub async fn stat_file(owner_shard: OwnerShard<'_>) -> Result<FileState, Error> {
     let deadline = owner_shard.client.compute_deadline();
     let FileUse { mut state, report, .. } =
         query_file_use(owner_shard, FileIntent::Stat, false, deadline).await?;

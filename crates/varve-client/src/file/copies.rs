@@ -130,10 +130,7 @@ pub(super) async fn revert_unfinished_writes(
 }
 
 /// Returns the changes that record the known incarnations of the file's connected servers.
-pub(super) fn list_incarnation_changes(
-    owner_shard: OwnerShard<'_>,
-    data: &DataState,
-) -> Vec<CopyChange> {
+pub fn list_incarnation_changes(owner_shard: OwnerShard<'_>, data: &DataState) -> Vec<CopyChange> {
     let mut changes = Vec::new();
     for (_, &DataCopy { server, incarnation: recorded, .. }) in data.layout.list_copies() {
         let status = owner_shard.get_engine().get_status(server);
@@ -147,7 +144,7 @@ pub(super) fn list_incarnation_changes(
 }
 
 /// Asks whether the disk of `copy`, in any incarnation, has its version and confirmed truncations.
-pub(super) async fn confirm_copy(
+pub async fn confirm_copy(
     owner_shard: OwnerShard<'_>,
     data: &DataState,
     (stripe_index, copy): (usize, &DataCopy),

@@ -7,13 +7,13 @@
 mod attributes;
 mod buffer;
 mod copies;
-mod copy_check;
+mod deletion;
 mod flush;
 mod flush_wait;
 mod hold;
 mod holder_probe;
+pub mod internal;
 mod lock;
-mod objects;
 mod open;
 mod open_file;
 mod owner_shard;
@@ -24,8 +24,6 @@ mod publication;
 mod read;
 mod read_ahead;
 mod recall;
-mod reclaim;
-mod repair;
 mod server_choice;
 mod service;
 pub(crate) mod set_id_bits;
@@ -55,16 +53,12 @@ pub(crate) use self::attributes::{
     change_attributes, fetch_uncommitted_writes, finish_attribute_change, overlay_own_writes,
     try_complete_attributes,
 };
-pub use self::copy_check::{CopyChecker, CopyReport};
 pub(crate) use self::lock::FileLocks;
-pub use self::objects::ObjectClient;
 pub use self::open::OpenOptions;
 pub(crate) use self::open::{create_file, open_file, truncate_file};
 use self::open_file::OpenFile;
 pub use self::page_lease::PageLease;
 use self::read_ahead::ReadPattern;
-pub use self::reclaim::run_reclaim_worker;
-pub use self::repair::{ShardAccess, run_repair_worker};
 pub(crate) use self::service::DataService;
 pub use self::subscription::{ChangeListener, FileSubscription};
 use crate::file_backend::{FileBackend, convert_short_write};

@@ -339,10 +339,10 @@ impl OpenFile {
     fn mark_reclaimed(&self) -> Error {
         // A request that was delayed past the deletion has created its object again.
         let engine = self.service.engine.clone();
-        let files = [(self.inode, super::reclaim::list_object_ids(&self.get_data()))];
+        let files = [(self.inode, super::deletion::list_object_ids(&self.get_data()))];
         let deadline = self.get_time() + self.service.get_open_lease_term();
         self.service.engine.spawn_task(async move {
-            super::reclaim::delete_objects(&engine, &files, deadline).await;
+            super::deletion::delete_objects(&engine, &files, deadline).await;
         });
         self.mark_stale()
     }

@@ -10,19 +10,19 @@ use crate::data_engine::DataEngine;
 use crate::{Cause, Client, Error};
 
 #[derive(Clone, Copy)]
-pub(super) struct OwnerShard<'a> {
+pub struct OwnerShard<'a> {
     /// Supplies the credentials and the timeout.
-    pub(super) client: &'a Client,
-    pub(super) service: &'a DataService,
-    pub(super) inode: InodeId,
+    pub client: &'a Client,
+    pub service: &'a DataService,
+    pub inode: InodeId,
 }
 
 impl<'a> OwnerShard<'a> {
-    pub(super) fn new(client: &'a Client, inode: InodeId) -> Result<Self, Error> {
+    pub fn new(client: &'a Client, inode: InodeId) -> Result<Self, Error> {
         Ok(Self { client, service: client.get_data_service()?, inode })
     }
 
-    pub(super) fn get_engine(self) -> &'a DataEngine {
+    pub fn get_engine(self) -> &'a DataEngine {
         &self.service.engine
     }
 
@@ -31,11 +31,11 @@ impl<'a> OwnerShard<'a> {
         matches!(data.sharing, Sharing::Exclusive(holder) if holder != self.service.holder)
     }
 
-    pub(super) async fn get_state(self) -> Result<FileState, Error> {
+    pub async fn get_state(self) -> Result<FileState, Error> {
         self.client.get_file_state(self.inode, 0).await
     }
 
-    pub(super) async fn change_data(self, change: DataChange) -> Result<ChangeOutput, Error> {
+    pub async fn change_data(self, change: DataChange) -> Result<ChangeOutput, Error> {
         self.change_data_until(change, self.client.compute_deadline()).await
     }
 
@@ -87,6 +87,6 @@ impl<'a> OwnerShard<'a> {
 }
 
 /// Gives `ENOENT` for a file that is being reclaimed.
-pub(super) fn get_data(state: &FileState) -> Result<&DataState, Errno> {
+pub fn get_data(state: &FileState) -> Result<&DataState, Errno> {
     state.data.as_ref().filter(|data| !data.is_reclaiming).ok_or(Errno::ENOENT)
 }

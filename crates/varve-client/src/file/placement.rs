@@ -27,7 +27,7 @@ async fn get_status(engine: &DataEngine, server: DataServerId) -> Result<DataSer
     engine.get_status(server)
 }
 
-pub(super) async fn get_statuses(engine: &DataEngine) -> Vec<Result<DataServerStatus, Error>> {
+pub async fn get_statuses(engine: &DataEngine) -> Vec<Result<DataServerStatus, Error>> {
     let servers = (0..engine.get_driver().get_server_count()).map(DataServerId);
     join_all(servers.map(|server| get_status(engine, server))).await
 }
@@ -43,7 +43,7 @@ pub(super) async fn is_connected(engine: &DataEngine, layout: &DataLayout) -> bo
 
 /// Returns each server's status, after asking the connected ones: a heartbeat may be a second old,
 /// and a disk can fill up or be emptied in less.
-pub(super) async fn fetch_statuses(engine: &DataEngine) -> Vec<Result<DataServerStatus, Error>> {
+pub async fn fetch_statuses(engine: &DataEngine) -> Vec<Result<DataServerStatus, Error>> {
     refresh_statuses(engine, REFRESH_TIMEOUT).await;
     get_statuses(engine).await
 }

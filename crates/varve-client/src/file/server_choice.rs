@@ -5,14 +5,14 @@ use varve_proto::{
     DataServerId, DataServerStatus, LayoutProposal, MAX_DATA_STRIPE_COUNT, ProposedServer,
 };
 
-pub(super) type Candidate = (DataServerId, DataServerStatus);
+pub type Candidate = (DataServerId, DataServerStatus);
 
 /// Returns the servers that may take new objects, in a random order that favors free space.
 ///
 /// Servers that are nearly full are included only to reach `min_count`, or if all are. Then those
 /// with at least half of the most free space are included too. Draining servers come last, and only
 /// to reach `min_count`: the repair worker moves their copies once another server is available.
-pub(super) fn rank_servers(
+pub fn rank_servers(
     mut servers: Vec<Candidate>,
     min_count: usize,
     random: &mut Rng,

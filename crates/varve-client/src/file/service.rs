@@ -28,8 +28,8 @@ const MAX_READ_AHEAD_UNIT_COUNT: usize = 256;
 /// Age at which writes are flushed without a sync.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
 
-pub(crate) struct DataService {
-    pub(crate) engine: Arc<DataEngine>,
+pub struct DataService {
+    pub engine: Arc<DataEngine>,
     pub(super) holder: ClientId,
     pub(super) lease_term: Duration,
     pub(super) buffer_usage: Arc<BufferUsage>,
@@ -107,7 +107,7 @@ impl DataService {
         if has_data_server { self.engine.get_config().inline_file_bytes } else { 0 }
     }
 
-    pub(super) fn get_open_lease_term(&self) -> Duration {
+    pub fn get_open_lease_term(&self) -> Duration {
         self.engine.get_driver().get_open_lease_term()
     }
 

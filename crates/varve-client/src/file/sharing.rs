@@ -93,7 +93,7 @@ pub(super) async fn end_writing(
 }
 
 /// Applies `data.epoch` on all data servers and records that, unless there is a later epoch.
-pub(super) async fn confirm_epoch(
+pub async fn confirm_epoch(
     owner_shard: OwnerShard<'_>,
     data: &DataState,
     deadline: MonotonicTime,

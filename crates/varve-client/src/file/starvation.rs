@@ -6,7 +6,7 @@ use super::owner_shard::OwnerShard;
 
 /// Belongs to one retry loop.
 #[derive(Default)]
-pub(super) struct StarvationGuard {
+pub struct StarvationGuard {
     /// The loop is itself a truncation.
     is_truncation: bool,
     /// The time of the first attempt, and the epoch of the latest truncation in the previous one.
@@ -21,11 +21,7 @@ impl StarvationGuard {
 
     /// Records an attempt on `data`, and returns whether a truncation has followed the previous one.
     /// From the second such attempt on, the owner shard defers truncations for twice the loop's age.
-    pub(super) async fn record_attempt(
-        &mut self,
-        owner_shard: OwnerShard<'_>,
-        data: &DataState,
-    ) -> bool {
+    pub async fn record_attempt(&mut self, owner_shard: OwnerShard<'_>, data: &DataState) -> bool {
         let epoch = data.truncations.last().map(|it| it.epoch).unwrap_or_default();
         let get_time = || owner_shard.get_engine().get_time();
         let (start_time, known_epoch) = self.history.get_or_insert_with(|| (get_time(), epoch));

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use varve_client::{CopyChecker, CopyReport, run_repair_worker};
+use varve_maintenance::{CopyChecker, CopyReport, run_repair_worker};
 use varve_proto::{
     DataServerId, DataServerMode, DataSettings, DataState, InodeId, QueueReason, Sharing,
     compute_server_digest,

@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::io;
 
 use futures::channel::oneshot;
-use varve_client::ShardAccess;
 use varve_core::{ShardStateMachine, scan_files, scan_queue};
+use varve_maintenance::ShardAccess;
 use varve_proto::{
     ClientId, DataRepairStatus, DataServerId, DataSettings, FilePage, FileState, HoldClock,
     InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,

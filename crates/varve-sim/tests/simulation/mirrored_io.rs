@@ -4,7 +4,8 @@
 use std::io;
 use std::rc::Rc;
 
-use varve_client::{File, OpenOptions, ShardAccess, run_repair_worker};
+use varve_client::{File, OpenOptions};
+use varve_maintenance::{ShardAccess, run_repair_worker};
 use varve_proto::{
     AttributeChanges, ClientId, CopyChange, DataChange, DataRepairStatus, DataServerId,
     DataSettings, DataState, Errno, FilePage, HoldClock, InodeId, QueueReason, ReclaimBatch,

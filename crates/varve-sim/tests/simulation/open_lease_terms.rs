@@ -3,7 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use varve_client::{File, OpenOptions, run_reclaim_worker, run_repair_worker};
+use varve_client::{File, OpenOptions};
+use varve_maintenance::{run_reclaim_worker, run_repair_worker};
 use varve_proto::limits::{DEFAULT_OPEN_LEASE_TERM, add_drift_margin};
 use varve_proto::{
     Change, DataChange, DataServerId, Errno, LockClass, LockMode, LockRequest, MetadataServerId,

@@ -2,7 +2,8 @@
 
 use std::rc::Rc;
 
-use varve_client::{File, run_repair_worker};
+use varve_client::File;
+use varve_maintenance::run_repair_worker;
 use varve_proto::{AttributeChanges, CopyChange, DataChange, STRIPE_UNIT_BYTES, TimeChange};
 use varve_sim::{Cluster, Fault, Machine, SimulatedShardAccess};
 

@@ -1,6 +1,7 @@
 //! The commands that set the count of copies, and that move copies between data servers.
 
-use varve_client::{Client, Connector, Error, ObjectClient};
+use varve_client::{Client, Connector, Error};
+use varve_maintenance::ObjectClient;
 use varve_net::Role;
 use varve_proto::MetadataServerId;
 use varve_proto::{

@@ -1,12 +1,14 @@
 //! Direct access to data servers' objects, for checking and repair.
 
+use varve_client::data_engine::convert_data_error;
+use varve_client::internal::fetch_statuses;
+use varve_client::{Client, Error};
 use varve_proto::{
     DataEpoch, DataOutput, DataRequest, DataServerId, DataSettings, DiskVersion, ObjectId,
     ObjectReference, ObjectSummary,
 };
 
-use crate::data_engine::convert_data_error;
-use crate::{Client, Error};
+use crate::repair::fetch_settings;
 
 /// Sends requests to data servers, with the timeout of a client.
 #[derive(Debug, Clone, Copy)]
@@ -81,8 +83,8 @@ impl<'a> ObjectClient<'a> {
     /// Offers `known` to all data servers that are up, and returns the latest settings.
     pub async fn exchange_settings(self, known: &DataSettings) -> Result<DataSettings, Error> {
         let engine = &self.client.get_data_service()?.engine;
-        super::placement::fetch_statuses(engine).await;
-        Ok(super::repair::fetch_settings(engine, known).await)
+        fetch_statuses(engine).await;
+        Ok(fetch_settings(engine, known).await)
     }
 
     async fn request_objects(

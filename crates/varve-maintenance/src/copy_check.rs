@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use varve_client::data_engine::convert_data_error;
+use varve_client::internal::{OwnerShard, get_data};
+use varve_client::{Client, Error};
 use varve_proto::{
     DATA_BLOCK_BYTES, DataCopy, DataError, DataOutput, DataRequest, DataServerId, DataState, Errno,
     InodeId, ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, Sharing, UnitSummary,
 };
 
-use super::owner_shard::{OwnerShard, get_data};
-use super::repair::ServerView;
-use crate::data_engine::convert_data_error;
-use crate::{Client, Error};
+use crate::repair::ServerView;
 
 /// What is wrong with the copies of a file's written stripes.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -23,59 +23,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use varve_proto::{
-    ClientId, DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId,
-    QueueReason, ReclaimBatch, ReclaimStep, ShardId,
-};
+use varve_client::internal::{DataService, OwnerShard};
+use varve_client::{Client, Error};
+use varve_proto::{DataRepairStatus, InodeId};
 
 use self::additions::RecentAdditions;
 use self::compare::{Throttle, VerifiedUnits};
 use self::queue::QueueCounts;
 use self::scan::ScanCounts;
 pub(super) use self::servers::{ServerView, fetch_settings};
-use super::owner_shard::OwnerShard;
-use super::service::DataService;
-use crate::{Client, Error};
+use crate::ShardAccess;
 
 /// How often the worker reads the data servers' latest heartbeats.
 const POLL_PERIOD: Duration = Duration::from_millis(250);
-
-/// What a worker needs from the shard that it runs beside. A call gives `NotConnected` before
-/// the shard has started, and after it has stopped.
-pub trait ShardAccess {
-    fn get_id(&self) -> ShardId;
-    /// Returns once the store has every change that preceded the call.
-    fn write_checkpoint(&self) -> impl Future<Output = io::Result<()>>;
-    /// Lets the appends that wait for `servers` keep their ranges.
-    fn publish_down_servers(&self, servers: Vec<DataServerId>);
-    fn read_hold_clock(&self, worker: ClientId) -> impl Future<Output = io::Result<HoldClock>>;
-    /// Returns the fewest failure domains of a stripe that has got two copies in one of them since
-    /// the last call, or 0 if one has got a copy on a draining server.
-    fn take_min_domain_count(&self) -> impl Future<Output = io::Result<Option<usize>>>;
-    /// Reads up to `max_count` inodes of the store, from `start` on.
-    fn scan_files(&self, start: InodeId, max_count: usize) -> io::Result<FilePage>;
-    /// Reads up to `max_count` entries of the stored queue, in inode order.
-    fn scan_queue(
-        &self,
-        after: Option<InodeId>,
-        max_count: usize,
-    ) -> io::Result<Vec<(InodeId, QueueReason)>>;
-    /// Returns the changes of the queue that the store may lack, oldest first.
-    fn list_queue_changes(
-        &self,
-    ) -> impl Future<Output = io::Result<Vec<(InodeId, Option<QueueReason>)>>>;
-    fn publish_status(&self, status: DataRepairStatus);
-    /// Makes the shard refuse layouts that `settings` do not allow, before any later call.
-    fn publish_settings(&self, settings: DataSettings);
-    /// Returns the merge of all published settings, including those from before the shard's start.
-    fn read_settings(&self) -> impl Future<Output = io::Result<DataSettings>>;
-    /// Returns once the changes are durable.
-    fn reclaim_files(
-        &self,
-        step: ReclaimStep,
-        inodes: Vec<InodeId>,
-    ) -> impl Future<Output = io::Result<ReclaimBatch>>;
-}
 
 struct Worker<'a> {
     client: &'a Client,

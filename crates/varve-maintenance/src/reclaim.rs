@@ -5,25 +5,22 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rustc_hash::{FxHashMap, FxHashSet};
-use varve_proto::{
-    CopyId, DataRequest, DataServerId, DataSettings, DataState, HoldClock, InodeId, MonotonicTime,
-    QueueReason, ReclaimStep,
+use varve_client::data_engine::DataEngine;
+use varve_client::internal::{
+    OwnerShard, confirm_epoch, delete_objects, list_object_ids, stat_file,
 };
+use varve_client::{Client, Error};
+use varve_proto::{CopyId, DataSettings, DataState, HoldClock, InodeId, QueueReason, ReclaimStep};
 
-use super::attributes::stat_file;
-use super::owner_shard::OwnerShard;
-use super::repair::{ShardAccess, fetch_settings};
-use super::sharing::confirm_epoch;
-use crate::data_engine::DataEngine;
-use crate::{Client, Error};
+use crate::ShardAccess;
+use crate::repair::fetch_settings;
 
 /// Queue entries that one pass holds in memory.
 const MAX_PASS_ENTRY_COUNT: usize = 4 << 20;
 /// Files that the shard handles in one call.
 const BATCH_FILE_COUNT: usize = 256;
-/// The usual time between the starts of two batches. A pass that would then last over half a hold
-/// term uses less, so that it keeps up with any rate of unlinks.
+/// The usual time between the starts of two batches. A pass that would then last over half an open
+/// lease term uses less, so that it keeps up with any rate of unlinks.
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a step is tried on a file that is locked, leased or not in memory.
 const ATTEMPT_COUNT: u32 = 4;
@@ -160,43 +157,4 @@ async fn apply_step(
         inodes = batch.pending_inodes;
     }
     closed_files
-}
-
-/// Returns the copies and the removed copies of a file.
-pub(super) fn list_object_ids(data: &DataState) -> Vec<CopyId> {
-    let removed_ids = data.removed_copies.iter().map(|removed| removed.id);
-    data.layout.list_copies().map(|(_, copy)| copy.get_id()).chain(removed_ids).collect()
-}
-
-/// Deletes the objects of `files`, and returns the inodes that have none left.
-pub(super) async fn delete_objects(
-    engine: &DataEngine,
-    files: &[(InodeId, Vec<CopyId>)],
-    deadline: MonotonicTime,
-) -> Vec<InodeId> {
-    let mut objects_by_server = FxHashMap::<DataServerId, Vec<_>>::default();
-    for (inode, copies) in files {
-        for copy in copies {
-            objects_by_server.entry(copy.server).or_default().push(copy.to_object_id(*inode));
-        }
-    }
-    let find_failure = |(server, objects)| async move {
-        let request = DataRequest::Delete { objects };
-        // The link would keep a request to a hung disk, so each batch would add one.
-        if engine.get_status(server).is_ok_and(|status| status.is_stalled) {
-            return Some(server);
-        }
-        tokio::select! {
-            biased;
-            reply = engine.send_request(server, deadline, &request) => {
-                (!matches!(reply, Ok(Ok(_)))).then_some(server)
-            }
-            () = engine.wait_until_unresponsive(server) => Some(server),
-        }
-    };
-    let failures = join_all(objects_by_server.into_iter().map(find_failure)).await;
-    let failed_servers: FxHashSet<_> = failures.into_iter().flatten().collect();
-    let is_deleted =
-        |copies: &[CopyId]| !copies.iter().any(|it| failed_servers.contains(&it.server));
-    files.iter().filter(|(_, copies)| is_deleted(copies)).map(|(inode, _)| *inode).collect()
 }

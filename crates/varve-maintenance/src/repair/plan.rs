@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use varve_client::internal::{Candidate, rank_servers};
 use varve_proto::{CopyChange, CopyId, DataCopy, DataServerId, DataServerStatus, DataState};
 
 use super::servers::{Condition, ServerView};
-use crate::file::server_choice::{Candidate, rank_servers};
 
 /// A stripe waits for the server of its removed copy for as long as a full copy would take at this
 /// rate. A small file thus regains its copy at once, and a reboot moves no large one.

@@ -4,14 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use varve_client::data_engine::DataEngine;
+use varve_client::internal::{Candidate, get_statuses};
 use varve_proto::{
     DataOutput, DataRequest, DataServerId, DataServerStatus, DataSettings, MonotonicTime,
     compute_server_digest,
 };
-
-use crate::data_engine::DataEngine;
-use crate::file::placement::get_statuses;
-use crate::file::server_choice::Candidate;
 
 const SETTINGS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -26,7 +24,7 @@ pub(super) enum Condition {
 }
 
 #[derive(Clone)]
-pub(in crate::file) struct ServerView {
+pub(crate) struct ServerView {
     pub(super) settings: DataSettings,
     pub(super) rebuild_delay: Duration,
     /// For each server, its status, or when it was first seen to be down.
@@ -41,7 +39,7 @@ impl ServerView {
     }
 
     /// Returns a view from the latest heartbeats alone, in which draining servers count as down.
-    pub(in crate::file) fn from_active_servers(engine: &DataEngine) -> Self {
+    pub(crate) fn from_active_servers(engine: &DataEngine) -> Self {
         let get_state = |index| {
             let status = engine.get_status(DataServerId(index)).ok();
             status.filter(|it| !it.is_stalled && !it.is_draining).ok_or(MonotonicTime::default())
@@ -120,7 +118,7 @@ impl ServerView {
 
     /// Returns whether a stripe of `copy_count` copies on `servers` has two in one failure domain,
     /// although another domain is up. That one may be full.
-    pub(in crate::file) fn lacks_domain(
+    pub(crate) fn lacks_domain(
         &self,
         servers: impl Iterator<Item = DataServerId> + Clone,
         copy_count: u8,
@@ -164,10 +162,7 @@ impl ServerView {
 }
 
 /// Exchanges `known` with the connected servers that have another version. Returns the merge of all.
-pub(in crate::file) async fn fetch_settings(
-    engine: &DataEngine,
-    known: &DataSettings,
-) -> DataSettings {
+pub(crate) async fn fetch_settings(engine: &DataEngine, known: &DataSettings) -> DataSettings {
     let deadline = engine.get_time() + SETTINGS_TIMEOUT;
     let exchange_settings = |server| async move {
         engine.get_status(server).ok().filter(|it| it.settings_version != known.get_version())?;

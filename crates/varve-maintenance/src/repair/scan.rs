@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
+use varve_client::Error;
+use varve_client::internal::list_object_ids;
 use varve_proto::{
     CopyId, DataCopy, DataEpoch, DataServerId, DataState, DiskVersion, FileState, InodeId,
     ObjectId, ObjectSummary, QueueReason, Sharing,
@@ -17,8 +19,7 @@ use super::file_repair::{FileRepair, Scope, find_new_default_count};
 use super::rebalance::rebalance_files;
 use super::servers::{Condition, ServerView};
 use super::{POLL_PERIOD, ShardAccess, Worker};
-use crate::file::reclaim::list_object_ids;
-use crate::{Error, ObjectClient};
+use crate::ObjectClient;
 
 const PAGE_INODE_COUNT: usize = 1024;
 /// Reading a page takes about 1 ms, so this bounds the share of a core.

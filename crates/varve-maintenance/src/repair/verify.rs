@@ -3,12 +3,12 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt};
+use varve_client::data_engine::{CopyError, StripeAccess};
+use varve_client::internal::OwnerShard;
 use varve_proto::{DataState, UnitSummary};
 
 use super::Worker;
 use super::compare::SERVER_WINDOW_UNIT_COUNT;
-use crate::data_engine::{CopyError, StripeAccess};
-use crate::file::owner_shard::OwnerShard;
 
 /// Reads all units of an in-sync copy, and rewrites each bad block that another copy has intact.
 /// Returns whether no bad block remains.

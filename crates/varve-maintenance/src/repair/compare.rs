@@ -7,13 +7,13 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use varve_client::data_engine::{CopyError, DataEngine, StripeAccess};
 use varve_proto::{
     CopyId, CopyVersions, DataServerId, DataState, InodeId, MonotonicTime, STRIPE_UNIT_BYTES,
     UnitStamp, UnitSummary,
 };
 
 use super::Worker;
-use crate::data_engine::{CopyError, DataEngine, StripeAccess};
 
 /// Units in flight from one data server, and from all, for one worker.
 pub(super) const SERVER_WINDOW_UNIT_COUNT: usize = 4;

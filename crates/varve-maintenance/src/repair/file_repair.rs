@@ -5,6 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use varve_client::Error;
+use varve_client::data_engine::{CopyError, CopyFailure};
+use varve_client::internal::{
+    OwnerShard, StarvationGuard, confirm_copy, delete_objects, get_data, list_incarnation_changes,
+    list_object_ids,
+};
 use varve_proto::{
     CopyChange, CopyId, CopyVersions, DataChange, DataError, DataServerStatus, DataState, Errno,
     InodeId, QueueReason, RemovedCopy, Sharing,
@@ -16,12 +22,7 @@ use super::plan::{Findings, Planner};
 use super::scan::is_misplaced;
 use super::servers::ServerView;
 use super::verify::verify_copy;
-use crate::data_engine::{CopyError, CopyFailure};
-use crate::file::copies::{confirm_copy, list_incarnation_changes};
-use crate::file::owner_shard::{OwnerShard, get_data};
-use crate::file::reclaim::{delete_objects, list_object_ids};
-use crate::file::starvation::StarvationGuard;
-use crate::{Error, ObjectClient};
+use crate::ObjectClient;
 
 /// A file whose epoch keeps changing is left for the next pass after this many steps.
 const MAX_STEP_COUNT: usize = 12;
