@@ -43,27 +43,18 @@ use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    // The mount drops pages itself. The kernel would also drop those that a direct read has pinned.
-    .union(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_HAS_SYNCFS
-    // Without it, `MAP_SHARED` gives `ENODEV`.
-    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     // Without it, `name_to_handle_at` returns handles that resolve only while the inode is cached.
     .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 /// The lowest protocol version that is known to keep a dentry after any failed revalidation.
 const FIRST_ABI_THAT_KEEPS_DENTRIES: fuser::Version = fuser::Version(7, 46);
-/// That of Linux 6.16. Earlier kernels write back from temporary copies of the pages, which an
-/// invalidation does not wait for, so their write-back can arrive after the end of its lease.
-const FIRST_ABI_FOR_SHARED_MAPPINGS: fuser::Version = fuser::Version(7, 44);
 /// High enough that read-ahead for a dead server does not queue other files' requests behind it.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
 
 pub(crate) struct Adapter {
     pub(crate) file_system: &'static FileSystem,
     pub(crate) dispatcher: Dispatcher,
-    /// A read into a shared mapping needs that.
-    pub(crate) can_trace_callers: bool,
 }
 
 fn create_key(parent: INodeNo, name: &OsStr) -> Result<DentryKey, Errno> {
@@ -166,18 +157,15 @@ impl Adapter {
 #[rustfmt::skip]
 impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let mut capabilities = REQUIRED_CAPABILITIES | OPTIONAL_CAPABILITIES & config.capabilities();
-        if config.kernel_abi() < FIRST_ABI_FOR_SHARED_MAPPINGS || !self.can_trace_callers {
-            capabilities.remove(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-        }
+        let mapping_mode = self.file_system.files.page_cache.context.mapping_mode;
+        let capabilities = REQUIRED_CAPABILITIES
+            | mapping_mode.get_capabilities(config.kernel_abi())?
+            | OPTIONAL_CAPABILITIES & config.capabilities();
         config.add_capabilities(capabilities).map_err(|missing| {
             io::Error::other(format!("the kernel lacks {missing:?}; Linux 5.11 or later is needed"))
         })?;
         // With it, the caller of a READ or WRITE may have left its system call, which the mount reads.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
-        if capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
-            self.file_system.files.page_cache.allow_shared_mappings();
-        }
         if capabilities.contains(InitFlags::FUSE_HAS_SYNCFS) {
             self.file_system.files.enable_write_buffering();
         }
@@ -220,9 +208,9 @@ impl Filesystem for Adapter {
     ) {
         let FileSystem { namespace, files, .. } = self.file_system;
         let thread_id = request.pid();
-        // The kernel names a handle before a seek.
+        // The kernel names a handle before a seek or a cached read.
         if let Some(handle) = handle {
-            return self.dispatcher.run_operation(request, DataRead, reply, files.prepare_seek(number, handle));
+            return self.dispatcher.run_operation(request, DataRead, reply, files.prepare_cached_call(number, handle, thread_id));
         } else if number == InodeDirectory::NUMBER {
             return reply.send_value(InodeDirectory::get_attributes());
         } else if is_own_thread(thread_id) && files.page_cache.find_open_file(number).is_some() {

@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::Node;
 
+use crate::page_cache::MappingMode;
 use crate::session::{Session, SessionOptions};
 
 /// Bound on the wait for the cluster at the start.
@@ -44,6 +45,10 @@ pub struct MountArgs {
     /// `syncfs`. Only `fsync` and `close` then confirm a write
     #[arg(long)]
     buffer_writes: bool,
+    /// Permit `MAP_SHARED` mappings of `O_RDWR` descriptors (needs Linux 6.16). A direct read from
+    /// another file system into such a mapping can lose its bytes
+    #[arg(long)]
+    writable_mappings: bool,
     /// Stay in the foreground until the file system is unmounted
     #[arg(long)]
     foreground: bool,
@@ -133,6 +138,10 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
             is_shared,
             has_explicit_timeout: args.timeout.is_some(),
             buffers_writes: args.buffer_writes,
+            mapping_mode: match args.writable_mappings {
+                true => MappingMode::Writable,
+                false => MappingMode::ReadOnly,
+            },
             flags: flags.into_iter().flatten().collect(),
         },
     )?;

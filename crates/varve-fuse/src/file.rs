@@ -20,7 +20,7 @@ use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
 use crate::lock::{ReleaseDelay, track_close};
-use crate::page_cache::{CachedFile, FileReference, OWN_HANDLE, PageCache};
+use crate::page_cache::{CachedFile, FileReference, MappingMode, OWN_HANDLE, PageCache};
 use crate::reply::Opened;
 use crate::system_call::{MAX_REQUEST_PAGE_COUNT, SystemCall};
 
@@ -115,10 +115,10 @@ pub(crate) struct OpenFiles {
 }
 
 impl OpenFiles {
-    pub(crate) fn new(client: Client, buffers_writes: bool) -> Self {
+    pub(crate) fn new(client: Client, buffers_writes: bool, mapping_mode: MappingMode) -> Self {
         Self {
             handles: HandleTable::new(),
-            page_cache: Arc::new(PageCache::new(client.clone())),
+            page_cache: Arc::new(PageCache::new(client.clone(), mapping_mode)),
             client,
             running_releases: Default::default(),
             buffers_writes: buffers_writes.into(),
@@ -141,12 +141,13 @@ impl OpenFiles {
         let access = self.page_cache.get_access(&file, options.read, options.write);
         let reference = self.page_cache.add_reference(number, access);
         let subscription = client.subscribe_to_file(file.get_handle().inode).await?;
-        let mut open_flags = FopenFlags::FOPEN_DIRECT_IO;
+        let is_read_only = flags.acc_mode() == OpenAccMode::O_RDONLY;
+        let mut open_flags = self.page_cache.context.mapping_mode.get_open_flags(is_read_only);
         let keeps_pages = reference.file.prepare_open(&file, is_create).await?;
         open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
         let handle = self.handles.insert_handle(OpenFile {
             file,
-            is_read_only: flags.acc_mode() == OpenAccMode::O_RDONLY,
+            is_read_only,
             reported_failure_count: reference.file.get_failure_count().into(),
             reference,
             _subscription: subscription,
@@ -223,17 +224,18 @@ impl OpenFiles {
         Ok((attributes, opened))
     }
 
-    /// Serves the GETATTR that precedes a seek.
-    pub(crate) async fn prepare_seek(
+    /// Serves the GETATTR that precedes a seek, or a read of a cached handle.
+    pub(crate) async fn prepare_cached_call(
         &self,
         number: INodeNo,
         handle: HandleNumber,
+        thread_id: u32,
     ) -> Result<FileAttr, Error> {
         if handle == OWN_HANDLE {
             self.page_cache.find_open_file(number).inspect(|file| file.release_append_lease());
             return Err(Errno::EBADF.into());
         }
-        self.handles.get_handle(handle)?.reference.file.prepare_seek().await
+        self.handles.get_handle(handle)?.reference.file.prepare_cached_call(thread_id).await
     }
 
     /// `is_unprivileged` says that `caller` lacks `CAP_FSETID`.

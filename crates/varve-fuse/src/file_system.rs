@@ -115,7 +115,7 @@ impl FileSystem {
         is_unprivileged: bool,
     ) -> Result<FileAttr, Error> {
         let Self { client, namespace, files, .. } = self;
-        let reference = files.page_cache.add_reference(number, PageAccess::None);
+        let reference = files.page_cache.add_reference(number, PageAccess::Clean);
         let _change = reference.file.begin_truncation();
         // `O_TRUNC` also comes with a read-only handle.
         if let Some(handle) = handle

@@ -1,12 +1,12 @@
 //! Keeps the kernel's pages and size of each open file coherent with other nodes.
 //!
-//! `read` and `write` use neither, because every handle has `FOPEN_DIRECT_IO`. Pages serve mappings
-//! and `splice`, and the mount never stores bytes in them:
+//! Pages serve mappings, `splice` and the reads of cached handles (see [`MappingMode`]). Neither
+//! `write` nor the mount stores bytes in them:
 //!
-//! - While a file has an `O_RDWR` handle, its pages may become dirty. They are read only under the
-//!   exclusive lease, and are written back and dropped before that is returned.
+//! - With writable mappings, the pages of a file that has an `O_RDWR` handle may become dirty. They are
+//!   read only under the exclusive lease, and are written back and dropped before that is returned.
 //! - Other files' pages are dropped before another node's write returns. In case this node was
-//!   unresponsive then, they are also checked periodically, and at an open or lock.
+//!   unresponsive then, they are also checked periodically, and at a read, open or lock.
 //!
 //! Page faults, `lseek`, appends and asynchronous I/O use the kernel's size. The kernel discards the
 //! attributes of a GETATTR or LOOKUP reply if a write, another reply or a notification has concerned
@@ -19,6 +19,7 @@ mod inode_directory;
 mod kernel_size;
 mod leased_pages;
 mod mapped_buffer;
+mod mapping_mode;
 mod notifier;
 mod page_table;
 mod permission_refresh;
@@ -29,8 +30,7 @@ mod size_change;
 mod size_refresh;
 mod write_back;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use fuser::{FileAttr, FileType, INodeNo};
@@ -44,6 +44,7 @@ use varve_proxy::{PageAction, WriteGuard};
 
 pub(crate) use self::cached_file::{CachedFile, PageAccess};
 pub(crate) use self::inode_directory::{InodeDirectory, OwnEntry};
+pub(crate) use self::mapping_mode::MappingMode;
 use self::notifier::KernelNotifier;
 use self::recent_sizes::RecentSizes;
 pub(crate) use self::size_refresh::{AttributeRequest, RequestType};
@@ -65,6 +66,7 @@ struct FileTable {
 /// What all files share.
 pub(crate) struct MountContext {
     client: Client,
+    pub(crate) mapping_mode: MappingMode,
     pub(crate) notifier: KernelNotifier,
     pub(crate) inode_directory: InodeDirectory,
     /// Each file whose pages may become dirty has a clone.
@@ -83,8 +85,7 @@ pub(crate) struct PageCache {
     pub(crate) context: Arc<MountContext>,
     table: Mutex<FileTable>,
     open_signal: Notify,
-    /// Without them, no page becomes dirty.
-    allows_shared_mappings: AtomicBool,
+    mapping_hint: Once,
 }
 
 /// Counts one handle or change of a file, until it is dropped.
@@ -109,11 +110,12 @@ impl Drop for FileReference {
 }
 
 impl PageCache {
-    pub(crate) fn new(client: Client) -> Self {
+    pub(crate) fn new(client: Client, mapping_mode: MappingMode) -> Self {
         let (notifier, inode_directory) = (KernelNotifier::default(), InodeDirectory::new());
         Self {
             context: Arc::new(MountContext {
                 client,
+                mapping_mode,
                 notifier,
                 inode_directory,
                 mapping_token: Arc::default(),
@@ -121,7 +123,7 @@ impl PageCache {
             }),
             table: Mutex::default(),
             open_signal: Notify::new(),
-            allows_shared_mappings: AtomicBool::new(false),
+            mapping_hint: Once::new(),
         }
     }
 
@@ -196,7 +198,7 @@ impl PageCache {
             }
             return Ok(Box::pin(std::future::ready(Ok(()))));
         }
-        let reference = self.add_reference(number, PageAccess::None);
+        let reference = self.add_reference(number, PageAccess::Clean);
         let append_order = reference.file.append_order.clone().lock_owned().await;
         let barrier = reference.file.raise_barrier().await;
         reference.file.state.lock().sized_contents = None;
@@ -234,10 +236,6 @@ impl PageCache {
         }
     }
 
-    pub(crate) fn allow_shared_mappings(&self) {
-        self.allows_shared_mappings.store(true, Relaxed);
-    }
-
     /// Returns the access of a handle of `file` that is open for reading or writing, or both.
     pub(crate) fn get_access(
         &self,
@@ -245,10 +243,18 @@ impl PageCache {
         is_readable: bool,
         is_writable: bool,
     ) -> PageAccess {
-        match (is_readable, is_writable && self.allows_shared_mappings.load(Relaxed)) {
-            (false, _) => PageAccess::None,
-            (true, false) => PageAccess::Read,
-            (true, true) => PageAccess::ReadWrite(Arc::downgrade(file)),
+        if !is_readable || !is_writable {
+            return PageAccess::Clean;
+        } else if self.context.mapping_mode == MappingMode::Writable {
+            return PageAccess::ReadWrite(Arc::downgrade(file));
         }
+        // The kernel refuses such a mapping without a request, so the mount sees only the open.
+        self.mapping_hint.call_once(|| {
+            tracing::warn!(
+                "a file is open with O_RDWR: mapping such a descriptor with MAP_SHARED gives ENODEV, \
+                 unless the mount has --writable-mappings"
+            );
+        });
+        PageAccess::Clean
     }
 }

@@ -15,7 +15,6 @@ use varve_proxy::{ProxyServer, WriteListener};
 use crate::adapter::Adapter;
 use crate::call_stack::StackClassifier;
 use crate::caller::verify_procfs;
-use crate::caller_memory::can_trace_callers;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
@@ -25,6 +24,7 @@ use crate::file_system::FileSystem;
 use crate::mount_point::MountPoint;
 use crate::namespace::Namespace;
 use crate::outage::OutageMonitor;
+use crate::page_cache::MappingMode;
 use crate::reader_pool::{ReaderPool, SESSION_THREAD_COUNT};
 
 pub(crate) struct SessionOptions {
@@ -32,6 +32,7 @@ pub(crate) struct SessionOptions {
     pub(crate) is_shared: bool,
     pub(crate) has_explicit_timeout: bool,
     pub(crate) buffers_writes: bool,
+    pub(crate) mapping_mode: MappingMode,
     pub(crate) flags: Vec<MountOption>,
 }
 
@@ -52,10 +53,12 @@ impl Session {
         mount_point: &Path,
         options: SessionOptions,
     ) -> anyhow::Result<Self> {
-        let SessionOptions { is_shared, has_explicit_timeout, buffers_writes, flags } = options;
+        let SessionOptions { is_shared, has_explicit_timeout, buffers_writes, mapping_mode, flags } =
+            options;
         verify_procfs()?;
+        mapping_mode.check_privileges(is_shared)?;
         let classifier = Arc::new(StackClassifier::default());
-        let files = OpenFiles::new(client.clone(), buffers_writes);
+        let files = OpenFiles::new(client.clone(), buffers_writes, mapping_mode);
         let page_cache = files.page_cache.clone();
         let write_listener: WriteListener = Box::new(move |inode, action| {
             Box::pin(page_cache.clone().begin_socket_call(convert_inode(inode), action))
@@ -79,8 +82,7 @@ impl Session {
         }));
         let readers = Arc::new(ReaderPool::default());
         let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);
-        let adapter =
-            Adapter { file_system, dispatcher, can_trace_callers: can_trace_callers(is_shared) };
+        let adapter = Adapter { file_system, dispatcher };
         let mut config = create_config(config_path, is_shared)?;
         config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];

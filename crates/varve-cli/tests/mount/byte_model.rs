@@ -12,7 +12,7 @@ use varve_cluster::testing::expect_intermittent_failure;
 use varve_proto::{LockClass, LockMode, LockRequest, MAX_FILE_BYTES, STRIPE_UNIT_BYTES};
 
 use self::CallKind::*;
-use crate::fixture::{MountedCluster, get_errno, require_shared_mappings};
+use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS, get_errno, require_writable_mappings};
 use crate::locks::control_lock;
 use crate::raw_io::{AioContext, SharedMapping};
 
@@ -364,13 +364,16 @@ fn check_random_calls(kinds: &[CallKind]) {
 
 /// Returns the first violation of the model. Any other failure panics.
 fn check_histories(kinds: &[CallKind], refreshes_sizes: bool) -> anyhow::Result<()> {
-    if kinds.contains(&Store) && !require_shared_mappings() {
+    if kinds.contains(&Store) && !require_writable_mappings() {
         return Ok(());
     }
-    let Some(mounts) = MountedCluster::start() else { return Ok(()) };
+    let options: &[&str] = if kinds.contains(&Store) { &[WRITABLE_MAPPINGS] } else { &[] };
+    let Some(mounts) = MountedCluster::start_with_options(options) else { return Ok(()) };
     let third = mounts.cluster.get_scratch_path("third");
     std::fs::create_dir(&third).unwrap();
-    mounts.cluster.run_successfully(["mount", "--buffer-writes", third.to_str().unwrap()]);
+    mounts.cluster.run_successfully(
+        [&["mount", "--buffer-writes", third.to_str().unwrap()], options].concat(),
+    );
     let file_count = if kinds.contains(&Store) { MAPPED_FILE_COUNT } else { FILE_COUNT };
     for seed in 0..file_count {
         let paths = [&mounts.first, &mounts.second, &third].map(|root| root.join(seed.to_string()));

@@ -122,7 +122,7 @@ fn a_cached_reader_sees_each_overwrite_through_a_write_only_handle() {
 #[test]
 fn pages_that_are_written_after_the_close_reach_the_servers() {
     const LENGTH: usize = 100_000;
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let (path, other_path) = mounts.get_paths("mapped");
     let (file, expected_bytes) = (open_for_update(&path), generate_bytes(3, LENGTH));
     file.set_len(LENGTH as u64).unwrap();
@@ -273,6 +273,7 @@ fn read_only_open_truncates_a_program_only_after_it_has_ended() {
 #[test]
 fn write_that_fills_the_disk_counts_exactly_the_bytes_that_it_has_changed() {
     let output = crate::leased_pages::run_on_small_disk(
+        &[],
         r#"
 descriptor, filler = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ("file", "filler"))
 os.write(descriptor, b"a" * (1 << 20))

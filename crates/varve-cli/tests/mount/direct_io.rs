@@ -36,9 +36,6 @@ assert read_file(f"{SECOND}/file") == b"x" * (index + 1) * PAGE_BYTES
 /// The write holds the inode's lock for seconds without a request, in a page fault on its buffer.
 #[test]
 fn slow_write_after_another_mounts_truncation_stores_no_zeros() {
-    if !crate::fixture::require_shared_mappings() {
-        return;
-    }
     let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
         return;
     };

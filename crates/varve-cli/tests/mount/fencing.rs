@@ -46,7 +46,7 @@ fn write_durably(file: &File, byte: u8) -> std::io::Result<()> {
 }
 
 /// Returns the process of the first mount, and the roots of both.
-fn start_mounts() -> (TestCluster, MountProcess, [PathBuf; 2]) {
+fn start_mounts(options: &[&str]) -> (TestCluster, MountProcess, [PathBuf; 2]) {
     let specification = ClusterSpecification {
         metadata_server_count: 2,
         data_server_count: 2,
@@ -62,8 +62,8 @@ fn start_mounts() -> (TestCluster, MountProcess, [PathBuf; 2]) {
     for root in [&paused_root, &running_root] {
         fs::create_dir(root).unwrap();
     }
-    let arguments = ["mount", "--buffer-writes", "--timeout", "120"];
-    cluster.run_successfully(arguments.into_iter().chain(running_root.to_str()));
+    let arguments = [&["mount", "--buffer-writes", "--timeout", "120"], options].concat();
+    cluster.run_successfully(arguments.iter().copied().chain(running_root.to_str()));
     let paused_mount = MountProcess::start(
         cluster.create_command().args(arguments).arg("--foreground").arg(&paused_root),
     );
@@ -75,7 +75,7 @@ fn paused_mount_does_not_overwrite_the_next_lock_holder() {
     if !require_fuse() {
         return;
     }
-    let (cluster, paused_mount, [paused_root, running_root]) = start_mounts();
+    let (cluster, paused_mount, [paused_root, running_root]) = start_mounts(&[]);
     let names: Vec<_> = (0..FILE_COUNT).map(|index| index.to_string()).collect();
     for name in &names {
         File::create(running_root.join(name)).unwrap();
@@ -127,7 +127,7 @@ fn reading_the_output_of_a_paused_mount_loses_none_of_it() {
     if !require_fuse() {
         return;
     }
-    let (_cluster, paused_mount, roots) = start_mounts();
+    let (_cluster, paused_mount, roots) = start_mounts(&[]);
     let [paused_path, running_path] = roots.map(|root| root.join("output"));
     fs::write(&running_path, b"1").unwrap();
     wait_until("the mount is ready", || paused_path.exists());
@@ -149,10 +149,10 @@ fn reading_the_output_of_a_paused_mount_loses_none_of_it() {
 
 #[test]
 fn paused_mount_does_not_write_pages_back_over_the_next_writer() {
-    if !require_fuse() || !crate::fixture::require_shared_mappings() {
+    if !require_fuse() || !crate::fixture::require_writable_mappings() {
         return;
     }
-    let (_cluster, paused_mount, roots) = start_mounts();
+    let (_cluster, paused_mount, roots) = start_mounts(&[crate::fixture::WRITABLE_MAPPINGS]);
     let [paused_path, running_path] = roots.map(|root| root.join("file"));
     fs::write(&running_path, b"..").unwrap();
     wait_until("the mount is ready", || paused_path.exists());
@@ -173,10 +173,10 @@ fn paused_mount_does_not_write_pages_back_over_the_next_writer() {
 
 #[test]
 fn stores_before_an_unlock_outlast_their_mounts_unresponsive_period() {
-    if !require_fuse() || !crate::fixture::require_shared_mappings() {
+    if !require_fuse() || !crate::fixture::require_writable_mappings() {
         return;
     }
-    let (_cluster, paused_mount, roots) = start_mounts();
+    let (_cluster, paused_mount, roots) = start_mounts(&[crate::fixture::WRITABLE_MAPPINGS]);
     let [paused_path, running_path] = roots.map(|root| root.join("file"));
     fs::write(&running_path, b"..").unwrap();
     wait_until("the mount is ready", || paused_path.exists());
@@ -199,10 +199,10 @@ fn stores_before_an_unlock_outlast_their_mounts_unresponsive_period() {
 
 #[test]
 fn close_reports_lost_stores_after_a_read_has_taken_the_kernels_error() {
-    if !require_fuse() || !crate::fixture::require_shared_mappings() {
+    if !require_fuse() || !crate::fixture::require_writable_mappings() {
         return;
     }
-    let (_cluster, paused_mount, roots) = start_mounts();
+    let (_cluster, paused_mount, roots) = start_mounts(&[crate::fixture::WRITABLE_MAPPINGS]);
     let [paused_path, running_path] = roots.map(|root| root.join("file"));
     fs::write(&running_path, b"..").unwrap();
     wait_until("the mount is ready", || paused_path.exists());
@@ -220,5 +220,31 @@ fn close_reports_lost_stores_after_a_read_has_taken_the_kernels_error() {
         let is_confirmed = unsafe { libc::close(file.into_raw_fd()) } == 0;
         // The kernel may have written the page back before the pause.
         assert!(!is_confirmed || fs::read(&running_path).unwrap() == b"mw");
+    });
+}
+
+/// The paused mount misses the notices of these changes, so only the reads' own requests can find them.
+#[test]
+fn cached_reads_follow_the_changes_during_their_mounts_pause() {
+    if !require_fuse() {
+        return;
+    }
+    let (_cluster, paused_mount, [paused_root, running_root]) = start_mounts(&[]);
+    let new_contents = ["new", "n", "new and longer"];
+    new_contents.iter().for_each(|name| fs::write(running_root.join(name), "old").unwrap());
+    wait_until("the mount is ready", || paused_root.join("n").exists());
+    let read_contents = |file: &File| {
+        let mut buffer = [0; 32];
+        let byte_count =
+            file.read_at(&mut buffer[..3], 0).unwrap() + file.read_at(&mut buffer[3..], 3).unwrap();
+        String::from_utf8_lossy(&buffer[..byte_count]).into_owned()
+    };
+    run_with_private_descriptors(|| {
+        let readers = new_contents.map(|name| File::open(paused_root.join(name)).unwrap());
+        assert_eq!(readers.each_ref().map(read_contents), ["old"; 3]);
+        paused_mount.send_signal(libc::SIGSTOP);
+        new_contents.iter().for_each(|name| fs::write(running_root.join(name), name).unwrap());
+        paused_mount.send_signal(libc::SIGCONT);
+        assert_eq!(readers.each_ref().map(read_contents), new_contents);
     });
 }

@@ -7,6 +7,7 @@ use varve_cluster::testing::{CommandOutput, TestCluster, report_skip, require_fu
 
 pub(crate) const METADATA_SERVER_COUNT: usize = 4;
 pub(crate) const DATA_SERVER_COUNT: usize = 2;
+pub(crate) const WRITABLE_MAPPINGS: &str = "--writable-mappings";
 
 pub(crate) struct MountedCluster {
     pub(crate) cluster: TestCluster,
@@ -25,9 +26,9 @@ impl MountedCluster {
         Self::start_with_options(&[])
     }
 
-    /// Also returns `None` where a mount permits no shared mapping.
+    /// The mounts permit writable shared mappings. Also returns `None` where they cannot.
     pub(crate) fn start_for_mappings() -> Option<Self> {
-        require_shared_mappings().then(Self::start).flatten()
+        require_writable_mappings().then(|| Self::start_with_options(&[WRITABLE_MAPPINGS]))?
     }
 
     pub(crate) fn start_with_timeout(timeout: &str) -> Option<Self> {
@@ -130,11 +131,11 @@ pub(crate) fn get_kernel_version() -> [u32; 2] {
     std::array::from_fn(|_| numbers.next().unwrap().parse().unwrap())
 }
 
-/// Returns whether a mount permits shared mappings, and reports a skip otherwise.
-pub(crate) fn require_shared_mappings() -> bool {
+/// Returns whether a mount can permit writable mappings, and reports a skip otherwise.
+pub(crate) fn require_writable_mappings() -> bool {
     let is_supported = get_kernel_version() >= [6, 16];
     if !is_supported {
-        report_skip("shared mappings need Linux 6.16");
+        report_skip("writable mappings need Linux 6.16");
     }
     is_supported
 }

@@ -16,19 +16,10 @@ fn check_open_bug(bug_id: &str, script: &str, expected_output: &str) {
 }
 
 #[test]
-fn read_from_another_file_system_into_a_mapping_survives_another_mapping() {
-    if !crate::fixture::require_shared_mappings() {
-        return;
-    }
-    let script = crate::mapped_buffers::create_remapping_script("SECOND");
-    check_open_bug("bytes-6", &script, "True");
-}
-
-#[test]
 fn asynchronous_read_on_an_unresponsive_mount_follows_another_mounts_write() {
     let script = r#"
 write_file("file", b"")
-reader, buffer = os.open("file", os.O_RDONLY | os.O_DIRECT), mmap.mmap(-1, PAGE_BYTES)
+reader, buffer = os.open("file", os.O_RDWR | os.O_DIRECT), mmap.mmap(-1, PAGE_BYTES)
 with pause_processes([find_mount_process(FIRST)]):
     write_durably(f"{SECOND}/file", b"remote", 0)
     print(submit_io(False, reader, get_address(buffer), PAGE_BYTES, 0))
@@ -75,9 +66,7 @@ print(len(read_file("log")))
 
 #[test]
 fn syncfs_makes_stores_to_a_mapping_durable() {
-    if !crate::fixture::require_shared_mappings() {
-        return;
-    }
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let script = r#"
 write_file("file", b"initial")
 descriptor, process_id = os.open("file", os.O_RDWR), find_mount_process(FIRST)
@@ -87,7 +76,11 @@ assert LIBC.syncfs(descriptor) == 0
 os.kill(process_id, signal.SIGKILL)
 print(read_file(f"{SECOND}/file"))
 "#;
-    check_open_bug("bytes-12", script, "b'results'");
+    let output = mounts.run_contents_script(script);
+    varve_cluster::testing::expect_failure("bytes-12", || {
+        ensure!(output == "b'results'\n", "expected the stores, got {output}");
+        Ok(())
+    });
 }
 
 #[test]

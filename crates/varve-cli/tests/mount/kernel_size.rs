@@ -4,7 +4,7 @@ use crate::fixture::MountedCluster;
 
 #[test]
 fn mapping_reaches_the_size_that_stat_gave_for_a_growing_file() {
-    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    let Some(mounts) = MountedCluster::start() else { return };
     mounts.run_contents_script(
         r#"
 def read_last_byte(name):
@@ -116,7 +116,7 @@ fn asynchronous_read_follows_another_mounts_write_at_once() {
     let output = mounts.run_contents_script(
         r#"
 write_file("file", b"")
-reader, buffer = os.open("file", os.O_RDONLY), mmap.mmap(-1, PAGE_BYTES)
+reader, buffer = os.open("file", os.O_RDWR), mmap.mmap(-1, PAGE_BYTES)
 write_durably(f"{SECOND}/file", b"remote", 0)
 print(submit_io(False, reader, get_address(buffer), PAGE_BYTES, 0))
 "#,
@@ -148,7 +148,7 @@ fn kernel_pages_and_size_follow_each_unsynced_change_of_another_mount() {
         r#"
 remote = os.open(f"{SECOND}/file", os.O_WRONLY | os.O_CREAT)
 os.write(remote, b"0")
-reader, buffer = os.open("file", os.O_RDONLY), mmap.mmap(-1, PAGE_BYTES)
+reader, buffer = os.open("file", os.O_RDWR), mmap.mmap(-1, PAGE_BYTES)
 copy = os.open("copy", os.O_WRONLY | os.O_CREAT)
 mapping = mmap.mmap(reader, 1, flags=mmap.MAP_PRIVATE, prot=mmap.PROT_READ)
 reads = [
@@ -176,7 +176,7 @@ fn asynchronous_read_follows_another_mounts_write_beside_chmod_and_stat() {
     mounts.run_contents_script(
         r#"
 remote = os.open(f"{SECOND}/file", os.O_WRONLY | os.O_CREAT)
-reader, buffer = os.open("file", os.O_RDONLY), mmap.mmap(-1, PAGE_BYTES)
+reader, buffer = os.open("file", os.O_RDWR), mmap.mmap(-1, PAGE_BYTES)
 with repeat_calls(lambda: os.fchmod(reader, 0o644), lambda: os.stat("file")):
     for offset in iterate_for(4):
         os.write(remote, b"x")

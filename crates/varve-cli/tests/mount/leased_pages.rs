@@ -7,7 +7,7 @@ use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, require_root};
 use varve_net::ServerAddress;
 
-use crate::fixture::MountedCluster;
+use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS};
 
 /// A small `tmpfs`, which is detached when this is dropped.
 struct SmallVolume(PathBuf);
@@ -19,7 +19,7 @@ impl Drop for SmallVolume {
 }
 
 /// Runs `script` with one small data server, and returns its output.
-pub(crate) fn run_on_small_disk(script: &str) -> Option<String> {
+pub(crate) fn run_on_small_disk(options: &[&str], script: &str) -> Option<String> {
     if !require_fuse() || !require_root() {
         return None;
     }
@@ -36,17 +36,18 @@ pub(crate) fn run_on_small_disk(script: &str) -> Option<String> {
     CommandOutput::capture(&mut command).expect_success();
     cluster.format_server(server).unwrap();
     cluster.start_all().unwrap();
-    let mounts = MountedCluster::mount_cluster(cluster, &["--timeout", "120"]);
+    let mounts = MountedCluster::mount_cluster(cluster, &[&["--timeout", "120"], options].concat());
     let _volume = volume;
     Some(mounts.run_contents_script(script))
 }
 
 #[test]
 fn stores_survive_the_refused_write_back_of_another_page() {
-    if !crate::fixture::require_shared_mappings() {
+    if !crate::fixture::require_writable_mappings() {
         return;
     }
     let output = run_on_small_disk(
+        &[WRITABLE_MAPPINGS],
         r#"
 write_file("file", b"." * (1 << 20))
 os.truncate("file", 8 << 20)
@@ -69,10 +70,11 @@ print(os.pread(os.open(f"{SECOND}/file", os.O_RDONLY), 1, 0))
 /// The refusal of a write ends the exclusive lease.
 #[test]
 fn stores_survive_a_write_that_finds_the_disk_full() {
-    if !crate::fixture::require_shared_mappings() {
+    if !crate::fixture::require_writable_mappings() {
         return;
     }
     let output = run_on_small_disk(
+        &[WRITABLE_MAPPINGS],
         r#"
 block = b"." * (1 << 20)
 descriptor = os.open("file", os.O_RDWR | os.O_CREAT | os.O_APPEND)
@@ -324,10 +326,12 @@ assert read_file(f"{SECOND}/file")[:FILE_BYTES] == b"m\0" * (FILE_BYTES // 2)
 /// The invalidation waits for a page whose READ waits for a paused server.
 #[test]
 fn mount_that_is_killed_during_an_invalidation_exits() {
-    if !crate::fixture::require_shared_mappings() {
+    if !crate::fixture::require_writable_mappings() {
         return;
     }
-    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
+    let Some(mounts) =
+        MountedCluster::start_without_inline_files(&["--timeout", "120", WRITABLE_MAPPINGS])
+    else {
         return;
     };
     let output = mounts.run_contents_script(
@@ -356,10 +360,13 @@ os._exit(0)
 
 #[test]
 fn stores_survive_a_truncation_that_times_out() {
-    if !crate::fixture::require_shared_mappings() {
+    if !crate::fixture::require_writable_mappings() {
         return;
     }
-    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    let Some(mounts) = MountedCluster::start_with_options(&["--timeout", "3", WRITABLE_MAPPINGS])
+    else {
+        return;
+    };
     let output = mounts.run_contents_script(
         r#"
 write_file("file", b"old")
@@ -419,7 +426,7 @@ with repeat_calls(load_last_byte, lambda: os.sendfile(null, reader, 0, 1 << 20))
 
 #[test]
 fn stores_survive_extending_truncations_on_two_mounts_beside_chmod() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     mounts.run_contents_script(
         r#"
 import multiprocessing

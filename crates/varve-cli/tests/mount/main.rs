@@ -3,6 +3,7 @@
 mod appends;
 mod bench;
 mod byte_model;
+mod cached_reads;
 mod changed_permissions;
 mod coherence;
 mod command;

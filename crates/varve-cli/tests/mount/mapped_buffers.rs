@@ -1,10 +1,13 @@
-//! Reads whose buffer is a shared mapping of a file on the same mount.
+//! Reads whose buffer is a writable shared mapping of a file on a mount.
+
+use anyhow::ensure;
+use varve_cluster::testing::expect_failure;
 
 use crate::fixture::MountedCluster;
 
 /// Returns a script that maps a file again during a read from the mount `source_root`, and prints
 /// whether the first mapping has the bytes.
-pub(crate) fn create_remapping_script(source_root: &str) -> String {
+fn create_remapping_script(source_root: &str) -> String {
     r#"
 from concurrent.futures import ThreadPoolExecutor
 write_file(f"{SECOND}/input", b"i" * (1 << 20))
@@ -28,6 +31,16 @@ fn read_into_a_mapping_survives_another_mapping_of_that_file() {
     let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_contents_script(&create_remapping_script("FIRST"));
     assert_eq!(output, "True\n");
+}
+
+#[test]
+fn read_from_another_file_system_into_a_mapping_survives_another_mapping() {
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    let output = mounts.run_contents_script(&create_remapping_script("SECOND"));
+    expect_failure("bytes-6", || {
+        ensure!(output == "True\n", "the mapping lacks the bytes that were read");
+        Ok(())
+    });
 }
 
 #[test]

@@ -4,11 +4,11 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use crate::fixture::MountedCluster;
+use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS};
 
 #[test]
 fn write_back_sends_only_the_stored_bytes_after_any_local_call() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let output = mounts.run_python(
         r#"
 calls = {
@@ -61,10 +61,10 @@ print(os.stat(f"{SECOND}/file").st_mtime, open(f"{SECOND}/file").read())
 
 #[test]
 fn lookup_without_an_exact_size_keeps_mapped_pages() {
-    if !crate::fixture::require_shared_mappings() {
+    if !crate::fixture::require_writable_mappings() {
         return;
     }
-    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&[WRITABLE_MAPPINGS]) else {
         return;
     };
     for (shard, path) in [("3", "/staging"), ("2", "/final")] {
@@ -98,10 +98,13 @@ for servers in (["data-0", "data-1"], ["mds-3"]):
 
 #[test]
 fn stores_outlive_a_write_back_that_times_out() {
-    if !crate::fixture::require_shared_mappings() {
+    if !crate::fixture::require_writable_mappings() {
         return;
     }
-    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    let Some(mounts) = MountedCluster::start_with_options(&["--timeout", "3", WRITABLE_MAPPINGS])
+    else {
+        return;
+    };
     let output = mounts.run_python(
         r#"
 with open(f"{SECOND}/file", "w") as file:

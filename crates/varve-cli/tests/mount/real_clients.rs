@@ -33,6 +33,14 @@ const CREATE_TREE: &str = r#"
 
 /// Runs `script` on new mounts if the command `probe` succeeds, then runs fsck. Returns stdout.
 fn run_client(probe: &str, script: &str) -> Option<String> {
+    run_client_on(MountedCluster::start_with_defaults, probe, script)
+}
+
+fn run_client_on(
+    start_mounts: fn() -> Option<MountedCluster>,
+    probe: &str,
+    script: &str,
+) -> Option<String> {
     let crates_directory = Path::new(MANIFEST_DIRECTORY).parent().unwrap();
     let tool_directory = std::env::var_os("VARVE_TEST_TOOLS")
         .map_or_else(|| crates_directory.join("../target/test-tools"), PathBuf::from);
@@ -45,7 +53,7 @@ fn run_client(probe: &str, script: &str) -> Option<String> {
         report_skip(&format!("`{probe}` failed; run scripts/install-mount-clients.sh"));
         return None;
     }
-    let mounts = MountedCluster::start_with_defaults()?;
+    let mounts = start_mounts()?;
     let mut command = mounts.create_script(script);
     command.env("PATH", search_path).env("SOURCES", crates_directory);
     let stdout = CommandOutput::capture(&mut command).expect_success();
@@ -67,13 +75,26 @@ fn pjdfstest_has_no_failure() {
     }
 }
 
-#[test]
-fn fsx_passes_100000_operations() {
-    let script = r#"for seed in $(seq 10); do echo "-N 10000 -S $seed $FIRST/fsx-$seed"; done |
-        xargs -P 10 -L 1 fsx -P "$LOCAL""#;
-    if let Some(stdout) = run_client("command -v fsx", script) {
+/// `weights` is that table of fsx's configuration.
+fn check_fsx(start_mounts: fn() -> Option<MountedCluster>, weights: &str) {
+    let script = format!(
+        r#"echo 'weights = {{ {weights} }}' > "$LOCAL/fsx.toml"
+        for seed in $(seq 10); do echo "-N 10000 -S $seed $FIRST/fsx-$seed"; done |
+        xargs -P 10 -L 1 fsx -f "$LOCAL/fsx.toml" -P "$LOCAL""#
+    );
+    if let Some(stdout) = run_client_on(start_mounts, "command -v fsx", &script) {
         assert_eq!(stdout.matches("A-OK").count(), 10, "{stdout}");
     }
+}
+
+#[test]
+fn fsx_passes_100000_operations() {
+    check_fsx(MountedCluster::start_with_defaults, "mapread = 0, mapwrite = 0");
+}
+
+#[test]
+fn fsx_passes_100000_operations_with_mappings() {
+    check_fsx(MountedCluster::start_for_mappings, "");
 }
 
 #[test]

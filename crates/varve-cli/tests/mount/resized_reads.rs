@@ -170,7 +170,7 @@ libc, (sender, receiver) = ctypes.CDLL(None), socket.socketpair()
 for name in ["queued", "mapped"]:
     with open(f"{SECOND}/{name}", "wb") as file:
         file.write(b"x" * 3000)
-    local = os.open(name, os.O_RDWR)
+    local = os.open(name, os.O_RDONLY if name == "mapped" else os.O_RDWR)
     if name == "mapped":
         assert libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, local, ctypes.c_long(0)) != -1
     socket.send_fds(sender, [b"x"], [local])

@@ -95,9 +95,13 @@ fn run_contents_script(mounts: &MountedCluster, script: &str) -> String {
 
 #[test]
 fn read_into_a_mapping_is_refused_for_an_untraceable_caller() {
-    let mounts = crate::fixture::require_shared_mappings().then(start_accessible_mounts);
+    let mounts = crate::fixture::require_writable_mappings().then(start_accessible_mounts);
     let Some(mounts) = mounts.flatten() else { return };
     let script = r#"
+os.mkdir(MOUNT := f"{LOCAL}/writable")
+subprocess.run([f"{LOCAL}/varve", "mount", "--config", f"{CLUSTER}/cluster.toml", "--writable-mappings", MOUNT], check=True)
+atexit.register(subprocess.run, ["fusermount3", "-u", "-z", MOUNT], check=True)
+os.chdir(MOUNT)
 write_file("input", b"input"), write_file("output", bytes(5))
 source, mapping = os.open("input", os.O_RDONLY), mmap.mmap(os.open("output", os.O_RDWR), 0)
 for is_traceable in (False, True):
@@ -129,18 +133,24 @@ print(len(read_file("local")))
 }
 
 #[test]
-fn shared_mappings_need_linux_6_16_and_the_right_to_trace() {
+fn only_writable_mappings_need_linux_6_16_and_the_right_to_trace() {
     let Some(mounts) = MountedCluster::start() else { return };
     let script = r#"
 import subprocess
 MOUNT = os.environ["LOCAL"]
 write_file("file", b"data")
 command = [VARVE, "mount", "--config", f"{os.environ['CLUSTER']}/cluster.toml", MOUNT]
-subprocess.run(["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace", *command], check=True)
-for root, flags in ((MOUNT, mmap.MAP_PRIVATE), (MOUNT, mmap.MAP_SHARED), (FIRST, mmap.MAP_SHARED)):
-    print(get_errno_name(mmap.mmap, os.open(f"{root}/file", os.O_RDWR), 0, flags))
+untracing_command = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace", *command]
+def mount_for_writable_mappings(command):
+    return subprocess.run([*command, "--writable-mappings"], capture_output=True, text=True).stderr
+print("CAP_SYS_PTRACE" in mount_for_writable_mappings(untracing_command))
+subprocess.run(untracing_command, check=True)
+with open(f"{MOUNT}/file") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+    print(mapping[:].decode())
+subprocess.run(["umount", MOUNT], check=True)
+print("Linux 6.16" in mount_for_writable_mappings(command))
 "#;
     let script = format!("VARVE = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
-    let result = if crate::fixture::get_kernel_version() >= [6, 16] { "ok" } else { "ENODEV" };
-    assert_eq!(mounts.run_contents_script(&script), format!("ok\nENODEV\n{result}\n"));
+    let is_refused = if crate::fixture::get_kernel_version() >= [6, 16] { "False" } else { "True" };
+    assert_eq!(mounts.run_contents_script(&script), format!("True\ndata\n{is_refused}\n"));
 }

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use fuser::INodeNo;
+use fuser::{FileAttr, INodeNo};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
 use varve_client::{Error, File};
@@ -27,8 +27,8 @@ const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(500);
 
 /// What a handle lets the kernel do with the file's pages.
 pub(crate) enum PageAccess {
-    None,
-    Read,
+    /// No page becomes dirty through the handle.
+    Clean,
     /// The handle permits shared writable mappings.
     ReadWrite(Weak<File>),
 }
@@ -36,6 +36,8 @@ pub(crate) enum PageAccess {
 pub(super) struct FileState {
     pub(super) pages: PageTable,
     pub(super) size: KernelSize,
+    /// That of the latest reply.
+    modify_time: Option<SystemTime>,
     /// Those of the `ReadWrite` handles.
     pub(super) writable_files: Vec<Weak<File>>,
     /// Present from the first `ReadWrite` handle's open to the release of the last.
@@ -79,6 +81,17 @@ impl FileState {
         self.lease_state.is_none()
             && (self.pages.has_padding_below(size)
                 || self.short_read_ends.iter().any(|end| *end < size))
+    }
+
+    /// Notes a reply with `attributes`. With automatic invalidation, a new size or time makes its caller
+    /// wait for all running READs and drop the pages. `keeps_pages` prevents that where it can, for a
+    /// reply whose size and time no program sees.
+    pub(super) fn record_attributes(&mut self, attributes: &mut FileAttr, keeps_pages: bool) {
+        if keeps_pages && !self.pages.is_empty() {
+            attributes.size = self.size.get_expected().unwrap_or(attributes.size);
+            attributes.mtime = self.modify_time.unwrap_or(attributes.mtime);
+        }
+        self.modify_time = Some(attributes.mtime);
     }
 
     /// Admits the waiting READs if it can. At a write-back, the kernel zeroes the end of the page
@@ -168,6 +181,7 @@ impl CachedFile {
         let state = FileState {
             pages: PageTable::default(),
             size: KernelSize::new(size),
+            modify_time: None,
             writable_files: Vec::new(),
             lease_state: None,
             notification_count: 0,

@@ -39,6 +39,11 @@ impl KernelSize {
         self.expected.filter(|_| self.pending_thread_id.is_none())
     }
 
+    /// Returns whether the kernel may not have applied the reply to a write or truncation yet.
+    pub(super) fn is_pending(&self) -> bool {
+        self.pending_thread_id.is_some()
+    }
+
     pub(super) fn get_upper_bound(&self) -> Option<u64> {
         self.upper_bound
     }

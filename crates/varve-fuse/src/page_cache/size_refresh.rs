@@ -97,7 +97,7 @@ impl CachedFile {
         self: &Arc<Self>,
         is_discarded: bool,
     ) -> Result<FileAttr, Error> {
-        let attributes = self.read_attributes().await?;
+        let mut attributes = convert_attributes(&self.read_attributes().await?);
         if !is_discarded {
             self.drop_padded_pages(attributes.size).await?;
         }
@@ -113,8 +113,9 @@ impl CachedFile {
             self.discard_pending_attributes(state);
         } else {
             state.size.record_own_reply(attributes.size);
+            state.record_attributes(&mut attributes, false);
         }
-        Ok(convert_attributes(&attributes))
+        Ok(attributes)
     }
 
     /// Makes the kernel request the attributes until its size meets `target`, or is a later one.
@@ -230,11 +231,26 @@ impl CachedFile {
         }
     }
 
-    /// Answers the GETATTR of an `lseek`, which uses the kernel's size even if it discards the reply.
-    pub(crate) async fn prepare_seek(self: &Arc<Self>) -> Result<FileAttr, Error> {
-        let (attributes, _) = self.refresh_attributes().await?;
-        self.state.lock().size.record_reply(attributes.size);
-        Ok(convert_attributes(&attributes))
+    /// Answers the GETATTR of an `lseek` or cached read by `thread_id`. These use the kernel's size and
+    /// pages even if it discards the reply.
+    pub(crate) async fn prepare_cached_call(
+        self: &Arc<Self>,
+        thread_id: u32,
+    ) -> Result<FileAttr, Error> {
+        self.state.lock().record_request(thread_id);
+        let mut attributes = convert_attributes(&self.refresh_attributes().await?.0);
+        // Another node may have read the bytes of a write whose caller has not applied its size.
+        if self.state.lock().size.is_pending() {
+            Box::pin(self.refresh_size(SizeTarget::Exactly(attributes.size))).await?;
+        }
+        let state = &mut *self.state.lock();
+        if state.would_show_padding(attributes.size) {
+            self.discard_pending_attributes(state);
+        } else {
+            state.size.record_reply(attributes.size);
+            state.record_attributes(&mut attributes, false);
+        }
+        Ok(attributes)
     }
 
     /// Returns what the reply to `request` may carry, once the kernel is ready for it.
@@ -256,6 +272,9 @@ impl CachedFile {
             if !reply.is_exact {
                 attributes.size = state.size.get_expected().unwrap_or(reply.size);
             }
+            // The caller of a LOOKUP may hold the directory's lock.
+            let keeps_pages = !reply.is_exact || request.kind == RequestType::Lookup;
+            state.record_attributes(&mut attributes, keeps_pages);
             let size = Some(attributes.size);
             match request.kind {
                 // The caller may map the file up to the size that `stat` gives it.

@@ -1,0 +1,25 @@
+# Cached handles, and writable mappings as an option
+
+**Problem.** [bytes-6](bug-bytes-6-last-page-and-pinned-pages.md) has no fix, so a default mount must refuse writable shared mappings, and keep read-only ones.
+`mmap` sends no request, and `FUSE_DIRECT_IO_ALLOW_MMAP` covers all direct handles or none.
+
+| Option | Result |
+|---|---|
+| Keep the flag, and fail the page READs of `O_RDWR` handles | Not built: such a handle can dirty pages that another has read, and `SIGBUS` is no clear refusal |
+| Cached handles only for files without a writer | Not built: `mmap` would give `ENODEV` at random, since a lease outlasts its writer's `close` |
+| Cached handles without `FUSE_AUTO_INVAL_DATA` | Not built: a read within the kernel's size sends no request, so it is stale after a pause |
+| **A cached handle for each `O_RDONLY` open, with `FUSE_AUTO_INVAL_DATA`** | Built. Each read starts with the GETATTR that `lseek` sends, whose handler already made the kernel's pages and size current |
+
+With the option, all handles stay direct: automatic invalidation would let a `stat` drop pinned pages again.
+
+**What follows.**
+
+- The kernel drops all pages when a reply has a new size or time, and waits for running READs. So a LOOKUP, whose caller may hold a directory's lock, repeats the kernel's size and time.
+- `PROT_READ` mappings of `O_RDWR` descriptors are refused too. The kernel tests `VM_MAYSHARE`, and `mprotect` could make them writable.
+- The mount never sees the refused `mmap`. It logs the option's name at its first `O_RDWR` open.
+- A file that another node is writing has no version, so each read drops its pages. The kernel's read-ahead then restarts with a small window.
+- A read from pages is not atomic with an overlapping overwrite.
+- A mount that cannot honour the option fails at its start, instead of giving `ENODEV` later.
+
+**Changed tests.** fsx runs twice: with the option as before, and by default without mappings. The asynchronous readers of `kernel_size` open with `O_RDWR`, since a cached handle's GETATTR
+would hide a missing notice.
