@@ -21,12 +21,15 @@ use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rocksdb::properties::{TOTAL_SST_FILES_SIZE, num_files_at_level};
+use rocksdb::properties::{
+    NUM_IMMUTABLE_MEM_TABLE, NUM_RUNNING_FLUSHES, TOTAL_SST_FILES_SIZE, num_files_at_level,
+};
 use rocksdb::{
-    BoundColumnFamily, CStrLike, DBPinnableSlice, IngestExternalFileOptions, SstFileWriter,
-    WriteBatch,
+    BoundColumnFamily, CStrLike, DBPinnableSlice, FlushOptions, IngestExternalFileOptions,
+    SstFileWriter, WriteBatch,
 };
 use rustix::fs::{MemfdFlags, memfd_create};
 use varve_core::{ScanVisitor, StoreReader};
@@ -43,6 +46,9 @@ pub(crate) use self::workers::{StoreWorkers, complete_cached_reads};
 
 /// Bounds the free space that one step of [`Store::compact_tables`] needs.
 const MANUAL_COMPACTION_BYTES: u64 = 128 << 20;
+/// A flush that is neither finished nor running for this long has failed.
+const FLUSH_START_TIMEOUT: Duration = Duration::from_millis(200);
+const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The store of one replica.
 pub(crate) struct Store {
@@ -136,9 +142,9 @@ impl Store {
             .map_err(convert_error)
     }
 
-    /// Applies `writes` atomically and durably. Unlike an ingestion, which searches the existing tables
-    /// for overlap, this reads none of them.
-    fn write_through_memtable<'a>(
+    /// Applies `writes` atomically, and durably once [`Self::flush_memtable`] has succeeded. Unlike an
+    /// ingestion, which searches the existing tables for overlap, this reads none of them.
+    fn write_to_memtable<'a>(
         &self,
         writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> io::Result<()> {
@@ -150,10 +156,28 @@ impl Store {
                 None => batch.delete_cf(&family, key),
             }
         }
-        rocksdb
-            .write_without_wal(batch)
-            .and_then(|()| rocksdb.flush_cf(&family))
-            .map_err(convert_error)
+        rocksdb.write_without_wal(batch).map_err(convert_error)
+    }
+
+    /// Without `paranoid_checks`, RocksDB neither reports nor repeats a flush that has failed, and
+    /// its own wait for that flush never ends. After an error, repeat only this step: an ingestion
+    /// would also wait for the memtable.
+    fn flush_memtable(&self) -> io::Result<()> {
+        let mut options = FlushOptions::default();
+        options.set_wait(false);
+        self.database.rocksdb.flush_cf_opt(&self.get_family()?, &options).map_err(convert_error)?;
+        let mut deadline = Instant::now() + FLUSH_START_TIMEOUT;
+        while self.read_property(NUM_IMMUTABLE_MEM_TABLE) != Some(0) {
+            if self.read_property(NUM_RUNNING_FLUSHES).is_some_and(|count| count > 0) {
+                deadline = Instant::now() + FLUSH_START_TIMEOUT;
+            } else if Instant::now() >= deadline {
+                return Err(io::Error::other(
+                    "a memtable flush has failed; the store's LOG file has the cause",
+                ));
+            }
+            std::thread::sleep(FLUSH_POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     /// Merges all tables into the last level, which frees the space of deleted keys.

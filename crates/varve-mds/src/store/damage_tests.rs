@@ -106,7 +106,8 @@ fn damage_anywhere_in_a_table_permits_writes_and_shows_no_older_value() {
                 "{offset:?}"
             );
         }
-        store.write_through_memtable([(&b"z"[..], Some(&b"state"[..]))].into_iter()).unwrap();
+        store.write_to_memtable([(&b"z"[..], Some(&b"state"[..]))].into_iter()).unwrap();
+        store.flush_memtable().unwrap();
         assert!(
             merge_stores(&[store]).iter().all(|(key, value)| expected[key] == *value),
             "{offset:?}"

@@ -28,16 +28,25 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     // memory grows with time although the namespace does not. A value such as 300 skips each file
     // whose first blocks are not cached; 10,000 erases all.
     let mut options = Options::default().get_options_from_string("uncache_aggressiveness=10000")?;
+    // The update log has what a memtable holds, and the wait for a flush that fails never ends.
+    options = options.get_options_from_string("avoid_flush_during_shutdown=true")?;
     options.set_block_based_table_factory(&table);
     // With these checks, one unreadable table keeps the database from opening, and one failed
     // compaction stops the writes to all its stores. Each read still verifies its blocks' checksums.
     options.set_paranoid_checks(false);
+    // A write stall would last for as long as compactions or a flush fail. `StoreWriter` limits the
+    // unmerged files instead, and a store has at most one unflushed memtable.
+    options.set_level_zero_slowdown_writes_trigger(i32::MAX);
+    options.set_level_zero_stop_writes_trigger(i32::MAX);
+    options.set_soft_pending_compaction_bytes_limit(usize::MAX);
+    options.set_hard_pending_compaction_bytes_limit(usize::MAX);
+    options.set_max_write_buffer_number(3);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_level_compaction_dynamic_level_bytes(true);
     options.set_level_zero_file_num_compaction_trigger(8);
     options.set_target_file_size_base(TABLE_BYTES);
     options.set_max_bytes_for_level_base(64 << 20);
-    // One job is reserved for memtable flushes, which never happen.
+    // One job is reserved for memtable flushes, which only a damaged store needs.
     options.set_max_background_jobs(COMPACTION_THREAD_COUNT + 1);
     // A run of tombstones slows the listing of a purged directory until compaction removes it.
     options.add_compact_on_deletion_collector_factory(32 << 10, 24 << 10, 0.0);

@@ -173,15 +173,23 @@ impl StoreWriter {
 
     /// Ingests the staging file. If damage prevents that, applies its `writes` where they are known.
     fn ingest_table(&self, store: &Store, writes: Option<&WriteBatch>) -> Result<(), WriteFailure> {
-        let mut refusal = Ok(());
-        self.write_when_space_permits(store, || match (store.ingest_staged_writes(), writes) {
-            (Ok(()), _) => Ok(()),
-            (Err(error), _) if self.is_disk_full(&error) => Err(ErrorKind::StorageFull.into()),
-            (Err(_), Some(writes)) => store.write_through_memtable(writes.iter()),
-            (Err(error), None) => {
-                refusal = Err(WriteFailure::TableRefused(error.to_string()));
-                Ok(())
+        let (mut refusal, mut is_in_memtable) = (Ok(()), false);
+        self.write_when_space_permits(store, || {
+            if !is_in_memtable {
+                match (store.ingest_staged_writes(), writes) {
+                    (Ok(()), _) => return Ok(()),
+                    (Err(error), _) if self.is_disk_full(&error) => {
+                        return Err(ErrorKind::StorageFull.into());
+                    }
+                    (Err(_), Some(writes)) => store.write_to_memtable(writes.iter())?,
+                    (Err(error), None) => {
+                        refusal = Err(WriteFailure::TableRefused(error.to_string()));
+                        return Ok(());
+                    }
+                }
+                is_in_memtable = true;
             }
+            store.flush_memtable()
         })?;
         refusal
     }
@@ -250,8 +258,17 @@ impl StoreWriter {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+    use std::sync::mpsc::{Receiver, channel};
+
+    use varve_core::{StoreKey, StoreReader};
+    use varve_proto::InodeId;
+
     use super::*;
     use crate::store::tests::create_store;
+
+    const KEY: StoreKey = StoreKey::Queue(InodeId(1));
+    const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
     #[test]
     fn damaged_retained_table_is_not_sent() {
@@ -266,5 +283,81 @@ mod tests {
         let damaged_contents = [&[contents[0] ^ 1], &contents[1..]].concat();
         fs::write(store.database.get_retained_path(table), damaged_contents).unwrap();
         assert_eq!(writer.read_table(table).unwrap_err().kind(), ErrorKind::InvalidData);
+    }
+
+    /// Applies one write to a store without a staging file, whose ingestion therefore fails.
+    fn start_checkpoint(
+        writer: &Arc<StoreWriter>,
+        store: &Arc<Store>,
+    ) -> Receiver<Result<(), WriteFailure>> {
+        let (sender, receiver) = channel();
+        let (writer, store) = (writer.clone(), store.clone());
+        std::thread::spawn(move || {
+            let mut writes = WriteBatch::default();
+            writes.push_write(&KEY, Some(&7u8));
+            sender.send(writer.ingest_table(&store, Some(&writes)))
+        });
+        receiver
+    }
+
+    /// Creates or removes directories with the names of the next table files.
+    fn set_table_creation_failing(directory: &Path, is_failing: bool) {
+        for number in 0..200 {
+            let path = directory.join(format!("{number:06}.sst"));
+            let _ = if is_failing { fs::create_dir(path) } else { fs::remove_dir(path) };
+        }
+    }
+
+    fn create_writer(directory: &Path) -> (Arc<StoreWriter>, Arc<Store>) {
+        let store = create_store(directory);
+        (StoreWriter::new(store.database.clone()).into(), store.into())
+    }
+
+    #[test]
+    fn checkpoint_repeats_a_flush_that_has_failed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (writer, store) = create_writer(directory.path());
+        set_table_creation_failing(directory.path(), true);
+        let result = start_checkpoint(&writer, &store);
+        while store.database.count_failed_compactions() == 0 {
+            assert!(result.recv_timeout(RETRY_INTERVAL).is_err(), "no flush has failed");
+        }
+        set_table_creation_failing(directory.path(), false);
+        result.recv_timeout(TEST_TIMEOUT).unwrap().unwrap();
+        assert_eq!(store.database.rocksdb.live_files().unwrap().len(), 1);
+        assert_eq!(store.get_value(&KEY.encode()).unwrap().unwrap(), [7]);
+    }
+
+    #[test]
+    fn checkpoint_whose_flushes_keep_failing_is_fatal_and_the_database_closes() {
+        let directory = tempfile::tempdir().unwrap();
+        let (writer, store) = create_writer(directory.path());
+        set_table_creation_failing(directory.path(), true);
+        let result = start_checkpoint(&writer, &store).recv_timeout(TEST_TIMEOUT).unwrap();
+        assert!(matches!(result, Err(WriteFailure::Fatal(_))), "{result:?}");
+        let (sender, receiver) = channel();
+        std::thread::spawn(move || {
+            writer.stop_work();
+            drop((writer, store));
+            sender.send(())
+        });
+        receiver.recv_timeout(TEST_TIMEOUT).unwrap();
+    }
+
+    #[test]
+    fn checkpoint_through_the_memtable_does_not_wait_for_a_compaction_that_keeps_failing() {
+        let directory = tempfile::tempdir().unwrap();
+        let (writer, store) = create_writer(directory.path());
+        let run_checkpoint =
+            || start_checkpoint(&writer, &store).recv_timeout(TEST_TIMEOUT).unwrap().unwrap();
+        run_checkpoint();
+        let path =
+            directory.path().join(&store.database.rocksdb.live_files().unwrap()[0].name[1..]);
+        let mut table = fs::read(&path).unwrap();
+        table[0] ^= 1;
+        fs::write(path, table).unwrap();
+        // RocksDB's defaults would stall at 20 unmerged files, and stop at 36.
+        (0..40).for_each(|_| run_checkpoint());
+        assert!(store.database.count_failed_compactions() > 0);
     }
 }
