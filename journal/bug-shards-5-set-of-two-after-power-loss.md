@@ -23,8 +23,13 @@ one more server, because its shard would recover by itself.
 now the leader's log end, and is sent at once (`leader_takes_over_after_a_power_loss_although_its_last_follower_had_failed_unnoticed`). That did not help
 before it was stored, or if only that follower returned. The first watermark therefore permits no commit. If no recorder has a later one, all durable
 records predate the removal, and the member compares its log with the removed member's, as in a set of three. Each member stores who was removed.
-Test: `power_loss_at_any_moment_of_a_removal_needs_one_current_member` (`varve-replica`). A set of two from before the upgrade to format 4 has
-commits without watermarks, so this rule does not protect it from an old disk until it has served once.
+Test: `power_loss_at_any_moment_of_a_removal_needs_one_current_member` (`varve-replica`).
+
+**After an upgrade.** A set of two from format 3 has commits without watermarks. A member on a disk from before the removal learned of that removal after the
+upgrade, reached the removed member's log, and served without those commits. Requiring a first watermark would have undone the previous fix. So
+the recorded membership has a new value in format 5, and only a disk with that value may use the removed member's log: an upgrade stops all servers, so every
+entry from the one that listed it on has had a leader that records watermarks. The cost: a set of two needs both members at its first start after the upgrade, unless
+it has a watermark. Test: `set_of_two_from_before_the_watermarks_needs_both_members` (`varve-replica`).
 
 **Still open.** The shard needs `varve recover` if the removed member's log is longer, or if the power fails between another change of a set of two and
 its first watermark. Expected to fail at times: `power_loss_during_the_removal_of_a_member_needs_no_recovery` (`failover`).

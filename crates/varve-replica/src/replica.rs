@@ -26,9 +26,18 @@ pub(crate) enum DiskState {
     /// No in-sync set is known to have listed it, so it counts as empty whatever it holds.
     #[default]
     Unlisted,
-    MembershipRecorded,
+    /// Like `MembershipRecorded`, in disk format 3 or 4. Sets of two may have committed without
+    /// watermarks since.
+    ListedInEarlierFormat,
     /// It counts as empty, and only a full copy repairs it.
     Damaged,
+    MembershipRecorded,
+}
+
+impl DiskState {
+    fn is_listed(self) -> bool {
+        matches!(self, Self::ListedInEarlierFormat | Self::MembershipRecorded)
+    }
 }
 
 /// A full copy that the driver is fetching. The replica changes nothing until it ends.
@@ -417,19 +426,17 @@ impl Replica {
 
     fn create_candidate(&self) -> Option<Candidate> {
         let log = self.log.as_ref().filter(|_| !self.is_damaged)?;
-        let is_listed = self.disk_state == DiskState::MembershipRecorded;
         Some(Candidate {
             group: self.group,
             member: self.member,
-            report: LogReport { end: Some(log.get_end()), is_listed },
+            report: LogReport { end: Some(log.get_end()), is_listed: self.disk_state.is_listed() },
+            may_predate_watermarks: self.disk_state == DiskState::ListedInEarlierFormat,
             is_synced: log.get_synced_position() == log.get_end().position,
         })
     }
 
     fn start_copy(&mut self, source: MetadataServerId, environment: &mut Environment) {
-        if self.is_damaged
-            || (self.log.is_none() && self.disk_state == DiskState::MembershipRecorded)
-        {
+        if self.is_damaged || (self.log.is_none() && self.disk_state.is_listed()) {
             // The copy may lack batches that the lost store had, so it must not count as listed.
             self.set_disk_state(DiskState::Damaged, environment);
         }
@@ -631,7 +638,7 @@ impl Replica {
             group: self.group,
             role,
             incarnation: self.member.incarnation,
-            is_listed: self.disk_state == DiskState::MembershipRecorded,
+            is_listed: self.disk_state.is_listed(),
             log_end: self.log.as_ref().map(ReplicaLog::get_end),
             lag_bytes: leader_and_log.map_or(0, |(leader, log)| leader.get_lag_bytes(log)),
         })

@@ -37,6 +37,9 @@ pub(crate) struct Candidate {
     pub(crate) group: GroupId,
     pub(crate) member: Member,
     pub(crate) report: LogReport,
+    /// The entry may be from a format whose sets of two committed without watermarks. Each entry
+    /// from the first that lists the replica in this format on is not.
+    pub(crate) may_predate_watermarks: bool,
     /// The whole log is on the disk.
     pub(crate) is_synced: bool,
 }
@@ -260,6 +263,7 @@ impl Takeover {
         let Some(highest) = self.watermarks.values().max() else { return false };
         let own = candidate.report;
         let reaches_removed_member = !highest.has_commits
+            && !candidate.may_predate_watermarks
             && self.removed_reports.values().any(|other| own.reaches_second_disk(other));
         let recorders = list_recorders(entry, &environment.map);
         candidate.is_synced

@@ -1,11 +1,13 @@
 //! When members leave and return, and partial partitions.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use varve_proto::MetadataServerId;
 use varve_replica::GroupId;
 
 use crate::cluster::Cluster;
+use crate::disk::Disk;
 use crate::scenarios::{SECOND, assert_pause_below, get_targets, start_cluster};
 
 fn count_members(cluster: &Cluster) -> usize {
@@ -262,6 +264,39 @@ fn set_of_two_that_has_lasted_a_minute_needs_one_member_after_a_power_loss() {
     cluster.crash_all();
     start_all_except(&mut cluster, &[leader]);
     cluster.run_until("the group is served", |it| it.is_served(GroupId(0)));
+}
+
+/// Gives `disk` the states of format 3, which has neither watermarks nor removals.
+fn convert_to_format_3(disk: &mut Disk) {
+    const REPLICA_KEYS: Range<u32> = 1 << 16..2 << 16;
+    const FIRST_WATERMARK_KEY: u32 = 3 << 16;
+    disk.states.split_off(&FIRST_WATERMARK_KEY);
+    // The variant indexes of `MembershipRecorded` and `ListedInEarlierFormat`.
+    let listed_states = disk.states.range_mut(REPLICA_KEYS).filter(|(_, state)| state[..] == [3]);
+    listed_states.for_each(|(_, state)| *state = vec![1].into());
+}
+
+#[test]
+fn set_of_two_from_before_the_watermarks_needs_both_members() {
+    let mut cluster = start_cluster(6);
+    let [leader, second, third] = get_targets(&cluster);
+    cluster.crash_server(third);
+    // This copy reaches the removed member's log, and lacks the commits of the set of two.
+    cluster.run_for(Duration::from_millis(100));
+    let old_disk = cluster.get_server(second).disk.clone();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(count_members(&cluster), 2);
+    cluster.crash_all();
+    cluster.get_server(second).disk = old_disk;
+    cluster
+        .list_servers()
+        .into_iter()
+        .for_each(|it| convert_to_format_3(&mut cluster.get_server(it).disk));
+    start_all_except(&mut cluster, &[leader]);
+    cluster.run_for(10 * SECOND);
+    assert!(!cluster.is_served(GroupId(0)), "{}", cluster.format_state());
+    cluster.start_all();
+    cluster.run_until("all have rejoined", Cluster::is_balanced);
 }
 
 /// Stops the member with `first_rank`, then the one with `second_rank` after `delays[0]`, and all
