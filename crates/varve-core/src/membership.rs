@@ -38,7 +38,7 @@ pub struct Usage {
 /// What a serving shard tells all others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardReport {
-    version: LogVersion,
+    pub(crate) version: LogVersion,
     usage: Usage,
 }
 
@@ -176,6 +176,10 @@ impl Membership {
         self.reachability = reachability;
     }
 
+    pub(crate) fn has_replicas(&self) -> bool {
+        self.reachability.has_replicas
+    }
+
     pub(crate) fn is_suspect(&self, peer: ShardId) -> bool {
         self.reachability.suspect.contains(peer)
     }
@@ -249,6 +253,8 @@ impl Membership {
     }
 
     pub(crate) fn disconnect_peer(&mut self, peer: ShardId, outbox: &mut Outbox) {
+        // No further report would cause that.
+        self.log_latest_version(peer, outbox);
         self.connected.remove(peer);
         self.verified.remove(peer);
         self.serving.remove(peer);
@@ -396,6 +402,15 @@ impl Membership {
             || (logged != Some(version) && now - state.version_log_time >= SAMPLE_INTERVAL)
         {
             state.version_log_time = now;
+            self.log_peer_version(peer, version, outbox);
+        }
+    }
+
+    /// Logs the latest version of `peer` that this shard has received, unless it is logged.
+    pub(crate) fn log_latest_version(&mut self, peer: ShardId, outbox: &mut Outbox) {
+        if let Some(version) = self.peers[peer.to_index()].version
+            && self.incarnations.get_peer_version(peer) != Some(version)
+        {
             self.log_peer_version(peer, version, outbox);
         }
     }

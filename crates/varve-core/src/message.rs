@@ -123,4 +123,11 @@ pub enum PeerMessage {
         tag: u64,
         update: EncodedLeaseUpdate,
     },
+    /// The sender is about to stop. The receiver logs its version at once.
+    StopNotice(crate::ShardReport),
+    /// The sender has durably logged the `version` of a `StopNotice`. The receiver logs `report`.
+    StopConfirmation {
+        version: crate::LogVersion,
+        report: Option<crate::ShardReport>,
+    },
 }

@@ -6,6 +6,7 @@ mod executor;
 mod frame_reader;
 mod peer_input;
 mod prefetch;
+mod stop;
 
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use self::executor::Executor;
 use self::frame_reader::{Batch, FrameReader};
 use self::peer_input::PeerInput;
 use self::prefetch::Prefetcher;
+use self::stop::StopExchange;
 use crate::checkpoint::Checkpointer;
 use crate::cluster_snapshot::ClusterSnapshots;
 use crate::context::Context;
@@ -73,6 +75,8 @@ pub struct ShardStateMachine {
     fatal_error: Option<FatalError>,
     last_connection: u64,
     next_sweep: MonotonicTime,
+    /// `Some` after [`Self::begin_stop`].
+    stop_exchange: Option<StopExchange>,
 }
 
 impl ShardStateMachine {
@@ -114,6 +118,7 @@ impl ShardStateMachine {
             fatal_error: None,
             last_connection: 0,
             next_sweep: MonotonicTime::default(),
+            stop_exchange: None,
         }
     }
 
@@ -392,6 +397,11 @@ impl ShardStateMachine {
             PeerMessage::SnapshotMarker { id } => self.take_cluster_snapshot(id),
             // `Engine::handle_peer_up` on the sender resends what recovery needs.
             _ if !context.membership.is_reachable(peer) => {}
+            PeerMessage::StopNotice(report) => self.handle_stop_notice(peer, report),
+            PeerMessage::StopConfirmation { version, report } => {
+                self.handle_stop_confirmation(peer, version, report)
+            }
+            _ if self.stop_exchange.is_some() && peer != context.id => {}
             _ => {
                 self.peers.handle_message(
                     context,
@@ -491,6 +501,7 @@ impl ShardStateMachine {
         self.start_serving_when_ready();
         self.run_ready_work();
         self.advance_checkpoint();
+        self.announce_final_version();
     }
 
     pub fn handle_store_result(&mut self, result: StoreResult) {

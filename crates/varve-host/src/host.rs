@@ -286,6 +286,11 @@ impl Host {
         output
     }
 
+    /// Calls [`ShardStateMachine::begin_stop`](varve_core::ShardStateMachine::begin_stop) on each led shard.
+    pub fn begin_stop(&mut self) {
+        self.shards.call_servers(|shard| shard.begin_stop());
+    }
+
     fn apply_effects(&mut self) {
         while let Some(effect) = self.context.logs.replicator.pop_effect() {
             match effect {

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use varve_core::ShardStateMachine;
 use varve_host::{Host, Job, JobResult, Notice, Pacer};
 use varve_net::Faults;
 use varve_proto::{MonotonicTime, ShardStatus};
@@ -110,7 +111,7 @@ impl EventLoop {
 
     /// Returns after [`Event::Stop`], or with the error that stops the server.
     pub(crate) fn run_until_stopped(&mut self) -> Result<()> {
-        while !self.is_stop_due() {
+        while !self.is_drain_finished() {
             self.run_period()?;
             if let Some(deadline) = self.handover_deadline
                 && let now = read_monotonic_time()
@@ -119,13 +120,21 @@ impl EventLoop {
                 self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
             }
         }
+        self.host.begin_stop();
+        let deadline = read_monotonic_time() + DRAIN_TIMEOUT;
+        while !self.shards.check_all(ShardStateMachine::is_ready_to_stop)
+            && read_monotonic_time() < deadline
+        {
+            self.run_period()?;
+        }
         Ok(())
     }
 
-    fn is_stop_due(&self) -> bool {
+    fn is_drain_finished(&self) -> bool {
         self.drain_deadline.is_some_and(|deadline| {
             read_monotonic_time() >= deadline
-                || self.log_buffer.is_some() && self.shards.is_drained()
+                || self.log_buffer.is_some()
+                    && self.shards.check_all(|shard| shard.get_status().undecided_count == 0)
         })
     }
 

@@ -1,6 +1,7 @@
 //! What an administrator does to a simulated cluster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use varve_host::Host;
 use varve_proto::MetadataServerId;
@@ -17,6 +18,17 @@ impl Cluster {
             |host| host.update_replicator(|replicator| replicator.begin_shutdown()),
             &mut self.environment,
         );
+    }
+
+    /// Ends a server without replicas as SIGTERM does once its transactions are decided.
+    pub fn stop_server(&mut self, server: MetadataServerId) {
+        self.servers[server.to_index()].update_host(Host::begin_stop, &mut self.environment);
+        let is_ready = |cluster: &Self| {
+            let shard = cluster.get_state_machine(server.to_unreplicated_shard());
+            shard.is_none_or(|shard| shard.is_ready_to_stop())
+        };
+        assert!(self.run_until(Duration::from_secs(1), is_ready), "server {server} does not stop");
+        self.apply_fault(Fault::CutPower(server));
     }
 
     fn iterate_hosts(&self) -> impl Iterator<Item = &Host> {

@@ -151,6 +151,30 @@ fn restore_volume_snapshot(cluster: &LocalCluster, server: MetadataServerId) -> 
 }
 
 #[test]
+fn only_copy_that_lacks_the_last_change_before_a_clean_stop_is_refused() {
+    let (cluster, server) = (TestCluster::start(PROGRAM, 2, 0), MetadataServerId(1));
+    cluster.run_successfully(["mkdir", "--servers", "1", "/directory"]);
+    let directory = cluster.get_server_directory(server);
+    cluster.signal_server(server, Signal::STOP).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-aT")
+            .args([&directory, &directory.with_extension("saved")])
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.signal_server(server, Signal::CONT).unwrap();
+    cluster.run_successfully(["touch", "/directory/file"]);
+    cluster.stop_all().unwrap();
+    cluster.restore_disk(server).unwrap();
+    cluster.start_server(MetadataServerId(0)).unwrap();
+    cluster.launch_server(server.into()).unwrap();
+    cluster.run_command(["stat", "--timeout", "3", "/directory/file"]).expect_failure(75, &[]);
+    wait_until("the old disk is refused", || cluster.get_pid(server).is_none());
+}
+
+#[test]
 fn old_disk_does_not_stop_a_server_that_was_replaced_since() {
     let cluster = TestCluster::start(PROGRAM, 3, 0);
     let [old, _, replaced] = [0, 1, 2].map(MetadataServerId);

@@ -31,7 +31,10 @@ impl PeerInput {
         encoded_message: &[u8],
     ) -> Result<(), ProtocolError> {
         match message {
-            PeerMessage::Handshake(_) | PeerMessage::SnapshotMarker { .. } => {
+            PeerMessage::Handshake(_)
+            | PeerMessage::SnapshotMarker { .. }
+            | PeerMessage::StopNotice(_)
+            | PeerMessage::StopConfirmation { .. } => {
                 unreachable!("`ShardStateMachine::handle_peer_message` handles these")
             }
             PeerMessage::Engine(_) | PeerMessage::Refusal { .. }

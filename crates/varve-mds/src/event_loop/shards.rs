@@ -153,13 +153,11 @@ impl ShardRunners {
         runners.map(|(&leadership, it)| LedShard { leadership, store: it.store.clone() }).collect()
     }
 
-    /// Returns whether no shard has a transaction without an outcome.
-    pub(super) fn is_drained(&self) -> bool {
+    /// Returns whether no shard is running, and `condition` holds for each.
+    pub(super) fn check_all(&self, condition: fn(&varve_core::ShardStateMachine) -> bool) -> bool {
         self.runners.values().all(|runner| {
             let work = runner.work.as_ref().filter(|work| !work.has_panicked);
-            work.is_some_and(|work| {
-                work.shard.get_state_machine().get_status().undecided_count == 0
-            })
+            work.is_some_and(|work| condition(work.shard.get_state_machine()))
         })
     }
 

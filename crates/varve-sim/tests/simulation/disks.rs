@@ -135,6 +135,45 @@ fn old_disk_is_refused_after_all_peers_have_restarted() {
     assert!(matches!(cluster.get_exit_cause(MetadataServerId(2)), Some(ExitCause::Refused(_))));
 }
 
+/// Copies the disk of server 2 just before its last change, and calls `stop_servers` directly after
+/// that change. All servers then start, and server 2 must refuse that copy.
+fn check_copy_without_the_last_change(stop_servers: impl FnOnce(&mut varve_sim::Cluster)) {
+    let (mut cluster, server) = (start_cluster(3), MetadataServerId(2));
+    cluster.create_directory("/directory", &[2]);
+    cluster.run_for(SECOND * 2);
+    // The peers log this change's position, and so no other for a second.
+    cluster.create_file("/directory/first");
+    cluster.run_for(SECOND / 4);
+    let backup = cluster.get_disk(server).copy_disk();
+    cluster.create_file("/directory/last");
+    stop_servers(&mut cluster);
+    let servers = cluster.get_all_servers();
+    servers.iter().for_each(|id| cluster.apply_fault(Fault::CutPower(id)));
+    cluster.replace_disk(server, backup);
+    servers.iter().for_each(|id| cluster.apply_fault(Fault::StartServer(id)));
+    cluster.run_for(SECOND * 2);
+    assert!(matches!(cluster.get_exit_cause(server), Some(ExitCause::Refused(_))));
+}
+
+#[test]
+fn disk_that_lacks_only_the_last_change_before_a_clean_stop_is_refused() {
+    // After the first order, only the peers' own stops can have logged the position.
+    for order in [&[0, 1, 2][..], &[2, 0, 1], &[2]] {
+        check_copy_without_the_last_change(|cluster| {
+            order.iter().for_each(|index| cluster.stop_server(MetadataServerId(*index)));
+        });
+    }
+}
+
+#[test]
+fn peers_log_the_last_position_that_a_killed_server_has_reported() {
+    check_copy_without_the_last_change(|cluster| {
+        cluster.run_for(SECOND / 4);
+        cluster.apply_fault(Fault::KillServer(MetadataServerId(2)));
+        cluster.run_for(SECOND);
+    });
+}
+
 #[test]
 fn power_loss_after_any_event_of_a_start_is_not_taken_for_an_old_disk() {
     let mut cluster = start_cluster(3);
