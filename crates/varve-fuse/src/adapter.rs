@@ -22,7 +22,7 @@ use varve_client::{BootClock, Error, SOCKET_XATTR_NAME};
 use varve_proto::{Errno, InodeId, LockClass, LockRequest, NewFile, WIRE_VERSION, XattrChange};
 
 use crate::attributes::ReplyAttributes;
-use crate::call_stack::KernelLock;
+use crate::call_stack::{KernelLock, observe_request};
 use crate::caller::Caller;
 use crate::convert::{convert_changes, convert_name, convert_new_file};
 use crate::dispatch::{Dispatcher, wait_until_killed};
@@ -32,7 +32,9 @@ use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
 use crate::own_thread::is_own_thread;
-use crate::page_cache::{AttributeRequest, InodeDirectory, OWN_HANDLE, OwnEntry, RequestType};
+use crate::page_cache::{
+    AttributeRequest, InodeDirectory, OWN_HANDLE, OwnEntry, RequestLimit, RequestType,
+};
 use crate::reply::{Opened, PermanentEntryReply, Reply, XattrReply};
 use crate::socket::connect_caller;
 use crate::usage::{read_usage, wait_for_usage};
@@ -213,11 +215,13 @@ impl Filesystem for Adapter {
             return self.dispatcher.run_operation(request, DataRead, reply, files.prepare_cached_call(number, handle, thread_id));
         } else if number == InodeDirectory::NUMBER {
             return reply.send_value(InodeDirectory::get_attributes());
+        } else if number == RequestLimit::PROBE_NUMBER {
+            return reply.send_value(RequestLimit::get_probe_attributes());
         } else if is_own_thread(thread_id) && files.page_cache.find_open_file(number).is_some() {
             let operation = files.page_cache.read_own_attributes(number, false);
             return self.dispatcher.run_operation(request, MetadataRead, reply, operation);
         }
-        self.file_system.classifier.observe_request(thread_id);
+        observe_request(thread_id);
         if let Some(monitor) = &self.file_system.outage_monitor {
             monitor.record_thread(thread_id);
         }
@@ -501,7 +505,7 @@ impl Filesystem for Adapter {
         };
         let Err(reply) = self.dispatcher.try_reply(request, DataChange, reply, try_write) else { return };
         let write = match unpublished_file {
-            Some(file) => async move { file.publish_change().await.map(|()| byte_count) }.left_future(),
+            Some(file) => file.publish_buffered_write(request.pid(), byte_count).left_future(),
             None => files.write_file(handle, offset, data.to_vec().into(), mode).right_future(),
         };
         self.dispatcher.run_operation(request, DataChange, reply, write);

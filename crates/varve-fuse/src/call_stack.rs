@@ -1,22 +1,22 @@
 //! Why the kernel sent a request, according to the caller's kernel stack.
 //!
 //! The GETATTR of a permission check and that of a `stat` are identical, but the first needs one
-//! stripe of a directory and the second needs all. The stack is only a hint: `Hidden` selects the
-//! slower answer, which is always right. See journal/mount-permissions.md.
+//! stripe of a directory and the second needs all. No file contents depend on a stack. One that is
+//! unreadable or not recognized gives `Hidden`, which selects the slower answer.
+//! See journal/mount-permissions.md and journal/kernel-facts.md.
+
+mod verification;
 
 use std::cell::RefCell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::own_thread::run_on_own_thread;
+pub(crate) use self::verification::{observe_request, verify_symbols};
 use crate::system_call::{RenameKind, SystemCall};
 
 /// Holds the innermost frames, of which about ten matter.
@@ -92,82 +92,38 @@ impl dyn CallClassifier {
     }
 }
 
-/// Reads `/proc/TID/stack`. Symbol names are no stable interface, so every call is `Hidden` until
-/// `verify_symbols` has succeeded.
-#[derive(Default)]
-pub(crate) struct StackClassifier {
-    is_verified: AtomicBool,
-    probe: Mutex<Option<Probe>>,
-}
-
-struct Probe {
-    thread_id: u32,
-    latest_call: KernelCall,
-}
+/// Reads `/proc/TID/stack`.
+pub(crate) struct StackClassifier;
 
 impl StackClassifier {
-    /// Makes a permission check and a `stat` of `mount_point`, and enables the hints if their stacks
-    /// are classified correctly. Returns whether they are.
-    pub(crate) fn verify_symbols(&self, mount_point: &Path) -> bool {
-        let access_call = self.run_probe(|| {
-            _ = rustix::fs::access(mount_point, rustix::fs::Access::EXEC_OK);
-        });
-        let stat_call = self.run_probe(|| {
-            _ = rustix::fs::stat(mount_point);
-        });
-        let is_verified = access_call.is_permission_check() && !stat_call.is_permission_check();
-        self.is_verified.store(is_verified, Ordering::Relaxed);
-        is_verified
-    }
-
-    fn run_probe(&self, system_call: impl FnOnce() + Send) -> KernelCall {
-        let run_call = |thread_id| {
-            *self.probe.lock() = Some(Probe { thread_id, latest_call: KernelCall::Unknown });
-            system_call();
-            self.probe.lock().take().expect("only this function takes the probe").latest_call
-        };
-        run_on_own_thread(run_call).unwrap_or(KernelCall::Unknown)
-    }
-
     /// Returns the lock that `thread_id` holds during its LOOKUP or GETATTR, if its stack shows that.
     /// Without stacks, a rename counts as holding its lock during its path walks too.
     pub(crate) fn find_kernel_lock(&self, thread_id: u32) -> Option<KernelLock> {
-        if self.is_verified.load(Ordering::Relaxed) {
+        if verification::is_verified() {
             return read_stack(thread_id, classify_lock).ok()?;
         }
         self.find_rename_kind(thread_id).now_or_never()?.map(|_| KernelLock::Rename)
-    }
-
-    /// Call this for each GETATTR. A lease could answer the probe's without any classification.
-    pub(crate) fn observe_request(&self, thread_id: u32) {
-        if !self.is_verified.load(Ordering::Relaxed)
-            && let Some(probe) = self.probe.lock().as_mut()
-            && probe.thread_id == thread_id
-        {
-            let call = (0..MAX_READ_COUNT).find_map(|_| {
-                std::thread::sleep(RETRY_DELAY);
-                read_call(thread_id)
-            });
-            probe.latest_call = call.unwrap_or(KernelCall::Unknown);
-        }
     }
 }
 
 impl CallClassifier for StackClassifier {
     fn classify_call(&self, thread_id: u32) -> Option<KernelCall> {
-        if self.is_verified.load(Ordering::Relaxed) {
-            read_call(thread_id)
-        } else {
-            Some(KernelCall::Hidden)
-        }
+        read_stack(thread_id, classify_stack).unwrap_or(Some(KernelCall::Hidden))
     }
 }
 
-fn read_call(thread_id: u32) -> Option<KernelCall> {
-    read_stack(thread_id, classify_stack).unwrap_or(Some(KernelCall::Hidden))
+/// Fails until [`verify_symbols`] has succeeded.
+fn read_stack<T>(thread_id: u32, classify: impl FnOnce(&str) -> T) -> std::io::Result<T> {
+    if !verification::is_verified() {
+        return Err(std::io::ErrorKind::Unsupported.into());
+    }
+    read_unverified_stack(thread_id, classify)
 }
 
-fn read_stack<T>(thread_id: u32, classify: impl FnOnce(&str) -> T) -> std::io::Result<T> {
+fn read_unverified_stack<T>(
+    thread_id: u32,
+    classify: impl FnOnce(&str) -> T,
+) -> std::io::Result<T> {
     let mut buffer = [0; STACK_BUFFER_BYTES];
     let byte_count =
         STACK_FILES.with_borrow_mut(|files| read_stack_file(files, thread_id, &mut buffer))?;
@@ -244,20 +200,25 @@ impl LookupOrigin {
         self.is_revalidation || self == Self::default()
     }
 
-    /// Classifies the LOOKUP of `thread_id`. Every field is false if the stack is unreadable.
+    /// Classifies the LOOKUP of `thread_id`. Every field is false if the stack does not show both the
+    /// function that has sent it and the purpose of the name.
     pub(crate) async fn read_origin(thread_id: u32) -> Self {
-        let classify = |stack: &str| {
-            let has_any = |names: &[&str]| names.iter().any(|name| stack.contains(name));
-            let is_walk = has_any(&["link_path_walk", "path_lookupat", "path_openat"]);
-            classify_stack(stack).map(|_| Self {
-                is_revalidation: has_any(&["fuse_dentry_revalidate"]),
-                is_walk,
-                is_unlocked: classify_lock(stack) == Some(KernelLock::None),
-                is_operand: !is_walk
-                    && has_any(&["renameat2", "rmdir", "unlinkat", "filename_create"]),
-            })
-        };
+        let classify = |stack: &str| classify_stack(stack).map(|_| Self::classify_origin(stack));
         wait_for_stack(thread_id, classify).await.unwrap_or_default()
+    }
+
+    fn classify_origin(stack: &str) -> Self {
+        let has_any = |names: &[&str]| names.iter().any(|name| stack.contains(name));
+        let is_revalidation = has_any(&["fuse_dentry_revalidate"]);
+        let is_first_lookup = has_any(&["fuse_lookup+", "fuse_lookup.", "fuse_atomic_open"]);
+        let is_walk = has_any(&["link_path_walk", "path_lookupat", "path_openat"]);
+        let is_operand =
+            !is_walk && has_any(&["renameat2", "rmdir", "unlinkat", "filename_create"]);
+        if !(is_revalidation || is_first_lookup) || !(is_walk || is_operand) {
+            return Self::default();
+        }
+        let is_unlocked = classify_lock(stack) == Some(KernelLock::None);
+        Self { is_revalidation, is_walk, is_operand, is_unlocked }
     }
 }
 
@@ -272,9 +233,10 @@ async fn wait_for_stack<T>(thread_id: u32, classify: impl Fn(&str) -> Option<T>)
     None
 }
 
-/// Returns whether `thread_id` has sent its request from the kernel's `function`, if its stack shows that.
-pub(crate) async fn is_in_function(thread_id: u32, function: &str) -> Option<bool> {
-    wait_for_stack(thread_id, |stack| classify_stack(stack).map(|_| stack.contains(function))).await
+/// Returns whether `thread_id` is known to have sent its request from the kernel's `function`.
+pub(crate) async fn is_in_function(thread_id: u32, function: &str) -> bool {
+    let classify = |stack: &str| classify_stack(stack).map(|_| stack.contains(function));
+    wait_for_stack(thread_id, classify).await == Some(true)
 }
 
 /// Waits until `thread_id` is in none of the kernel's `functions`, for at most `MAX_READ_COUNT`
@@ -362,6 +324,26 @@ mod tests {
     use super::KernelCall::*;
     use super::*;
 
+    fn format_stack(functions: &str) -> String {
+        functions.split_whitespace().map(|name| format!("[<0>] {name}+0x1/0x2 [fuse]\n")).collect()
+    }
+
+    #[test]
+    fn lookup_with_a_missing_function_has_an_unknown_origin() {
+        let stacks = [
+            "fuse_dentry_revalidate path_lookupat",
+            "fuse_lookup path_openat",
+            "fuse_dentry_revalidate filename_create",
+        ];
+        let is_known = |functions| {
+            LookupOrigin::classify_origin(&format_stack(functions)) != LookupOrigin::default()
+        };
+        for functions in stacks {
+            assert!(is_known(functions), "{functions}");
+            assert!(!functions.split(' ').any(is_known), "{functions}");
+        }
+    }
+
     #[test]
     fn only_an_unambiguous_stack_is_a_permission_check() {
         let cases = [
@@ -377,9 +359,7 @@ mod tests {
             ("", None),
         ];
         for (functions, expected_call) in cases {
-            let lines =
-                functions.split_whitespace().map(|name| format!("[<0>] {name}+0x1/0x2 [fuse]\n"));
-            assert_eq!(classify_stack(&lines.collect::<String>()), expected_call, "{functions}");
+            assert_eq!(classify_stack(&format_stack(functions)), expected_call, "{functions}");
         }
     }
 }

@@ -63,21 +63,6 @@ impl CallerMemory {
         result.is_ok() && entries.into_iter().all(is_anonymous)
     }
 
-    /// Returns false if the process has no context of Linux AIO and no mapped or open `io_uring`.
-    pub(crate) fn may_use_asynchronous_io(self) -> bool {
-        let has_context = |text: &str| text.contains("/[aio]") || text.contains(":[io_uring]");
-        let search_process = || {
-            let maps = std::fs::read(format!("/proc/{}/maps", self.thread_id))?;
-            let descriptors = std::fs::read_dir(format!("/proc/{}/fd", self.thread_id))?;
-            let mut paths = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok());
-            io::Result::Ok(
-                has_context(&String::from_utf8_lossy(&maps))
-                    || paths.any(|path| has_context(&path.to_string_lossy())),
-            )
-        };
-        search_process().unwrap_or(true)
-    }
-
     /// Returns the addresses of the writable shared mappings of files on the device `major:minor`.
     pub(crate) fn list_shared_mappings(
         self,

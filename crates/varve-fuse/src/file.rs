@@ -10,8 +10,8 @@ use fuser::{
 };
 use varve_client::{Client, Error, File, FileSubscription, OpenOptions};
 use varve_proto::{
-    Attributes, CapabilitySet, Credentials, DirectoryHandle, Errno, FileHandle, FileKind,
-    MonotonicTime, Name, Node,
+    AttributeChanges, Attributes, CapabilitySet, Credentials, DirectoryHandle, Errno, FileHandle,
+    FileKind, MonotonicTime, Name, Node, TimeChange,
 };
 
 use crate::attributes::read_attributes;
@@ -20,9 +20,10 @@ use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
 use crate::lock::{ReleaseDelay, track_close};
-use crate::page_cache::{CachedFile, FileReference, MappingMode, OWN_HANDLE, PageCache};
+use crate::page_cache::{
+    CachedFile, FileReference, MappingMode, OWN_HANDLE, PageCache, TruncationEffect, WriteRequest,
+};
 use crate::reply::Opened;
-use crate::system_call::{MAX_REQUEST_PAGE_COUNT, SystemCall};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
 const OPEN_FOR_EXECUTION: i32 = 0x20;
@@ -53,6 +54,20 @@ impl OpenFile {
         };
         self.record_unprivileged_write(mode.unprivileged_writer);
         Ok(is_buffered)
+    }
+
+    /// Returns the count of bytes that were written.
+    async fn write_prefix(&self, offset: u64, data: &[u8], mode: WriteMode) -> Result<u64, Error> {
+        self.record_unprivileged_write(mode.unprivileged_writer);
+        let byte_count = match mode.is_append {
+            true => self.file.append_prefix(data).await?,
+            false => self.file.write_prefix_at(offset, data).await?,
+        };
+        self.record_unprivileged_write(mode.unprivileged_writer);
+        if mode.is_synchronous {
+            self.file.sync().await?;
+        }
+        Ok(byte_count as u64)
     }
 
     /// Notes a change of the contents by `writer`, who lacks `CAP_FSETID` and may not be the opener.
@@ -144,6 +159,11 @@ impl OpenFiles {
         let is_read_only = flags.acc_mode() == OpenAccMode::O_RDONLY;
         let mut open_flags = self.page_cache.context.mapping_mode.get_open_flags(is_read_only);
         let keeps_pages = reference.file.prepare_open(&file, is_create).await?;
+        if options.write {
+            reference.file.record_writable_open();
+        } else if reference.file.has_unknowable_size() {
+            open_flags.insert(FopenFlags::FOPEN_DIRECT_IO);
+        }
         open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
         let handle = self.handles.insert_handle(OpenFile {
             file,
@@ -232,7 +252,7 @@ impl OpenFiles {
         thread_id: u32,
     ) -> Result<FileAttr, Error> {
         if handle == OWN_HANDLE {
-            self.page_cache.find_open_file(number).inspect(|file| file.release_append_lease());
+            self.page_cache.find_open_file(number).inspect(|file| file.record_idle_lock());
             return Err(Errno::EBADF.into());
         }
         self.handles.get_handle(handle)?.reference.file.prepare_cached_call(thread_id).await
@@ -247,15 +267,24 @@ impl OpenFiles {
         is_unprivileged: bool,
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
-        if open_file.reference.file.check_rollback(caller.thread_id, size).await? {
-            return Ok(());
-        }
-        let result = if is_unprivileged && open_file.keeps_privilege_bits {
-            // The descriptor permits the truncation, whatever the mode is.
-            let client = caller.create_capable_client(&self.client, CapabilitySet::DAC_OVERRIDE);
-            client.truncate_file(open_file.file.get_handle(), size).await
-        } else {
-            open_file.file.truncate(size).await
+        let file = open_file.file.get_handle();
+        // The descriptor permits the truncation, whatever the mode is.
+        let create_client =
+            || caller.create_capable_client(&self.client, CapabilitySet::DAC_OVERRIDE);
+        let result = match open_file.reference.file.check_truncation(caller.thread_id, size).await?
+        {
+            TruncationEffect::Nothing => Ok(()),
+            TruncationEffect::Times => {
+                // Only the owner may set one time alone.
+                let time = Some(TimeChange::Now);
+                let changes =
+                    AttributeChanges { access_time: time, modify_time: time, ..Default::default() };
+                create_client().set_attributes_of(Node::File(file), changes).await.map(drop)
+            }
+            TruncationEffect::Size if is_unprivileged && open_file.keeps_privilege_bits => {
+                create_client().truncate_file(file, size).await
+            }
+            TruncationEffect::Size => open_file.file.truncate(size).await,
         };
         result.map_err(report_stale_inode)
     }
@@ -278,6 +307,10 @@ impl OpenFiles {
         fills_pages: bool,
         thread_id: u32,
     ) -> Result<Bytes, Error> {
+        if handle == OWN_HANDLE {
+            self.page_cache.context.request_limit.record_probe(length);
+            return Ok(Bytes::new());
+        }
         let open_file = self.handles.get_handle(handle)?;
         let OpenFile { file, reference, .. } = &*open_file;
         let length = length as usize;
@@ -310,7 +343,7 @@ impl OpenFiles {
         // The kernel sends an append with its size. If that is right and no request follows, the call's
         // own flags do not matter.
         let is_unambiguous = |size| match offset == size {
-            true => (data.len() as u64) < MAX_REQUEST_PAGE_COUNT,
+            true => (data.len() as u64) < self.page_cache.context.request_limit.get_page_count(),
             false => !mode.is_append,
         };
         let settled_size = open_file.reference.file.find_settled_size(&open_file.file);
@@ -347,38 +380,19 @@ impl OpenFiles {
         }
         let range = offset..offset + data.len() as u64;
         let _change = cached_file.begin_change();
-        let _request = cached_file.begin_write_request()?;
-        let call = SystemCall::read_call(mode.thread_id).await;
-        if let Some(call) = &call {
-            mode.is_append = call.find_append_flag().await?.unwrap_or(mode.is_append);
-        }
-        let is_last_request = (data.len() as u64) < MAX_REQUEST_PAGE_COUNT
-            || call.is_some_and(|call| call.is_last_write(data.len() as u64));
+        let _request = cached_file.begin_write_request();
+        let (thread_id, byte_count) = (mode.thread_id, data.len() as u64);
+        let request =
+            WriteRequest { thread_id, offset, byte_count, has_append_flag: mode.is_append };
         let write = async {
-            open_file.record_unprivileged_write(mode.unprivileged_writer);
-            let byte_count = match mode.is_append {
-                true => file.append_prefix(&data).await?,
-                false => file.write_prefix_at(offset, &data).await?,
-            };
-            open_file.record_unprivileged_write(mode.unprivileged_writer);
-            if mode.is_synchronous {
-                file.sync().await?;
-            }
-            Ok(byte_count as u64)
-        };
-        let try_buffer = || open_file.try_buffer_write(offset, &data, mode);
-        let write = async {
-            if mode.is_append && !is_last_request {
-                Box::pin(cached_file.acquire_append_lease(file)).await?;
-            }
+            let position = cached_file.choose_write_position(file, request).await?;
+            mode.is_append = position.is_append;
+            let try_buffer = || open_file.try_buffer_write(offset, &data, mode);
+            let write = open_file.write_prefix(offset, &data, mode);
             let byte_count = cached_file
-                .run_write((range, mode.is_append), mode.thread_id, try_buffer, write)
+                .run_write((range, mode.is_append), thread_id, try_buffer, write)
                 .await?;
-            let is_last_request = is_last_request || byte_count < data.len() as u64;
-            cached_file.record_written_contents(file, is_last_request || !mode.is_append);
-            if is_last_request {
-                cached_file.release_append_lease();
-            }
+            position.finish_write(file, byte_count);
             if !self.buffers_writes.load(Relaxed) {
                 Box::pin(cached_file.flush_write(file, mode.thread_id)).await?;
             }
@@ -387,7 +401,7 @@ impl OpenFiles {
             }
             cached_file.publish_change().await.map(|()| byte_count as u32)
         };
-        cached_file.guard_against_rollback(mode.thread_id, write).await
+        cached_file.guard_against_rollback(thread_id, write).await
     }
 
     pub(crate) async fn sync_file(&self, handle: HandleNumber) -> Result<(), Error> {

@@ -26,9 +26,12 @@ mod permission_refresh;
 mod publication;
 mod range_set;
 mod recent_sizes;
+mod request_limit;
 mod size_change;
+mod size_history;
 mod size_refresh;
 mod write_back;
+mod write_position;
 
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -43,12 +46,15 @@ use varve_proto::Errno;
 use varve_proxy::{PageAction, WriteGuard};
 
 pub(crate) use self::cached_file::{CachedFile, PageAccess};
+pub(crate) use self::failed_write::TruncationEffect;
 pub(crate) use self::inode_directory::{InodeDirectory, OwnEntry};
 pub(crate) use self::mapping_mode::MappingMode;
 use self::notifier::KernelNotifier;
 use self::recent_sizes::RecentSizes;
+pub(crate) use self::request_limit::RequestLimit;
 pub(crate) use self::size_refresh::{AttributeRequest, RequestType};
 pub(crate) use self::write_back::{OWN_HANDLE, WriteBackMode};
+pub(crate) use self::write_position::WriteRequest;
 use crate::attributes::ReplyAttributes;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
@@ -69,6 +75,7 @@ pub(crate) struct MountContext {
     pub(crate) mapping_mode: MappingMode,
     pub(crate) notifier: KernelNotifier,
     pub(crate) inode_directory: InodeDirectory,
+    pub(crate) request_limit: RequestLimit,
     /// Each file whose pages may become dirty has a clone.
     mapping_token: Arc<()>,
     /// By thread ID, the file of the thread's latest `record_change_reply`.
@@ -104,7 +111,7 @@ impl Drop for FileReference {
         *reference_count -= 1;
         if *reference_count == 0 {
             table.open_files.remove(&number);
-            table.recent_sizes.record_size(number, self.file.state.lock().size.get_expected());
+            table.recent_sizes.record_close(number, &self.file.state.lock().size);
         }
     }
 }
@@ -118,6 +125,7 @@ impl PageCache {
                 mapping_mode,
                 notifier,
                 inode_directory,
+                request_limit: RequestLimit::default(),
                 mapping_token: Arc::default(),
                 changed_files: Mutex::default(),
             }),
@@ -168,7 +176,7 @@ impl PageCache {
         let file = {
             let mut table = self.table.lock();
             let Some((file, _)) = table.open_files.get(&reply.ino) else {
-                table.recent_sizes.record_size(reply.ino, Some(reply.size));
+                table.recent_sizes.record_reply(reply.ino, reply.size, request.thread_id);
                 return *reply;
             };
             file.clone()
@@ -182,6 +190,9 @@ impl PageCache {
         number: INodeNo,
         is_discarded: bool,
     ) -> Result<FileAttr, Error> {
+        if number == RequestLimit::PROBE_NUMBER {
+            return Ok(RequestLimit::get_probe_attributes());
+        }
         self.find_open_file(number).ok_or(Errno::ESTALE)?.read_own_attributes(is_discarded).await
     }
 

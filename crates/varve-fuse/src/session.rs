@@ -13,7 +13,7 @@ use varve_client::{Client, Connector};
 use varve_proxy::{ProxyServer, WriteListener};
 
 use crate::adapter::Adapter;
-use crate::call_stack::StackClassifier;
+use crate::call_stack::{StackClassifier, verify_symbols};
 use crate::caller::verify_procfs;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
@@ -57,7 +57,7 @@ impl Session {
             options;
         verify_procfs()?;
         mapping_mode.check_privileges(is_shared)?;
-        let classifier = Arc::new(StackClassifier::default());
+        let classifier = Arc::new(StackClassifier);
         let files = OpenFiles::new(client.clone(), buffers_writes, mapping_mode);
         let page_cache = files.page_cache.clone();
         let write_listener: WriteListener = Box::new(move |inode, action| {
@@ -101,7 +101,8 @@ impl Session {
         file_system.namespace.attach_mount(mount_point.clone(), session.notifier());
         let thread = std::thread::spawn(move || session.run());
         page_cache.context.inode_directory.cache_entry();
-        if !classifier.verify_symbols(&mount_point.path) {
+        futures::executor::block_on(page_cache.context.measure_request_limit());
+        if !verify_symbols(&mount_point.path) {
             tracing::warn!(
                 "cannot recognize permission checks in /proc/TID/stack, which needs CAP_SYS_ADMIN: \
                  path walks will be slow, and need every stripe of each directory"

@@ -1,4 +1,7 @@
 //! The system call behind a request, for the arguments that FUSE omits.
+//!
+//! A number counts only if that call can send the request. All others are unknown, such as the i386
+//! numbers of a 64-bit program's `int 0x80`, or a call at whose return `io_uring` runs a request.
 
 mod access;
 mod compat;
@@ -8,7 +11,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-pub(crate) use self::transfer::{MAX_REQUEST_PAGE_COUNT, ReadCall};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+
+pub(crate) use self::transfer::{AppendFlag, ReadCall};
 use crate::own_thread::run_on_own_thread;
 
 /// `/proc/TID/syscall` is readable once the thread sleeps, normally microseconds after its request.
@@ -31,6 +36,26 @@ const FLAGLESS_RENAME_NUMBERS: [i64; 1] = [38];
 pub enum RenameKind {
     Move,
     Exchange,
+}
+
+/// A file of this mount, as `statx` reports it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FileIdentity {
+    pub(crate) device: (u32, u32),
+    pub(crate) number: u64,
+}
+
+impl FileIdentity {
+    /// Returns false unless `descriptor` of `thread_id` is known to refer to this file.
+    pub(crate) fn has_descriptor(self, thread_id: u32, descriptor: i32) -> bool {
+        let path = format!("/proc/{thread_id}/fd/{descriptor}");
+        rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).is_ok_and(
+            |status| {
+                let device = (status.stx_dev_major, status.stx_dev_minor);
+                Self { device, number: status.stx_ino } == self
+            },
+        )
+    }
 }
 
 #[derive(Clone)]

@@ -8,12 +8,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use varve_check::coherence::{FileCall, FileOperation, check_file_history};
-use varve_cluster::testing::expect_intermittent_failure;
+use varve_cluster::testing::{expect_intermittent_failure, require_fuse};
 use varve_proto::{LockClass, LockMode, LockRequest, MAX_FILE_BYTES, STRIPE_UNIT_BYTES};
 
 use self::CallKind::*;
-use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS, get_errno, require_writable_mappings};
+use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS, require_writable_mappings, start_cluster};
 use crate::locks::control_lock;
+use crate::other_kernels::{KernelFilter, UNKNOWN_SYMBOLS, UNTRACEABLE_CALLERS, mount_with_filter};
 use crate::raw_io::{AioContext, SharedMapping};
 
 const FILE_COUNT: u64 = 12;
@@ -101,9 +102,14 @@ impl<'a> Caller<'a> {
         }
     }
 
-    fn record_call(&mut self, kind: CallKind) {
+    /// With `allows_refusals`, a call that gives `EBUSY` must have no effect.
+    fn record_call(&mut self, kind: CallKind, allows_refusals: bool) {
         let start_time = self.clock.fetch_add(1, Ordering::SeqCst);
-        let Some(operation) = self.execute_call(kind).unwrap() else { return };
+        let operation = match self.execute_call(kind) {
+            Err(error) if allows_refusals && error.raw_os_error() == Some(libc::EBUSY) => None,
+            result => result.unwrap(),
+        };
+        let Some(operation) = operation else { return };
         let end_time = self.clock.fetch_add(1, Ordering::SeqCst);
         self.calls.push(FileCall {
             node: self.node,
@@ -168,8 +174,12 @@ impl<'a> Caller<'a> {
             FailedWrite => {
                 let result =
                     self.aio_context.transfer_bytes(&self.writer, true, &mut data, MAX_FILE_BYTES);
-                assert_eq!(get_errno(result), libc::EFBIG);
-                return Ok(None);
+                let error = result.unwrap_err();
+                return if error.raw_os_error() == Some(libc::EFBIG) {
+                    Ok(None)
+                } else {
+                    Err(error)
+                };
             }
             Chmod => {
                 self.reader.set_permissions(PermissionsExt::from_mode(0o644))?;
@@ -301,6 +311,7 @@ fn record_history(
     seed: u64,
     kinds: &[CallKind],
     refreshes_sizes: bool,
+    allows_refusals: bool,
 ) -> Vec<FileCall> {
     let clock = &AtomicU64::new(2);
     let mut random = fastrand::Rng::with_seed(seed);
@@ -322,7 +333,7 @@ fn record_history(
                 scope.spawn(move || {
                     for _ in 0..call_count {
                         let kind = *caller.random.choice(kinds).unwrap();
-                        caller.record_call(kind);
+                        caller.record_call(kind, allows_refusals);
                     }
                 });
             }
@@ -374,10 +385,33 @@ fn check_histories(kinds: &[CallKind], refreshes_sizes: bool) -> anyhow::Result<
     mounts.cluster.run_successfully(
         [&["mount", "--buffer-writes", third.to_str().unwrap()], options].concat(),
     );
+    check_mounts(&mounts, &third, kinds, refreshes_sizes, false)
+}
+
+/// Runs `kinds` on mounts that see the kernel through `filter`.
+fn check_filtered_calls(filter: KernelFilter, kinds: &[CallKind]) {
+    if kinds.contains(&Store) && !require_writable_mappings() {
+        return;
+    }
+    let options: &[&str] = if kinds.contains(&Store) { &[WRITABLE_MAPPINGS] } else { &[] };
+    let Some(cluster) = require_fuse().then(start_cluster) else { return };
+    let [first, second, third] =
+        ["first", "second", "third"].map(|name| mount_with_filter(&cluster, name, filter, options));
+    let mounts = MountedCluster { cluster, first, second };
+    check_mounts(&mounts, &third, kinds, false, filter == UNTRACEABLE_CALLERS).unwrap();
+}
+
+fn check_mounts(
+    mounts: &MountedCluster,
+    third: &Path,
+    kinds: &[CallKind],
+    refreshes_sizes: bool,
+    allows_refusals: bool,
+) -> anyhow::Result<()> {
     let file_count = if kinds.contains(&Store) { MAPPED_FILE_COUNT } else { FILE_COUNT };
     for seed in 0..file_count {
-        let paths = [&mounts.first, &mounts.second, &third].map(|root| root.join(seed.to_string()));
-        let calls = record_history(&paths, seed, kinds, refreshes_sizes);
+        let paths = [&mounts.first, &mounts.second, third].map(|root| root.join(seed.to_string()));
+        let calls = record_history(&paths, seed, kinds, refreshes_sizes, allows_refusals);
         let report = check_file_history(&calls).map_err(|violation| {
             let context = calls.iter().enumerate().skip(violation.call_index.saturating_sub(30));
             for (index, call) in context.take(40) {
@@ -442,6 +476,31 @@ fn mappings_truncations_and_asynchronous_calls_match_the_model() {
 #[test]
 fn tail_reads_follow_truncations_of_a_mapped_file_without_a_stat() {
     expect_intermittent_failure("bytes-9", || check_histories(MAPPED_TRUNCATION_KINDS, false));
+}
+
+const APPEND_ROLLBACK_KINDS: &[CallKind] =
+    &[Read, Read, Append, Append, FailedWrite, Stat, SeekEnd, Chmod, Reopen, Sleep];
+const TRUNCATION_ROLLBACK_KINDS: &[CallKind] =
+    &[Read, Read, Overwrite, Overwrite, Truncate, FailedWrite, Stat, SeekEnd, Chmod, Reopen, Sleep];
+
+#[test]
+fn appends_of_untraceable_callers_match_the_model() {
+    check_filtered_calls(UNTRACEABLE_CALLERS, APPEND_ROLLBACK_KINDS);
+}
+
+#[test]
+fn truncations_of_untraceable_callers_match_the_model() {
+    check_filtered_calls(UNTRACEABLE_CALLERS, TRUNCATION_ROLLBACK_KINDS);
+}
+
+#[test]
+fn truncations_match_the_model_with_unknown_symbols() {
+    check_filtered_calls(UNKNOWN_SYMBOLS, TRUNCATION_ROLLBACK_KINDS);
+}
+
+#[test]
+fn mappings_and_truncations_match_the_model_with_unknown_symbols() {
+    check_filtered_calls(UNKNOWN_SYMBOLS, MAPPED_TRUNCATION_KINDS);
 }
 
 /// Random reads seldom meet the end of the file while another call raises the kernel's size.

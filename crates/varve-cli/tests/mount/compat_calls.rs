@@ -1,6 +1,7 @@
-//! System calls of an i386 program.
+//! The system calls of i386.
 
 use crate::fixture::MountedCluster;
+use crate::unknown_flags::CONCURRENT_APPEND_SCRIPT;
 
 #[test]
 fn i386_program_reads_into_a_mapping_and_keeps_its_write_flags() {
@@ -33,4 +34,31 @@ truncate -s 4G input; printf abcdef >> input; printf 000000 > output; printf 000
 cat "$SECOND/output" "$SECOND/log"
 "#;
     assert_eq!(mounts.run_script(script), "abcdef0def0");
+}
+
+#[test]
+fn i386_appends_of_a_64_bit_program_keep_another_mounts_appends() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_script(
+        r#"
+gcc -shared -nostdlib -x assembler -o "$LOCAL/append.so" - <<'EOF'
+PWRITEV2 = 379; RWF_APPEND = 0x10
+.globl append_vector
+append_vector:
+    push %rbx; push %rbp
+    mov %edi, %ebx; mov %esi, %ecx; mov $1, %edx; xor %esi, %esi; xor %edi, %edi
+    mov $RWF_APPEND, %ebp; mov $PWRITEV2, %eax; int $0x80
+    pop %rbp; pop %rbx; ret
+.section .note.GNU-stack
+EOF
+"#,
+    );
+    let function = r#"
+MAP_32BIT, library = 0x40, ctypes.CDLL(f"{os.environ['LOCAL']}/append.so")
+memory = mmap.mmap(-1, PAGE_BYTES, mmap.MAP_PRIVATE | MAP_32BIT)
+def append_record(descriptor, record):
+    struct.pack_into(f"II{len(record)}s", memory, 0, get_address(memory) + 8, len(record), record)
+    return library.append_vector(descriptor, get_address(memory))
+"#;
+    mounts.run_contents_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
 }

@@ -16,7 +16,7 @@ pub(crate) struct MountedCluster {
     pub(crate) second: PathBuf,
 }
 
-fn start_cluster() -> TestCluster {
+pub(crate) fn start_cluster() -> TestCluster {
     TestCluster::start(env!("CARGO_BIN_EXE_varve"), METADATA_SERVER_COUNT, DATA_SERVER_COUNT)
 }
 

@@ -50,21 +50,6 @@ print(all(count_distinct_offsets() == 100 for _ in range(100)))
 }
 
 #[test]
-fn io_uring_appends_keep_another_mounts_appends() {
-    let script = r#"
-from concurrent.futures import ThreadPoolExecutor
-def append_records(root):
-    descriptor, record = os.open(f"{root}/log", os.O_WRONLY), ctypes.create_string_buffer(b"x")
-    for _ in range(50):
-        assert submit_ring_io(True, descriptor, ctypes.addressof(record), 1, 0, os.RWF_APPEND) == 1
-write_file("log", b"")
-list(ThreadPoolExecutor().map(append_records, (FIRST, SECOND)))
-print(len(read_file("log")))
-"#;
-    check_open_bug("bytes-12", script, "100");
-}
-
-#[test]
 fn syncfs_makes_stores_to_a_mapping_durable() {
     let Some(mounts) = MountedCluster::start_for_mappings() else { return };
     let script = r#"
@@ -81,22 +66,4 @@ print(read_file(f"{SECOND}/file"))
         ensure!(output == "b'results'\n", "expected the stores, got {output}");
         Ok(())
     });
-}
-
-#[test]
-fn copies_on_a_detached_mount_have_no_zeros() {
-    let script = r#"
-MNT_DETACH, has_zeros = 2, mmap.mmap(-1, 1)
-assert LIBC.umount2(FIRST.encode(), MNT_DETACH) == 0
-def copy_file():
-    with open("file", "rb") as source, open(os.memfd_create("copy"), "rb") as copy:
-        os.sendfile(copy.fileno(), source.fileno(), 0, 1 << 20)
-        has_zeros[0] |= 0 in os.pread(copy.fileno(), 1 << 20, 0)
-write_file("file", b"")
-with repeat_calls(*[lambda: get_errno_name(copy_file)] * 3):
-    for index in iterate_for(3):
-        write_file(f"{SECOND}/file", b"x" * (1 + index * 777 % 9000))
-print(has_zeros[0])
-"#;
-    check_open_bug("bytes-23", script, "0");
 }

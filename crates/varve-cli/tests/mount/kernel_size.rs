@@ -198,3 +198,27 @@ assert Call(truncate_file).wait_for_result() == "ok"
 "#,
     );
 }
+
+#[test]
+fn copies_on_a_detached_mount_have_no_zeros() {
+    let Some(mounts) = MountedCluster::start_with_defaults() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+MNT_DETACH, has_zeros = 2, mmap.mmap(-1, 1)
+assert LIBC.umount2(FIRST.encode(), MNT_DETACH) == 0
+def copy_file():
+    with open("file", "rb") as source, open(os.memfd_create("copy"), "rb") as copy:
+        os.sendfile(copy.fileno(), source.fileno(), 0, 1 << 20)
+        has_zeros[0] |= 0 in os.pread(copy.fileno(), 1 << 20, 0)
+write_file("file", b"")
+with repeat_calls(*[lambda: get_errno_name(copy_file)] * 3):
+    for index in iterate_for(3):
+        write_file(f"{SECOND}/file", b"x" * (1 + index * 777 % 9000))
+for contents in (b"long" * 2000, b"short"):
+    write_file(f"{SECOND}/file", contents)
+    assert read_file("file") == contents
+print(has_zeros[0])
+"#,
+    );
+    assert_eq!(output, "0\n");
+}

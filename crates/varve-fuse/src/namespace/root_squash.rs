@@ -36,7 +36,7 @@ impl Namespace {
         let access = call.and_then(|call| call.find_kernel_checked_access(node));
         let result = access.map_or(Ok(()), check_access);
         // An overlay needs only to read its lower layer, whatever its caller asks for.
-        if result.is_err() && is_in_function(caller.thread_id, "ovl_").await == Some(true) {
+        if result.is_err() && is_in_function(caller.thread_id, "ovl_").await {
             return Ok(());
         }
         result

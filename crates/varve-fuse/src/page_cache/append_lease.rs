@@ -3,11 +3,9 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use rustix::fs::{OFlags, SeekFrom};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, sleep_until};
 use varve_client::{Error, File, PageLease};
-use varve_proto::Errno;
 
 use super::cached_file::{CachedFile, DropGuard};
 use super::leased_pages::get_time_slice;
@@ -17,14 +15,24 @@ const DETACHED_LEASE_DURATION: Duration = Duration::from_secs(1);
 /// Between two requests, the caller may fault on a file whose lease waits for this one in turn.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 
+/// The request that may follow in the same append. If the lease has ended by then, it is refused unless
+/// the file has `file_size`, and its call returns a short count.
+#[derive(Clone, Copy)]
+pub(super) struct Continuation {
+    pub(super) thread_id: u32,
+    pub(super) offset: u64,
+    pub(super) file_size: u64,
+}
+
 #[derive(Default)]
 pub(super) struct AppendState {
     /// With `CachedFile::append_order`.
     lease: Option<(Arc<PageLease>, OwnedMutexGuard<()>)>,
     /// Counts the starts and ends of requests.
     event_count: u64,
-    /// The running call has lost its lease.
-    is_interrupted: bool,
+    pub(super) continuation: Option<Continuation>,
+    /// The lease ends with the running request.
+    is_expired: bool,
     recall_count: u32,
     /// Until then, the client that has recalled the previous lease may take the file.
     time_slice_end: Option<Instant>,
@@ -35,7 +43,23 @@ impl AppendState {
         self.lease.as_ref().map(|(lease, _)| lease)
     }
 
+    pub(super) fn end_write(&mut self, keeps_lease: bool) {
+        if !keeps_lease || self.is_expired {
+            self.release_lease();
+        }
+    }
+
+    pub(super) fn end_call(&mut self) {
+        self.release_lease();
+        self.continuation = None;
+    }
+
+    fn has_running_request(&self) -> bool {
+        !self.event_count.is_multiple_of(2)
+    }
+
     fn release_lease(&mut self) {
+        self.is_expired = false;
         if self.lease.take().is_some_and(|(lease, _)| lease.is_recalled()) {
             self.recall_count = self.recall_count.wrapping_add(1);
             self.time_slice_end = Some(Instant::now() + get_time_slice(self.recall_count));
@@ -44,15 +68,11 @@ impl AppendState {
 }
 
 impl CachedFile {
-    /// Precedes a WRITE, which runs until the result is dropped. The error makes its call return a
-    /// short count.
-    pub(crate) fn begin_write_request(&self) -> Result<impl Drop, Errno> {
-        if std::mem::take(&mut self.state.lock().append.is_interrupted) {
-            return Err(Errno::EIO);
-        }
+    /// Precedes a WRITE, which runs until the result is dropped.
+    pub(crate) fn begin_write_request(&self) -> impl Drop {
         let count_event = || self.state.lock().append.event_count += 1;
         count_event();
-        Ok(DropGuard(count_event))
+        DropGuard(count_event)
     }
 
     /// Releases `lease` if it is recalled while its caller sends no request. It never completes.
@@ -62,21 +82,25 @@ impl CachedFile {
             sleep(MAX_REQUEST_INTERVAL).await;
             let append = &mut self.state.lock().append;
             if append.event_count == event_count
-                && event_count.is_multiple_of(2)
+                && !append.has_running_request()
                 && lease.upgrade().is_some_and(|lease| lease.is_recalled())
             {
                 append.release_lease();
-                append.is_interrupted = true;
             }
         }
     }
 
-    /// Keeps the exclusive lease of `file` until the running system call has released the file's lock.
-    pub(crate) async fn acquire_append_lease(self: &Arc<Self>, file: &File) -> Result<(), Error> {
+    /// Takes the exclusive lease of `file`, and returns its size. With `spans_requests`, the lease may be
+    /// kept until the running system call has released the file's lock.
+    pub(super) async fn acquire_append_lease(
+        self: &Arc<Self>,
+        file: &File,
+        spans_requests: bool,
+    ) -> Result<u64, Error> {
         let time_slice_end = {
             let append = &mut self.state.lock().append;
-            if append.get_lease().is_some_and(|lease| lease.is_valid()) {
-                return Ok(());
+            if let Some(lease) = append.get_lease().filter(|lease| lease.is_valid()) {
+                return Ok(lease.get_size());
             }
             append.release_lease();
             append.time_slice_end.take()
@@ -86,33 +110,32 @@ impl CachedFile {
         }
         let order = self.append_order.clone().lock_owned().await;
         let lease = Arc::new(file.acquire_page_lease().await?);
-        let weak_lease = Arc::downgrade(&lease);
+        let (weak_lease, size) = (Arc::downgrade(&lease), lease.get_size());
         self.state.lock().append.lease = Some((lease, order));
-        tokio::spawn(self.clone().release_after_call(weak_lease));
-        Ok(())
+        if spans_requests {
+            tokio::spawn(self.clone().release_after_call(weak_lease));
+        }
+        Ok(size)
     }
 
-    /// An `lseek` from the end sends its GETATTR under the file's lock, and so between two writes.
-    /// That request calls [`Self::release_append_lease`].
     async fn release_after_call(self: Arc<Self>, lease: Weak<PageLease>) {
-        let seek = |file: &_| rustix::fs::seek(file, SeekFrom::End(0));
-        let flags = OFlags::RDONLY | OFlags::NONBLOCK;
         tokio::select! {
-            _ = self.context.inode_directory.use_file(self.number, "", flags, seek) => {}
+            () = self.probe_file_lock() => {}
             () = self.interrupt_idle_append(&lease) => {}
         }
         if lease.strong_count() > 0 {
             sleep(DETACHED_LEASE_DURATION).await;
         }
-        let append = &mut self.state.lock().append;
-        if lease.strong_count() > 0 {
-            append.release_lease();
+        while lease.strong_count() > 0 {
+            {
+                let append = &mut self.state.lock().append;
+                match (lease.strong_count(), append.has_running_request()) {
+                    (0, _) => return,
+                    (_, true) => append.is_expired = true,
+                    (_, false) => return append.release_lease(),
+                }
+            }
+            sleep(DETACHED_LEASE_DURATION).await;
         }
-    }
-
-    pub(crate) fn release_append_lease(&self) {
-        let append = &mut self.state.lock().append;
-        append.release_lease();
-        append.is_interrupted = false;
     }
 }

@@ -15,7 +15,6 @@ use varve_proto::{ContentState, Errno, Permissions};
 
 use super::MountContext;
 use super::append_lease::AppendState;
-use super::failed_write::FailedWrite;
 use super::kernel_size::KernelSize;
 use super::leased_pages::LeaseState;
 use super::page_table::{ALL_PAGES, PageTable};
@@ -44,7 +43,6 @@ pub(super) struct FileState {
     pub(super) lease_state: Option<LeaseState>,
     /// Counts the calls of `discard_pending_attributes`.
     pub(super) notification_count: u64,
-    pub(super) failed_write: Option<FailedWrite>,
     /// The count of failed write-backs, and the latest error.
     pub(super) write_back_failures: Option<(u64, Errno)>,
     /// The running calls of `apply_leased_size`.
@@ -57,6 +55,7 @@ pub(super) struct FileState {
     pub(super) applied_permissions: Option<Permissions>,
     pub(super) has_had_write: bool,
     pub(super) has_had_open: bool,
+    pub(super) has_had_writable_open: bool,
     /// By their numbers.
     pub(super) unpublished_write_backs: Range<u64>,
     /// The caller of the latest change of attributes or create, which may not have applied its reply.
@@ -71,6 +70,12 @@ pub(super) struct FileState {
 }
 
 impl FileState {
+    /// Notes a request of `thread_id` that is no write or truncation.
+    pub(super) fn record_request(&mut self, thread_id: u32) {
+        self.size.record_request(thread_id);
+        self.change_thread_id.take_if(|it| *it == thread_id);
+    }
+
     /// Returns whether the file is used through pages that may become dirty.
     pub(super) fn is_mapped(&self) -> bool {
         self.lease_state.as_ref().is_some_and(|state| state.mapping_token.is_some())
@@ -119,6 +124,7 @@ pub(crate) struct CachedFile {
     pub(super) write_gate: RwLock<()>,
     /// Held by an append of several requests, and by a write that does not pass through the kernel.
     pub(super) append_order: Arc<tokio::sync::Mutex<()>>,
+    pub(super) lock_probe_order: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Calls its function when it is dropped.
@@ -177,15 +183,14 @@ impl Barrier {
 }
 
 impl CachedFile {
-    pub(super) fn new(number: INodeNo, context: Arc<MountContext>, size: Option<u64>) -> Self {
+    pub(super) fn new(number: INodeNo, context: Arc<MountContext>, size: KernelSize) -> Self {
         let state = FileState {
             pages: PageTable::default(),
-            size: KernelSize::new(size),
+            size,
             modify_time: None,
             writable_files: Vec::new(),
             lease_state: None,
             notification_count: 0,
-            failed_write: None,
             write_back_failures: None,
             leased_refresh_count: 0,
             has_barrier: false,
@@ -194,6 +199,7 @@ impl CachedFile {
             applied_permissions: None,
             has_had_write: false,
             has_had_open: false,
+            has_had_writable_open: false,
             unpublished_write_backs: 0..0,
             change_thread_id: None,
             change_reply_count: 0,
@@ -212,6 +218,7 @@ impl CachedFile {
             is_publishing_truncation: watch::Sender::new(false),
             write_gate: RwLock::default(),
             append_order: Arc::default(),
+            lock_probe_order: Arc::default(),
         }
     }
 
@@ -272,6 +279,12 @@ impl CachedFile {
         Ok(self.state.lock().pages.has_had_read())
     }
 
+    /// Returns whether a READ of the last page may fail, because the mount cannot reach itself.
+    pub(crate) fn has_unknowable_size(&self) -> bool {
+        self.context.inode_directory.is_unreachable()
+            && self.state.lock().size.get_expected().is_none()
+    }
+
     pub(super) async fn raise_barrier(self: &Arc<Self>) -> Barrier {
         let order = self.change_order.clone().write_owned().await;
         self.state.lock().has_barrier = true;
@@ -318,7 +331,7 @@ impl CachedFile {
 
     /// Follows a write to `file` that did not use [`Self::try_write`]. Without `is_complete`, the next
     /// request may continue an append, at an offset from an earlier size.
-    pub(crate) fn record_written_contents(&self, file: &File, is_complete: bool) {
+    pub(super) fn record_written_contents(&self, file: &File, is_complete: bool) {
         let (contents, size) = (file.get_content_state(), file.get_size());
         let mut state = self.state.lock();
         let has_size = is_complete && state.size.get_expected() == Some(size) && !state.has_barrier;
@@ -350,7 +363,6 @@ impl CachedFile {
             return Ok(false);
         }
         state.size.record_write(end, thread_id);
-        state.failed_write = None;
         Ok(true)
     }
 

@@ -1,49 +1,25 @@
 //! The truncation with which the kernel undoes a failed asynchronous write.
 //!
 //! It truncates the file to its cached size, which would undo other nodes' changes. The request is
-//! that of an `ftruncate` by the same thread, and the kernel ignores its result. The caller's system
-//! call or kernel stack tells them apart. If `/proc` hides both, a caller that may use asynchronous I/O
-//! cannot truncate the file to an outdated size that the kernel may have used.
+//! that of an `ftruncate` by the same thread, and the kernel ignores its result. So unless the caller's
+//! system call is known, a truncation to a size in the `SizeHistory` must not change the file's size.
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use varve_client::Error;
 use varve_proto::Errno;
 
-use super::cached_file::{CachedFile, FileState};
-use crate::call_stack::is_in_function;
-use crate::caller_memory::CallerMemory;
-use crate::own_thread::run_on_own_thread;
+use super::cached_file::{CachedFile, DropGuard};
 use crate::system_call::SystemCall;
 
-/// A failed write. The kernel keeps the file's lock until it has sent its truncation, so any other
-/// write, and any other request of that thread, shows that it sends none.
-pub(super) struct FailedWrite {
-    thread_id: u32,
-    /// `None` if the kernel may have any size.
-    refresh: Option<SizeRefresh>,
-}
-
-/// A refresh of the kernel's size that followed the failure.
-struct SizeRefresh {
-    size: u64,
-    /// `KernelSize::get_logged_count` before it.
-    logged_count: u64,
-}
-
-impl FileState {
-    /// Notes a request of `thread_id` that is no write or truncation.
-    pub(super) fn record_request(&mut self, thread_id: u32) {
-        self.size.record_request(thread_id);
-        self.change_thread_id.take_if(|it| *it == thread_id);
-        self.failed_write.take_if(|write| write.thread_id == thread_id && thread_id != 0);
-    }
-}
-
-async fn may_use_asynchronous_io(thread_id: u32) -> bool {
-    let search =
-        move || run_on_own_thread(|_| CallerMemory { thread_id }.may_use_asynchronous_io());
-    !matches!(tokio::task::spawn_blocking(search).await, Ok(Ok(false)))
+/// What a truncation through a handle has to change.
+pub(crate) enum TruncationEffect {
+    Size,
+    /// The file has the requested size, and the request may be a rollback.
+    Times,
+    /// The same, for a request that is known to be one.
+    Nothing,
 }
 
 impl CachedFile {
@@ -53,46 +29,52 @@ impl CachedFile {
         thread_id: u32,
         write: impl Future<Output = Result<u32, Error>>,
     ) -> Result<u32, Error> {
-        self.state.lock().failed_write = Some(FailedWrite { thread_id, refresh: None });
+        let failure = DropGuard(|| self.state.lock().size.record_failed_write(thread_id));
         let result = write.await;
-        let Err(error) = result else {
-            self.state.lock().failed_write = None;
-            return result;
-        };
-        let logged_count = self.state.lock().size.get_logged_count();
-        let size = Box::pin(self.try_refresh_pages()).await;
-        let refresh = size.map(|size| SizeRefresh { size, logged_count });
-        self.state.lock().failed_write = Some(FailedWrite { thread_id, refresh });
-        Err(error)
+        if result.is_ok() {
+            std::mem::forget(failure);
+        } else {
+            drop(failure);
+            Box::pin(self.try_refresh_pages()).await;
+        }
+        self.state.lock().size.forget_earlier_sizes();
+        result
     }
 
-    /// Returns false if the truncation to `size` by `thread_id` cannot be the kernel's rollback.
-    /// Otherwise it must not be applied: this returns true if the file has that size, or else `EIO`.
-    pub(crate) async fn check_rollback(&self, thread_id: u32, size: u64) -> Result<bool, Error> {
-        let is_recent_size = self.state.lock().size.take_recent_size(size);
-        let may_be_rollback = {
-            let mut state = self.state.lock();
-            let write = state.failed_write.take().filter(|write| write.thread_id == thread_id);
-            write.is_some_and(|write| {
-                write.refresh.is_none_or(|it| {
-                    size == it.size || state.size.may_have_had(size, it.logged_count)
-                })
-            })
+    /// Completes a write of `byte_count` bytes that [`Self::try_write`] has buffered.
+    pub(crate) async fn publish_buffered_write(
+        self: Arc<Self>,
+        thread_id: u32,
+        byte_count: u32,
+    ) -> Result<u32, Error> {
+        let _change = self.begin_change();
+        let publication = self.publish_change().map_ok(|()| byte_count);
+        self.guard_against_rollback(thread_id, publication).await
+    }
+
+    /// Classifies the truncation to `size` by `thread_id`. Gives `EBUSY` if it may be a rollback, and the
+    /// file has another size.
+    pub(crate) async fn check_truncation(
+        &self,
+        thread_id: u32,
+        size: u64,
+    ) -> Result<TruncationEffect, Error> {
+        let is_kernel_size = {
+            let kernel_size = &mut self.state.lock().size;
+            let is_kernel_size = kernel_size.may_have_had(size);
+            kernel_size.forget_earlier_sizes();
+            is_kernel_size
         };
-        let is_rollback =
-            match SystemCall::read_call(thread_id).await.and_then(|it| it.is_rollback()) {
-                Some(is_rollback) => is_rollback,
-                None => match is_in_function(thread_id, "fuse_direct_IO").await {
-                    Some(is_rollback) => is_rollback,
-                    None => {
-                        (may_be_rollback || is_recent_size)
-                            && may_use_asynchronous_io(thread_id).await
-                    }
-                },
-            };
-        if !is_rollback {
-            return Ok(false);
+        let call = SystemCall::read_call(thread_id).await;
+        let effect = match call.and_then(|call| call.is_rollback(self.get_identity(), size)) {
+            Some(true) => TruncationEffect::Nothing,
+            None if is_kernel_size => TruncationEffect::Times,
+            _ => return Ok(TruncationEffect::Size),
+        };
+        if self.read_attributes().await?.size == size {
+            Ok(effect)
+        } else {
+            Err(Errno::EBUSY.into())
         }
-        if self.read_attributes().await?.size == size { Ok(true) } else { Err(Errno::EIO.into()) }
     }
 }

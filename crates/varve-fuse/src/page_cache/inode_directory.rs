@@ -5,6 +5,7 @@ use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
@@ -26,6 +27,7 @@ pub(crate) struct InodeDirectory {
     mount_point: OnceLock<MountPoint>,
     /// From `MountPoint::clone_mount`. It keeps the file system alive, so it is dropped when no file is open.
     cloned_mount: Mutex<Option<Arc<OwnedFd>>>,
+    is_unreachable: AtomicBool,
 }
 
 /// The result of a lookup by the mount.
@@ -45,7 +47,12 @@ impl InodeDirectory {
 
     pub(super) fn new() -> Self {
         let name = format!(".varve-inodes-{:016x}", RandomState::new().hash_one(()));
-        Self { name, mount_point: OnceLock::new(), cloned_mount: Mutex::default() }
+        Self {
+            name,
+            mount_point: OnceLock::new(),
+            cloned_mount: Mutex::default(),
+            is_unreachable: false.into(),
+        }
     }
 
     pub(crate) fn attach_mount(&self, mount_point: MountPoint) {
@@ -133,7 +140,14 @@ impl InodeDirectory {
         number: INodeNo,
         sends_request: bool,
     ) -> Result<Option<u64>, Errno> {
-        Ok(self.read_status(number, sends_request).await?.map(|status| status.size))
+        let status = self.read_status(number, sends_request).await?;
+        self.is_unreachable.store(status.is_none(), Relaxed);
+        Ok(status.map(|status| status.size))
+    }
+
+    /// Returns whether the latest [`Self::read_size`] gave `None`.
+    pub(super) fn is_unreachable(&self) -> bool {
+        self.is_unreachable.load(Relaxed)
     }
 
     /// Like [`Self::read_size`], with the kernel's permissions.

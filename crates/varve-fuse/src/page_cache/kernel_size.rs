@@ -1,8 +1,6 @@
 //! What the mount knows of the size that the kernel has cached for a file.
 
-use std::collections::VecDeque;
-
-const MAX_LOGGED_SIZE_COUNT: usize = 64;
+use super::size_history::SizeHistory;
 
 #[derive(Default)]
 pub(super) struct KernelSize {
@@ -16,18 +14,12 @@ pub(super) struct KernelSize {
     change_count: u64,
     /// From the latest reply to that `statx`.
     own_reply_size: Option<u64>,
-    /// The latest sizes in replies, without repetitions in a row.
-    logged_sizes: VecDeque<u64>,
-    logged_count: u64,
-    /// `logged_count` at the latest write or truncation during which `expected` was known.
-    locked_count: u64,
+    history: SizeHistory,
 }
 
 impl KernelSize {
-    pub(super) fn new(expected: Option<u64>) -> Self {
-        let mut size = Self { expected, upper_bound: expected, ..Self::default() };
-        size.reset_recent_sizes();
-        size
+    pub(super) fn new(expected: Option<u64>, upper_bound: Option<u64>) -> Self {
+        Self { expected, upper_bound, history: SizeHistory::new(expected), ..Self::default() }
     }
 
     pub(super) fn get_expected(&self) -> Option<u64> {
@@ -56,31 +48,19 @@ impl KernelSize {
         self.own_reply_size
     }
 
-    pub(super) fn get_logged_count(&self) -> u64 {
-        self.logged_count
+    /// Returns whether the kernel may have had `size` since the running request's call took the file's lock.
+    pub(super) fn may_have_had(&self, size: u64) -> bool {
+        self.history.may_contain(size)
     }
 
-    /// Returns whether a reply may have had `size` since `logged_count` was read.
-    pub(super) fn may_have_had(&self, size: u64, logged_count: u64) -> bool {
-        // A later reply may have repeated the last size before that.
-        let size_count = (self.logged_count - logged_count) as usize + 1;
-        size_count > MAX_LOGGED_SIZE_COUNT
-            || self.logged_sizes.iter().take(size_count).any(|it| *it == size)
+    /// Returns whether [`Self::forget_earlier_sizes`] would have an effect.
+    pub(super) fn has_earlier_sizes(&self) -> bool {
+        self.expected.is_some() && !self.history.has_one_size()
     }
 
-    /// Precedes a truncation. Returns whether the kernel may have had `size` since the previous write
-    /// or truncation, which is before the caller took the file's lock.
-    pub(super) fn take_recent_size(&mut self, size: u64) -> bool {
-        let is_recent = self.may_have_had(size, self.locked_count);
-        self.reset_recent_sizes();
-        is_recent
-    }
-
-    fn reset_recent_sizes(&mut self) {
-        if let Some(size) = self.expected {
-            self.log_size(size);
-            self.locked_count = self.logged_count;
-        }
+    /// Call this only while no call can use an earlier size, as during a request under the file's lock.
+    pub(super) fn forget_earlier_sizes(&mut self) {
+        self.expected.inspect(|size| self.history.keep_size(*size));
     }
 
     fn raise_upper_bound(&mut self, size: u64) {
@@ -89,11 +69,7 @@ impl KernelSize {
 
     fn log_size(&mut self, size: u64) {
         self.raise_upper_bound(size);
-        if self.logged_sizes.front() != Some(&size) {
-            self.logged_sizes.truncate(MAX_LOGGED_SIZE_COUNT - 1);
-            self.logged_sizes.push_front(size);
-            self.logged_count += 1;
-        }
+        self.history.insert_size(size);
     }
 
     /// A thread has applied its previous reply before its next request. The ID 0 is no thread.
@@ -120,16 +96,23 @@ impl KernelSize {
     pub(super) fn record_write(&mut self, end: u64, thread_id: u32) {
         self.raise_upper_bound(end);
         if self.expected.is_none_or(|expected| end > expected) {
-            self.log_size(end);
             self.record_change(self.expected.map(|_| end), thread_id);
         }
-        self.reset_recent_sizes();
+        self.history.raise_sizes(end);
+        self.forget_earlier_sizes();
+    }
+
+    /// Notes a write that gives an error, whether or not [`Self::record_write`] has been called.
+    pub(super) fn record_failed_write(&mut self, thread_id: u32) {
+        self.history = SizeHistory::default();
+        self.record_change(None, thread_id);
     }
 
     /// Notes a reply that the kernel always applies.
     pub(super) fn record_change(&mut self, size: Option<u64>, thread_id: u32) {
         self.expected = size;
-        self.reset_recent_sizes();
+        size.inspect(|size| self.raise_upper_bound(*size));
+        self.forget_earlier_sizes();
         self.pending_thread_id = Some(thread_id);
         self.change_count += 1;
     }
@@ -140,6 +123,7 @@ impl KernelSize {
         if self.change_count != change_count {
             return self.get_applied() == Some(size);
         }
+        self.history.insert_size(size);
         self.change_count += u64::from(self.expected != Some(size));
         (self.expected, self.upper_bound, self.pending_thread_id) = (Some(size), Some(size), None);
         true

@@ -9,13 +9,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use rustix::fs::{AtFlags, CWD, StatxFlags};
 use varve_proto::Errno;
 
 use super::PageCache;
 use crate::caller_memory::CallerMemory;
 use crate::own_thread::run_on_own_thread;
-use crate::system_call::{ReadCall, SystemCall};
+use crate::system_call::{FileIdentity, ReadCall, SystemCall};
 
 /// A store pins its page too, so it is repeated until a load sees it.
 const MAX_STORE_ATTEMPT_COUNT: usize = 100;
@@ -40,17 +39,15 @@ fn get_addresses((address, data): &BufferPart) -> Range<u64> {
 impl ReadReply {
     /// Returns `None` if the READ is no part of `call`.
     fn find_destination(&self, call: ReadCall) -> Option<Vec<BufferPart>> {
-        let get_path = |name| format!("/proc/{}/{name}/{}", self.memory.thread_id, call.descriptor);
-        let flags = AtFlags::STATX_DONT_SYNC;
-        let status = rustix::fs::statx(CWD, get_path("fd"), flags, StatxFlags::INO).ok()?;
-        if ((status.stx_dev_major, status.stx_dev_minor), status.stx_ino)
-            != (self.device, self.number.0)
-        {
+        let (thread_id, descriptor) = (self.memory.thread_id, call.descriptor);
+        let file = FileIdentity { device: self.device, number: self.number.0 };
+        if !file.has_descriptor(thread_id, descriptor) {
             return None;
         }
         // The kernel moves the position at the end of the call.
         let read_position = || {
-            let text = std::fs::read_to_string(get_path("fdinfo")).ok()?;
+            let text =
+                std::fs::read_to_string(format!("/proc/{thread_id}/fdinfo/{descriptor}")).ok()?;
             text.lines().next()?.strip_prefix("pos:")?.trim().parse().ok()
         };
         let mut skipped_count = self.offset.checked_sub(call.offset.or_else(read_position)?)?;

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, TryFutureExt};
 use tokio::time::{sleep, timeout};
 use varve_client::Error;
 use varve_proto::InodeId;
@@ -43,11 +44,12 @@ impl CachedFile {
     async fn refresh_changed_file(self: Arc<Self>) -> Result<(), Error> {
         let mut truncation = self.is_publishing_truncation.subscribe();
         tokio::select! {
-            biased;
-            // The kernel accepts only the size in the truncation's reply, which is read later.
-            _ = truncation.wait_for(|is_publishing| *is_publishing) => {}
-            result = self.refresh_pages() => return result,
-        }
+                   biased;
+                   // The kernel accepts only the size in the truncation's reply, which is read later.
+                   _ = truncation.wait_for(|is_publishing| *is_publishing) => {}
+                   result = self.refresh_pages().and_then(|()| self.retire_earlier_sizes().map(Ok)) => {
+        return result;}
+               }
         // A short READ waits for that reply too.
         let invalidation = timeout(BLOCKED_RECALL_DURATION, self.drop_unleased_pages());
         Ok(invalidation.await.unwrap_or(Ok(()))?)

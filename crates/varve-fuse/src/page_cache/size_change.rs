@@ -103,8 +103,10 @@ impl CachedFile {
             state.size.record_own_reply(size);
             state.size.get_change_count()
         };
-        let has_size = self.raise_size(size).await?.is_none_or(|it| it == size);
-        Ok(has_size && self.state.lock().size.confirm_size(size, change_count))
+        let kernel_size = self.raise_size(size).await?;
+        let state = &mut *self.state.lock();
+        let has_size = kernel_size.or(state.size.get_upper_bound()) == Some(size);
+        Ok(has_size && state.size.confirm_size(size, change_count))
     }
 
     /// Precedes the reply to a truncation. After it has applied a larger `size`, the kernel zeroes its
@@ -151,6 +153,9 @@ impl CachedFile {
         let is_leased = state.is_mapped() && !state.is_truncating;
         if (kernel_size > Some(end) && !is_leased) || state.change_reply_count != reply_count {
             return Ok(false);
+        } else if kernel_size.is_none() && !is_leased {
+            // A detached mount can neither read nor lower a size that would show the padding.
+            return Err(Errno::EIO);
         } else if kernel_size.is_none_or(|size| size > end) {
             // The kernel may lower its size to `end`.
             state.size.record_reply(end);

@@ -26,7 +26,7 @@ const SIZE_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// A request whose reply has attributes.
 #[derive(Clone, Copy)]
 pub(crate) struct AttributeRequest {
-    thread_id: u32,
+    pub(super) thread_id: u32,
     kind: RequestType,
 }
 
@@ -226,6 +226,7 @@ impl CachedFile {
                         tracing::debug!(number = self.number.0, %error, "cannot refresh an open file")
                     }
                 }
+                self.retire_earlier_sizes().await;
                 self.is_refreshing.store(false, Relaxed);
             });
         }

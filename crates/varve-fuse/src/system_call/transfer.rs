@@ -2,14 +2,10 @@
 
 use std::ops::Range;
 
-use varve_proto::Errno;
-
-use super::SystemCall;
+use super::{FileIdentity, SystemCall};
 use crate::caller_memory::CallerMemory;
 use crate::own_thread::run_on_own_thread;
 
-/// The kernel splits a write after this many whole or partial pages.
-pub(crate) const MAX_REQUEST_PAGE_COUNT: u64 = 256;
 const RWF_NOAPPEND: u64 = 0x20;
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_CMD_PREADV: u16 = 7;
@@ -30,6 +26,14 @@ const KERNEL_BUFFER_NUMBERS: [i64; 6] = [
     libc::SYS_copy_file_range,
     SENDFILE_NUMBER,
 ];
+
+/// What the flags of one write say, in addition to those of its descriptor.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum AppendFlag {
+    Absent,
+    Append,
+    NoAppend,
+}
 
 /// One read into the caller's memory.
 pub(crate) struct ReadCall {
@@ -79,9 +83,22 @@ fn list_control_blocks(call: &SystemCall) -> Option<Vec<libc::iocb>> {
     Some(addresses.into_iter().filter_map(read_block).collect())
 }
 
-fn parse_append_flag(flags: u64) -> Option<bool> {
-    let append_flag = libc::RWF_APPEND as u64;
-    (flags & (append_flag | RWF_NOAPPEND) != 0).then_some(flags & append_flag != 0)
+fn parse_append_flag(flags: u64) -> AppendFlag {
+    match (flags & libc::RWF_APPEND as u64, flags & RWF_NOAPPEND) {
+        (0, 0) => AppendFlag::Absent,
+        (0, _) => AppendFlag::NoAppend,
+        _ => AppendFlag::Append,
+    }
+}
+
+/// Returns the flag that all writes to `file` in the `io_submit` `call` have.
+fn find_common_flag(call: &SystemCall, file: FileIdentity) -> Option<AppendFlag> {
+    let writes = list_control_blocks(call)?.into_iter().filter(|block| {
+        WRITE_OPCODES.contains(&block.aio_lio_opcode)
+            && file.has_descriptor(call.thread_id, block.aio_fildes.cast_signed())
+    });
+    let mut flags = writes.map(|block| parse_append_flag(block.aio_rw_flags as u64));
+    flags.next().filter(|flag| flags.all(|other| other == *flag))
 }
 
 /// Returns `None` unless `block` is a read.
@@ -125,26 +142,28 @@ impl SystemCall {
         }])
     }
 
-    /// Returns whether this write appends, if its own flags decide that. Gives `EOPNOTSUPP` if the
-    /// writes of one `io_submit` differ in those.
-    pub(crate) async fn find_append_flag(&self) -> Result<Option<bool>, Errno> {
-        if self.number != libc::SYS_io_submit {
-            return Ok(
-                parse_append_flag(self.arguments[5]).filter(|_| self.number == libc::SYS_pwritev2)
-            );
-        }
-        let call = self.clone();
-        let list_blocks = move || run_on_own_thread(|_| list_control_blocks(&call));
-        let result = tokio::task::spawn_blocking(list_blocks).await;
-        let blocks = result.ok().and_then(Result::ok).ok_or(Errno::EIO)?.into_iter().flatten();
-        let writes = blocks.filter(|block| WRITE_OPCODES.contains(&block.aio_lio_opcode));
-        let mut flags = writes.map(|block| parse_append_flag(block.aio_rw_flags as u64));
-        let flag = flags.next().flatten();
-        if flags.all(|other| other == flag) { Ok(flag) } else { Err(Errno::EOPNOTSUPP) }
+    /// Returns `None` unless this call is known to write to `file`, with one value of the flag.
+    pub(crate) async fn find_append_flag(&self, file: FileIdentity) -> Option<AppendFlag> {
+        let (descriptor, flags) = match self.number {
+            libc::SYS_write | libc::SYS_pwrite64 | libc::SYS_writev | libc::SYS_pwritev => {
+                (self.arguments[0], 0)
+            }
+            libc::SYS_pwritev2 => (self.arguments[0], self.arguments[5]),
+            SENDFILE_NUMBER => (self.arguments[0], 0),
+            libc::SYS_splice | libc::SYS_copy_file_range => (self.arguments[2], 0),
+            libc::SYS_io_submit => {
+                let call = self.clone();
+                let search = move || run_on_own_thread(|_| find_common_flag(&call, file));
+                return tokio::task::spawn_blocking(search).await.ok()?.ok()?;
+            }
+            _ => return None,
+        };
+        file.has_descriptor(self.thread_id, descriptor as i32).then(|| parse_append_flag(flags))
     }
 
-    /// Returns whether this call makes no WRITE after one of `byte_count` bytes. False if unknown.
-    pub(crate) fn is_last_write(&self, byte_count: u64) -> bool {
+    /// Returns whether this call makes no WRITE after one of `byte_count` bytes, if requests are split
+    /// after at least `page_limit` pages. False if unknown.
+    pub(crate) fn is_last_write(&self, byte_count: u64, page_limit: u64) -> bool {
         let buffer_count = match self.number {
             libc::SYS_write | libc::SYS_pwrite64 if self.arguments[2] == byte_count => return true,
             libc::SYS_write | libc::SYS_pwrite64 => 1,
@@ -153,15 +172,22 @@ impl SystemCall {
         };
         // Each buffer has up to two partial pages.
         byte_count / rustix::param::page_size() as u64 + 2 * buffer_count.min(MAX_ARRAY_LENGTH)
-            < MAX_REQUEST_PAGE_COUNT
+            < page_limit
     }
 
-    /// Returns whether a truncation in this call is the kernel's rollback of a failed write.
-    pub(crate) fn is_rollback(&self) -> Option<bool> {
-        match self.number {
-            libc::SYS_io_submit => Some(true),
-            libc::SYS_ftruncate | libc::SYS_openat => Some(false),
-            _ => None,
-        }
+    /// Returns whether the truncation of `file` to `size` in this call is the kernel's rollback of a
+    /// failed write, if that is known.
+    pub(crate) fn is_rollback(&self, file: FileIdentity, size: u64) -> Option<bool> {
+        let [first, second, third, ..] = self.arguments;
+        let is_requested = match self.number {
+            libc::SYS_io_submit => return Some(true),
+            // A 32-bit program passes the upper half separately.
+            libc::SYS_ftruncate => {
+                second as u32 == size as u32 && file.has_descriptor(self.thread_id, first as i32)
+            }
+            libc::SYS_openat => size == 0 && third as i32 & libc::O_TRUNC != 0,
+            _ => false,
+        };
+        is_requested.then_some(false)
     }
 }

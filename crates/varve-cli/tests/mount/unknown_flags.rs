@@ -1,0 +1,137 @@
+//! Writes whose system call does not show their flags. They are refused where that matters.
+
+use crate::fixture::MountedCluster;
+use crate::other_kernels::{UNTRACEABLE_CALLERS, start_with_filter};
+
+/// Follows the definition of `append_record(descriptor, record)`, which returns a count or a negated
+/// errno. Both mounts append, and repeat the calls that are refused.
+pub(crate) const CONCURRENT_APPEND_SCRIPT: &str = r#"
+def list_records(name):
+    return [b"%s%03d\n" % (name, index) for index in range(100)]
+def append_records(root, name):
+    descriptor = os.open(f"{root}/log", os.O_WRONLY | os.O_DIRECT)
+    for record in list_records(name):
+        while (result := append_record(descriptor, record)) != len(record):
+            assert result == -errno.EBUSY, result
+write_file("log", b"")
+for call in [start_process(append_records, FIRST, b"A"), start_process(append_records, SECOND, b"B")]:
+    join_process(call)
+records = read_file("log").splitlines(keepends=True)
+assert sorted(records) == list_records(b"A") + list_records(b"B"), len(records)
+"#;
+
+const RING_WRITE_FUNCTION: &str = r#"
+def write_with_ring(descriptor, data, offset, flags=0):
+    buffer = ctypes.create_string_buffer(data)
+    return submit_ring_io(True, descriptor, ctypes.addressof(buffer), len(data), offset, flags)
+"#;
+
+fn run_ring_script(script: &str) {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(&[RING_WRITE_FUNCTION, script].concat());
+}
+
+#[test]
+fn io_uring_appends_keep_another_mounts_appends() {
+    let function = "append_record = lambda descriptor, record: write_with_ring(descriptor, record, 0, os.RWF_APPEND)";
+    run_ring_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
+}
+
+/// The thread that has submitted the append makes it at the return of an unrelated `write`.
+#[test]
+fn linked_io_uring_appends_keep_another_mounts_appends() {
+    let function = r#"
+def append_record(descriptor, record):
+    OPCODE_TIMEOUT, OPCODE_WRITE, HARD_LINK, parameters = 11, 23, 8, (ctypes.c_uint32 * 30)()
+    ring, output = LIBC.syscall(425, 2, parameters), os.open("/dev/urandom", os.O_WRONLY)
+    tail_offset, array_offset, completion_tail_offset, completions_offset = (parameters[index] for index in (11, 16, 21, 25))
+    buffer, delay, filler = ctypes.create_string_buffer(record), (ctypes.c_int64 * 2)(0, 1000000), bytes(1 << 20)
+    with mmap.mmap(ring, PAGE_BYTES) as queues, mmap.mmap(ring, 128, offset=0x10000000) as entries:
+        struct.pack_into("BBHiQQI", entries, 0, OPCODE_TIMEOUT, HARD_LINK, 0, -1, 0, ctypes.addressof(delay), 1)
+        struct.pack_into("BBHiQQII", entries, 64, OPCODE_WRITE, 0, 0, descriptor, 0, ctypes.addressof(buffer), len(record), os.RWF_APPEND)
+        struct.pack_into("II", queues, array_offset, 0, 1), struct.pack_into("I", queues, tail_offset, 2)
+        assert LIBC.syscall(426, ring, 2, 0, 0, None, ctypes.c_long(0)) == 2
+        while struct.unpack_from("I", queues, completion_tail_offset)[0] < 2:
+            os.write(output, filler)
+        result = struct.unpack_from("Qi", queues, completions_offset + 16)[1]
+    os.close(ring), os.close(output)
+    return result
+"#;
+    run_ring_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
+}
+
+#[test]
+fn appends_by_flag_of_untraceable_callers_keep_another_mounts_appends() {
+    let Some(mounts) = start_with_filter(UNTRACEABLE_CALLERS) else { return };
+    let function = r#"
+def append_record(descriptor, record):
+    try:
+        return os.pwritev(descriptor, [record], 0, os.RWF_APPEND)
+    except OSError as error:
+        return -error.errno
+"#;
+    mounts.run_contents_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
+}
+
+#[test]
+fn long_io_uring_appends_keep_another_mounts_appends() {
+    run_ring_script(
+        r#"
+byte_counts = __import__("multiprocessing").Array("q", 2)
+def append_records(index, root):
+    descriptor = os.open(f"{root}/log", os.O_WRONLY)
+    while byte_counts[index] < 20 << 20:
+        result = write_with_ring(descriptor, b"%d" % index * 2500000, 0, os.RWF_APPEND)
+        assert result > 0 or result == -errno.EBUSY, result
+        byte_counts[index] += max(result, 0)
+write_file("log", b"")
+for call in [start_process(append_records, *arguments) for arguments in enumerate((FIRST, SECOND))]:
+    join_process(call)
+assert [read_file("log").count(byte) for byte in (b"0", b"1")] == list(byte_counts)
+"#,
+    );
+}
+
+#[test]
+fn io_uring_writes_are_not_refused_without_a_concurrent_writer() {
+    run_ring_script(
+        r#"
+descriptors, contents = [os.open(f"{root}/file", os.O_WRONLY | os.O_CREAT) for root in (FIRST, SECOND)], bytearray()
+def write_bytes(node, length, offset, flags=0):
+    data = os.urandom(length)
+    assert write_with_ring(descriptors[node], data, 0 if flags else offset, flags) == length, (length, offset)
+    contents[offset:offset + length] = data
+for index, length in enumerate([1, 300, 5000, 3 << 20] * 5 + [100] * 100):
+    node, size = index % 2, len(contents)
+    write_bytes(node, length, size)
+    write_bytes(node, length, size + length, os.RWF_APPEND)
+    write_bytes(1 - node, 1, size)
+    write_bytes(1 - node, length, len(contents), os.RWF_APPEND)
+    write_bytes(1 - node, length, len(contents) - length)
+assert read_file("file") == contents
+"#,
+    );
+}
+
+#[test]
+fn io_uring_writes_with_o_append_are_never_refused_between_mounts() {
+    let function = r#"
+def append_record(descriptor, record):
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    assert write_with_ring(descriptor, record, 0) == len(record)
+    return len(record)
+"#;
+    run_ring_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
+}
+
+#[test]
+fn io_uring_write_with_rwf_noappend_is_refused() {
+    run_ring_script(
+        r#"
+RWF_NOAPPEND = 0x20
+write_file("file", b"old body")
+assert write_with_ring(os.open("file", os.O_WRONLY | os.O_APPEND), b"new", 0, RWF_NOAPPEND) == -errno.EOPNOTSUPP
+assert read_file("file") == b"old body"
+"#,
+    );
+}
