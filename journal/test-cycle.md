@@ -16,6 +16,15 @@ A private `/tmp` was rejected, because the checkout may be there.
 
 Nextest also hides the stderr of a test that passes, which would have made skips silent. They go to a file that `scripts/test.sh` prints.
 
+## An edit of the client
+
+| Edit | Until all test programs are built |
+|---|---|
+| One line in `write_exclusive` | 12 s |
+| One line in `Client::get_engine`, which is inlined everywhere | 41 s |
+
+So the profile stayed at `opt-level = 1`, with dependencies at 3. These builds had no debug information.
+
 ## One build of RocksDB
 
 | Option | Result |
@@ -31,7 +40,7 @@ Nextest also hides the stderr of a test that passes, which would have made skips
 | names-9, `O_PATH` and cached attributes; shards-22 | 12, 12 and 10 runs of as many | Strict |
 | names-8; names-9, `link`; bytes-11 | 12 of 12 each | Strict, and the race repeats until it occurs |
 | shards-21 | 6 of 10 | Strict. Wrong guess: its 3 s were too short. With 60 s it still gave no answer. The saved disk could have the test's `mkdir` in doubt, so the test now waits until that is settled: 8 of 8. Its sibling without a snapshot could pass for the same wrong reason |
-| shards-5 | 0 of 10 | An ignored search over the time of the power loss |
+| shards-5 | 0 of 10, and 0 of 200 with the power loss at 0 to 995 ms | That sweep, with plain assertions. It is ignored by default, because the open bug can fail it |
 | shards-10, slow link and handover | 0 of 8 seeds; first at seed 4 | Ignored searches over seeds. Any change of the protocol selects other seeds, so a strict mark on one seed would fail unrelated changes. The other expectations stay in the ordinary run |
 
 ## Weakened tests

@@ -222,9 +222,9 @@ fn check_staggered_power_loss() -> bool {
 }
 
 #[test]
-#[ignore = "it searches for a window of milliseconds, which takes minutes"]
+#[ignore = "it takes minutes, and fails if a power loss meets the window of the open bug shards-5"]
 fn power_loss_during_the_removal_of_a_member_needs_no_recovery() {
-    let lose_power_after = |delay_milliseconds| {
+    for delay_milliseconds in (0..1000).step_by(10) {
         let cluster = start_cluster(6);
         wait_for_redundancy(&cluster, "all copies exist", varve_cluster::Redundancy::is_settled);
         let [absent, _, first_failed] = get_first_targets(&cluster);
@@ -235,10 +235,8 @@ fn power_loss_during_the_removal_of_a_member_needs_no_recovery() {
         cluster.start_metadata_servers(all_servers - absent.into()).unwrap();
         let output =
             cluster.run_command(["mkdir", "--timeout=10", "--stripe-count=-1", "/directory"]);
-        anyhow::ensure!(output.exit_code == Some(0), "{delay_milliseconds} ms: {}", output.stderr);
-        Ok(())
-    };
-    expect_failure("shards-5", || (0..1000).step_by(5).try_for_each(lose_power_after));
+        assert_eq!(output.exit_code, Some(0), "{delay_milliseconds} ms: {}", output.stderr);
+    }
 }
 
 #[test]

@@ -13,18 +13,17 @@ fn check_scenario(scenario: Scenario) {
     check_shape(scenario, SHAPE);
 }
 
-/// Requires each expectation of `scenario` whose text lacks `known_violation`, and returns the rest.
-fn check_with_known_violation(scenario: Scenario, known_violation: &str, seed: u64) -> Vec<String> {
-    let violations =
-        scenario.run_scenario(LoadShape { seed, ..SHAPE }, |window| println!("{window}"));
+/// Requires each expectation of `scenario` whose text lacks `known_violation`.
+fn check_with_known_violation(scenario: Scenario, known_violation: &str) {
+    let violations = scenario.run_scenario(SHAPE, |window| println!("{window}"));
     assert!(violations.iter().all(|text| text.contains(known_violation)), "{violations:#?}");
-    violations
 }
 
 fn search_for_known_violation(scenario: Scenario, known_violation: &str) {
     varve_cluster::testing::expect_failure("shards-10", || {
         (1..=40).try_for_each(|seed| {
-            let violations = check_with_known_violation(scenario, known_violation, seed);
+            let mut violations = scenario.run_scenario(LoadShape { seed, ..SHAPE }, |_| {});
+            violations.retain(|text| text.contains(known_violation));
             anyhow::ensure!(violations.is_empty(), "seed {seed}: {violations:?}");
             Ok(())
         })
@@ -93,7 +92,7 @@ fn slow_network_costs_only_waiting_at_the_default_size() {
 
 #[test]
 fn very_slow_link_costs_only_waiting() {
-    check_with_known_violation(Scenario::VerySlowLink, "map_change_count", SHAPE.seed);
+    check_with_known_violation(Scenario::VerySlowLink, "map_change_count");
 }
 
 #[test]
@@ -109,7 +108,7 @@ fn slow_server_keeps_the_rate() {
 
 #[test]
 fn restarted_server_fails_no_call() {
-    check_with_known_violation(Scenario::RestartedServer, "MAX_HANDOVER_CALL_DURATION", SHAPE.seed);
+    check_with_known_violation(Scenario::RestartedServer, "MAX_HANDOVER_CALL_DURATION");
 }
 
 #[test]
