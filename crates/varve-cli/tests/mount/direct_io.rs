@@ -51,7 +51,7 @@ os.truncate(f"{SECOND}/file", 100)
 fcntl.flock(local, fcntl.LOCK_SH)
 with pause_servers("data-0", "data-1"):
     write = executor.submit(os.pwritev, local, [b"y" * PAGE_BYTES, source], 0)
-    time.sleep(0.2)
+    wait_for_kernel_function("filemap_fault")
     read = executor.submit(os.pread, local, 1, 1 << 20)
     time.sleep(2)
 print(read.result(), write.result() // PAGE_BYTES, read_file(f"{SECOND}/file").count(b"y") / PAGE_BYTES)

@@ -342,7 +342,7 @@ descriptor, process = os.open("file", os.O_RDONLY), os.pidfd_open(find_mount_pro
 mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
 with pause_servers("data-0", "data-1"):
     fault = Call(lambda: mapping[0])
-    time.sleep(0.5)
+    wait_for_kernel_function("filemap_fault", fault.process_id)
     os.utime(f"{SECOND}/file")
     lock = Call(fcntl.flock, descriptor, fcntl.LOCK_SH)
     time.sleep(1.5)

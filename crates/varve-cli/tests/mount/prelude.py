@@ -20,6 +20,20 @@ def is_stopped(process_id):
     return True
 
 
+def wait_for_kernel_function(name: str, process_id: int | None = None) -> None:
+    """Waits until a thread of `process_id`, by default of this process, sleeps within the kernel's function `name`."""
+    directory = f"/proc/{process_id or os.getpid()}/task"
+
+    def read_stacks() -> str:
+        stacks = []
+        for thread_id in os.listdir(directory):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(f"{directory}/{thread_id}/stack") as file:
+                stacks.append(file.read())
+        return "\n".join(stacks)
+
+    wait_until(lambda: name in read_stacks(), read_stacks)
+
+
 def pause_servers(*names):
     return pause_processes([int(open(f"{os.environ['CLUSTER']}/{name}.pid").read()) for name in names])
 

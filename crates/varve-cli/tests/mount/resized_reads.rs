@@ -146,7 +146,7 @@ for name, (open_file, query_size) in cases.items():
     with pause_servers("data-0", "data-1"):
         # The kernel fills the first page, and then waits in a page fault on `source`.
         write = executor.submit(os.pwritev, local, [b"y" * 4096, source], 0)
-        time.sleep(0.1)
+        wait_for_kernel_function("filemap_fault")
         query = executor.submit(query_size)
         time.sleep(0.1)
     query.result()

@@ -143,7 +143,7 @@ fn file_whose_write_waits_for_a_data_server_can_be_renamed_and_removed() {
 os.link("source/file", "source/link")
 with pause_servers("data-0", "data-1"):
     writer = Call(lambda: os.write(os.open("source/file", os.O_WRONLY | os.O_SYNC), b"output"))
-    wait_until(lambda: "fuse_direct_io" in open(f"/proc/{writer.process_id}/stack").read())
+    wait_for_kernel_function("fuse_direct_io", writer.process_id)
     print(Call(os.rename, "source/file", "target/file").wait_for_result())
     print(Call(os.unlink, "source/link").wait_for_result())
 print(writer.wait_for_result(), open("target/file").read(), os.stat("target/file").st_nlink)
@@ -230,7 +230,7 @@ create_file("file", b"input")
 descriptor = os.open("file", os.O_WRONLY | os.O_SYNC)
 with pause_servers("data-0", "data-1"):
     writer = Call(os.write, descriptor, b"output")
-    wait_until(lambda: "fuse_file_write_iter" in open(f"/proc/{writer.process_id}/stack").read())
+    wait_for_kernel_function("fuse_file_write_iter", writer.process_id)
     time.sleep(1)
     # The exit of a child would flush `descriptor`.
     linker = threading.Thread(target=os.link, args=("file", "link"))
