@@ -101,6 +101,13 @@ impl Checker {
     }
 
     fn check_namespace(&mut self, history: &NamespaceHistory) -> anyhow::Result<()> {
+        self.add_count("stats of a sole name", history.sole_names.len());
+        for (first, second) in history.sole_names.iter().zip(history.sole_names.iter().skip(1)) {
+            ensure!(
+                (first.inode, first.change_time) != (second.inode, second.change_time),
+                "P3: an inode has moved and kept its change time: {first:?} and {second:?}"
+            );
+        }
         let (mut events, mut stale_events) = (Vec::new(), Vec::new());
         for operation in &history.operations {
             let source = if operation.is_system_call { "mount" } else { "library" };

@@ -1,5 +1,7 @@
 //! The record: one JSON line per history. Histories share no file or name, so each is checked alone.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 /// The inode of a file whose creator did not learn it.
@@ -37,6 +39,15 @@ pub struct NamespaceHistory {
     /// Directories that are empty at first, and that no call moves or removes.
     pub root_inodes: Vec<u64>,
     pub operations: Vec<Operation>,
+    pub sole_names: BTreeSet<SoleName>,
+}
+
+/// From a library's stat of the only name of an inode.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SoleName {
+    pub inode: u64,
+    pub change_time: i64,
+    pub location: Location,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -49,7 +49,11 @@ fn create_sequence(calls: impl IntoIterator<Item = (Call, Reply)>) -> Vec<Operat
 }
 
 fn wrap_operations(operations: Vec<Operation>) -> History {
-    History::Namespace(NamespaceHistory { root_inodes: vec![ROOT], operations })
+    History::Namespace(NamespaceHistory {
+        root_inodes: vec![ROOT],
+        operations,
+        sole_names: [].into(),
+    })
 }
 
 fn create_attributes(link_count: u64) -> Reply {
@@ -58,6 +62,20 @@ fn create_attributes(link_count: u64) -> Reply {
 
 fn create_rename(source: Location, target: Location) -> Call {
     Call::Rename { source, target, no_replace: false }
+}
+
+#[test]
+fn move_that_keeps_the_change_time_is_rejected() {
+    let correct = [(1, A), (2, B)].map(|(change_time, location)| SoleName {
+        inode: FILE.inode,
+        change_time,
+        location,
+    });
+    let wrap_names = |names: [SoleName; 2]| {
+        let (root_inodes, operations) = (vec![ROOT], Vec::new());
+        History::Namespace(NamespaceHistory { root_inodes, operations, sole_names: names.into() })
+    };
+    assert_doctors_are_caught(correct, wrap_names, &[("change time", |it| it[1].change_time = 1)]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Checks that a history has a sequential order that respects real time and the model.
 
+mod change_times;
 mod description;
 mod frontier;
 mod operation;
@@ -47,6 +48,7 @@ pub enum CheckError {
 /// Succeeds only after finding a valid order of all operations.
 pub fn check_history(history: &History, options: &CheckOptions) -> Result<CheckReport, CheckError> {
     let operations = operation::collect_operations(history, options)?;
+    change_times::check_change_times(history)?;
     let mut report = CheckReport {
         operation_count: operations.len(),
         unknown_count: operations.iter().filter(|operation| operation.is_unknown()).count(),

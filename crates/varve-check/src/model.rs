@@ -14,8 +14,8 @@ mod state;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, InodeId, NewLink, Permissions,
-    Query, QueryOutput,
+    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, InodeId, LinkSource, Permissions,
+    Query, QueryOutput, RenameMode,
 };
 
 pub use errno_set::ErrnoSet;
@@ -75,9 +75,10 @@ impl Model {
         result: &Result<ChangeOutput, Errno>,
     ) -> Judgement<'static> {
         if let (
-            Change::LinkEntry { source_parent, source_name, .. },
+            Change::Link { source: LinkSource::Entry(source_parent, source_name), .. },
             Ok(ChangeOutput::SourceFound { node }),
         ) = (change, result)
+            && self.add_preconditions(Ok(Vec::new()), change).is_ok()
         {
             return self.judge_found_source(caller, source_parent, source_name, node);
         }
@@ -100,67 +101,40 @@ impl Model {
         change: &Change,
         new_inode: InodeId,
     ) -> Result<Vec<Update>, ErrnoSet> {
-        match change {
+        let plan = match change {
             Change::Create { parent, name, file, mode } => {
                 self.plan_create(caller, (parent, name), file, *mode, new_inode, false)
             }
             Change::Mkdir { parent, name, mode, layout } => {
                 self.plan_mkdir(caller, (parent, name), *layout, *mode, new_inode)
             }
-            Change::Link { file, parent, name } => {
-                self.plan_link(caller, file, (parent, name), false)
+            Change::Link { source, parent, name, replaces_file, .. } => {
+                self.plan_link(caller, source, (parent, name), *replaces_file, new_inode)
             }
-            Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
-                let (source, target) = ((source_parent, source_name), (target_parent, target_name));
-                self.plan_entry_link(caller, source, target)
+            Change::Remove { parent, name, is_directory, .. } => {
+                self.plan_removal(caller, (parent, name), *is_directory)
             }
-            Change::Unlink { parent, name } => self.plan_removal(caller, (parent, name), false),
-            Change::Rmdir { parent, name } => self.plan_removal(caller, (parent, name), true),
             Change::Rename {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                no_replace,
+                source_parent, source_name, target_parent, target_name, mode, ..
             } => {
                 let (source, target) = ((source_parent, source_name), (target_parent, target_name));
-                self.plan_rename(caller, source, target, *no_replace)
+                match *mode {
+                    RenameMode::Replace => self.plan_rename(caller, source, target, false),
+                    RenameMode::NoReplace => self.plan_rename(caller, source, target, true),
+                    RenameMode::Exchange => self.plan_exchange(caller, source, target),
+                    RenameMode::ReplaceDirectory(inode) => {
+                        self.plan_directory_replacement(caller, source, target, inode)
+                    }
+                }
             }
-            Change::Exchange { source_parent, source_name, target_parent, target_name } => self
-                .plan_exchange(caller, (source_parent, source_name), (target_parent, target_name)),
             Change::SetAttributes { node, changes } => self.plan_attributes(caller, node, changes),
             Change::ChangeXattr { node, name, change } => {
                 self.plan_xattr(caller, node, name, change)
             }
-            Change::RemoveEntry { parent, name, expected_node, expected_path } => {
-                self.plan_conditional_removal(caller, (parent, name), *expected_node, expected_path)
-            }
-            Change::RenameEntry {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                conditions,
-            } => {
-                let (source, target) = ((source_parent, source_name), (target_parent, target_name));
-                self.plan_conditional_rename(caller, source, target, conditions)
-            }
-            Change::ReplaceDirectory {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                expected_target,
-            } => {
-                let (source, target) = ((source_parent, source_name), (target_parent, target_name));
-                self.plan_directory_replacement(caller, source, target, *expected_target)
-            }
-            Change::ReplaceWithLink { parent, name, link, expected_path } => {
-                self.plan_replacing_link(caller, (parent, name), link, expected_path, new_inode)
-            }
             // It is outside the model, so no result matches.
             Change::Data { .. } => Err(ErrnoSet::default()),
-        }
+        };
+        self.add_preconditions(plan, change)
     }
 
     fn judge_output(
@@ -173,7 +147,7 @@ impl Model {
             change,
             Change::Create { .. }
                 | Change::Mkdir { .. }
-                | Change::ReplaceWithLink { link: NewLink::Symbolic(_), .. }
+                | Change::Link { source: LinkSource::Symlink(_), .. }
         );
         let (node, permissions) = match output {
             ChangeOutput::Created { node, permissions, .. } if is_creation => (node, permissions),

@@ -473,7 +473,7 @@ impl<V: Visitor> TreeWalker<V> {
                 parent.has_failure.store(true, Ordering::Relaxed);
             } else if self.is_still_walked(client, &parent).await? {
                 let node = Node::Directory(directory.handle);
-                let result = parent.remove_entry(client, &name, node, Some(node)).await;
+                let result = parent.remove_entry(client, &name, node, Some(node), None).await;
                 let is_complete = self.check_call(result, || {
                     format!("cannot {} '{}'", V::VERB, directory.create_path())
                 })?;

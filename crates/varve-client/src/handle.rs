@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use varve_proto::{
     ACCESS_EXECUTE, AttributeChanges, Attributes, Change, Credentials, DirectoryHandle, Errno,
-    FileHandle, InodeId, LayoutRequest, MonotonicTime, Name, NewFile, Node, Permissions, Query,
-    QueryOutput, XattrChange,
+    FileHandle, InodeId, LayoutRequest, LinkSource, MonotonicTime, Name, NewFile, Node,
+    Permissions, Query, QueryOutput, RenameMode, XattrChange,
 };
 
 use crate::file::{change_attributes, try_complete_attributes};
@@ -164,37 +164,35 @@ impl Client {
         parent: DirectoryHandle,
         name: Name,
     ) -> Result<Changed, Error> {
-        self.change(Change::Link { file, parent, name }).await
+        self.change(Change::create_link(LinkSource::File(file), parent, name)).await
     }
 
     pub async fn unlink_at(&self, parent: DirectoryHandle, name: Name) -> Result<Changed, Error> {
-        self.change(Change::Unlink { parent, name }).await
+        self.change(Change::create_unlink(parent, name)).await
     }
 
     pub async fn rmdir_at(&self, parent: DirectoryHandle, name: Name) -> Result<Changed, Error> {
-        self.change(Change::Rmdir { parent, name }).await
+        self.change(Change::create_rmdir(parent, name)).await
     }
 
     /// With `no_replace`, an existing target gives `EEXIST`.
     pub async fn rename_at(
         &self,
-        (source_parent, source_name): (DirectoryHandle, Name),
-        (target_parent, target_name): (DirectoryHandle, Name),
+        source: (DirectoryHandle, Name),
+        target: (DirectoryHandle, Name),
         no_replace: bool,
     ) -> Result<Changed, Error> {
-        let change =
-            Change::Rename { source_parent, source_name, target_parent, target_name, no_replace };
-        self.change(change).await
+        self.change(Change::create_rename(source, target, RenameMode::from_no_replace(no_replace)))
+            .await
     }
 
     /// Atomically swaps what two existing entries name.
     pub async fn exchange_at(
         &self,
-        (source_parent, source_name): (DirectoryHandle, Name),
-        (target_parent, target_name): (DirectoryHandle, Name),
+        source: (DirectoryHandle, Name),
+        target: (DirectoryHandle, Name),
     ) -> Result<Changed, Error> {
-        self.change(Change::Exchange { source_parent, source_name, target_parent, target_name })
-            .await
+        self.change(Change::create_rename(source, target, RenameMode::Exchange)).await
     }
 
     pub async fn set_attributes_of(

@@ -2,7 +2,7 @@
 
 use varve_proto::{
     AttributeChanges, Change, ChangeOutput, DirectoryHandle, Errno, LayoutKind, LayoutRequest,
-    MonotonicTime, Name, NewFile, Node, XattrChange,
+    LinkSource, MonotonicTime, Name, NewFile, Node, RenameMode, XattrChange,
 };
 
 use crate::file::change_attributes;
@@ -65,13 +65,13 @@ struct Location {
 
 /// How a link finds the inode of its source.
 #[derive(Default)]
-enum LinkSource {
-    /// The result is a `Change::Link`.
+enum SourceResolution {
+    /// The result has a `LinkSource::File`.
     #[default]
     Lookup,
-    /// The result may be a `Change::LinkEntry`, so the caller must handle `SourceFound`.
+    /// The result may have a `LinkSource::Entry`, so the caller must handle `SourceFound`.
     Entry,
-    /// A `Change::LinkEntry` has returned it.
+    /// A link with a `LinkSource::Entry` has returned it.
     Found(Node),
 }
 
@@ -80,7 +80,7 @@ pub(crate) struct Resolver<'a> {
     client: &'a Client,
     deadline: Option<MonotonicTime>,
     /// Applies to the next resolution only.
-    link_source: LinkSource,
+    link_source: SourceResolution,
 }
 
 impl Client {
@@ -91,12 +91,12 @@ impl Client {
 
     /// Resolves the paths of `change` and applies it. The timeout covers both steps.
     pub async fn change_path(&self, change: PathChange<'_>) -> Result<Changed, Error> {
-        let mut resolver = Resolver { link_source: LinkSource::Entry, ..Resolver::new(self) };
+        let mut resolver = Resolver { link_source: SourceResolution::Entry, ..Resolver::new(self) };
         let mut missing_node = None;
         loop {
             let resolved = resolver.resolve_change(&change).await?;
             let node = match &resolved {
-                Change::Link { file, .. } => Some(Node::File(*file)),
+                Change::Link { source: LinkSource::File(file), .. } => Some(Node::File(*file)),
                 Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
                     Some(*node)
                 }
@@ -116,7 +116,7 @@ impl Client {
                 // A rename may have replaced the inode after the lookup, while the path existed.
                 Err(Error::Errno(Errno::ENOENT)) if node.is_some() => missing_node = node,
                 Ok(Changed { output: ChangeOutput::SourceFound { node }, .. }) => {
-                    resolver.link_source = LinkSource::Found(node)
+                    resolver.link_source = SourceResolution::Found(node)
                 }
                 result => return result,
             }
@@ -126,7 +126,7 @@ impl Client {
 
 impl<'a> Resolver<'a> {
     pub(crate) fn new(client: &'a Client) -> Self {
-        Self { client, deadline: None, link_source: LinkSource::Lookup }
+        Self { client, deadline: None, link_source: SourceResolution::Lookup }
     }
 
     #[inline]
@@ -173,12 +173,12 @@ impl<'a> Resolver<'a> {
                     self.require_directory(parent, name).await?;
                     return Err(Errno::EISDIR.into());
                 }
-                Change::Unlink { parent, name }
+                Change::create_unlink(parent, name)
             }
             PathChange::Rmdir { path } => {
                 let Location { parent, last, .. } = self.resolve_location(path).await?;
                 match last {
-                    LastComponent::Name(name) => Change::Rmdir { parent, name },
+                    LastComponent::Name(name) => Change::create_rmdir(parent, name),
                     LastComponent::Dot => return Err(Errno::EINVAL.into()),
                     LastComponent::DotDot => return Err(Errno::ENOTEMPTY.into()),
                     LastComponent::Root => return Err(Errno::EBUSY.into()),
@@ -219,9 +219,9 @@ impl<'a> Resolver<'a> {
 
     async fn resolve_link(&mut self, source: &[u8], target: &[u8]) -> Result<Change, Error> {
         let node = match std::mem::take(&mut self.link_source) {
-            LinkSource::Found(node) => node,
-            LinkSource::Lookup => self.resolve_node(source, Symlinks::NoFollow).await?,
-            LinkSource::Entry => {
+            SourceResolution::Found(node) => node,
+            SourceResolution::Lookup => self.resolve_node(source, Symlinks::NoFollow).await?,
+            SourceResolution::Entry => {
                 let mut walk = Walk::new(self.client, source, self.deadline)?;
                 let last = walk.resolve_parent().await?;
                 self.deadline = Some(walk.get_deadline());
@@ -241,7 +241,7 @@ impl<'a> Resolver<'a> {
         let Node::File(file) = node else {
             return Err(self.select_creation_error(parent, name, Errno::EPERM).await);
         };
-        Ok(Change::Link { file, parent, name })
+        Ok(Change::create_link(LinkSource::File(file), parent, name))
     }
 
     async fn resolve_entry_link(
@@ -251,9 +251,11 @@ impl<'a> Resolver<'a> {
         target: &[u8],
     ) -> Result<Change, Error> {
         match self.resolve_new_file(target, false).await {
-            Ok((target_parent, target_name)) => {
-                Ok(Change::LinkEntry { source_parent, source_name, target_parent, target_name })
-            }
+            Ok((target_parent, target_name)) => Ok(Change::create_link(
+                LinkSource::Entry(source_parent, source_name),
+                target_parent,
+                target_name,
+            )),
             Err(Error::Errno(errno)) => {
                 // As in Linux, an error of the source takes precedence.
                 self.client.fetch_entry(source_parent, source_name, self.get_deadline()).await?;
@@ -279,7 +281,11 @@ impl<'a> Resolver<'a> {
         if source.has_trailing_slash || target.has_trailing_slash {
             self.require_directory(source_parent, source_name.clone()).await?;
         }
-        Ok(Change::Rename { source_parent, source_name, target_parent, target_name, no_replace })
+        Ok(Change::create_rename(
+            (source_parent, source_name),
+            (target_parent, target_name),
+            RenameMode::from_no_replace(no_replace),
+        ))
     }
 
     async fn resolve_exchange(&mut self, source: &[u8], target: &[u8]) -> Result<Change, Error> {
@@ -293,12 +299,8 @@ impl<'a> Resolver<'a> {
         if target.has_trailing_slash {
             self.require_directory(target.parent, target_name.clone()).await?;
         }
-        Ok(Change::Exchange {
-            source_parent: source.parent,
-            source_name,
-            target_parent: target.parent,
-            target_name,
-        })
+        let (source, target) = ((source.parent, source_name), (target.parent, target_name));
+        Ok(Change::create_rename(source, target, RenameMode::Exchange))
     }
 
     async fn require_directory(

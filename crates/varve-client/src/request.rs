@@ -33,6 +33,7 @@ pub struct Request {
     pub id: RequestId,
     /// The last groups may be a signature, which a submission removes.
     pub credentials: Credentials,
+    #[serde(with = "varve_proto::saved_change")]
     pub change: Change,
 }
 

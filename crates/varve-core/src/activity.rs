@@ -113,15 +113,8 @@ fn get_change_directory(change: &Change) -> Option<InodeId> {
         Change::Create { parent, .. }
         | Change::Mkdir { parent, .. }
         | Change::Link { parent, .. }
-        | Change::LinkEntry { target_parent: parent, .. }
-        | Change::Unlink { parent, .. }
-        | Change::RemoveEntry { parent, .. }
-        | Change::ReplaceWithLink { parent, .. }
-        | Change::Rmdir { parent, .. }
-        | Change::Rename { source_parent: parent, .. }
-        | Change::ReplaceDirectory { source_parent: parent, .. }
-        | Change::RenameEntry { source_parent: parent, .. }
-        | Change::Exchange { source_parent: parent, .. } => Some(parent.inode),
+        | Change::Remove { parent, .. }
+        | Change::Rename { source_parent: parent, .. } => Some(parent.inode),
         Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
             get_node_directory(node)
         }

@@ -53,18 +53,10 @@ impl RequestTimer {
         let operation = match change {
             Change::Create { .. } => Operation::Create,
             Change::Mkdir { .. } => Operation::Mkdir,
-            Change::Link { .. } | Change::LinkEntry { .. } | Change::ReplaceWithLink { .. } => {
-                Operation::Link
-            }
-            Change::Rmdir { .. }
-            | Change::RemoveEntry {
-                expected_node: Some(varve_proto::Node::Directory(_)), ..
-            } => Operation::Rmdir,
-            Change::Unlink { .. } | Change::RemoveEntry { .. } => Operation::Unlink,
-            Change::Rename { .. }
-            | Change::ReplaceDirectory { .. }
-            | Change::RenameEntry { .. }
-            | Change::Exchange { .. } => Operation::Rename,
+            Change::Link { .. } => Operation::Link,
+            Change::Remove { is_directory: true, .. } => Operation::Rmdir,
+            Change::Remove { .. } => Operation::Unlink,
+            Change::Rename { .. } => Operation::Rename,
             Change::SetAttributes { .. }
             | Change::Data { change: DataChange::SetAttributes { .. }, .. } => {
                 Operation::SetAttributes

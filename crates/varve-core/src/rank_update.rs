@@ -35,21 +35,10 @@ impl RankUpdateTask {
         parent: InodeId,
         moved_rank: i64,
     ) {
-        let (Change::Rename { source_parent, source_name, target_parent, target_name, .. }
-        | Change::ReplaceDirectory {
-            source_parent,
-            source_name,
-            target_parent,
-            target_name,
-            ..
-        }
-        | Change::RenameEntry {
-            source_parent, source_name, target_parent, target_name, ..
-        }
-        | Change::Exchange { source_parent, source_name, target_parent, target_name }) =
+        let Change::Rename { source_parent, source_name, target_parent, target_name, .. } =
             &change.body.change
         else {
-            unreachable!("only a rename or an exchange moves a directory");
+            unreachable!("only a rename moves a directory");
         };
         let watch = context.database.start_watch(get_lookup_locks(source_parent, source_name));
         let is_target_moved = parent == source_parent.inode;

@@ -21,14 +21,6 @@ pub struct RequestRecord {
     pub result: Result<ChangeOutput, Errno>,
 }
 
-impl RequestRecord {
-    /// Returns the digest of an encoded `ChangeBody`.
-    #[inline]
-    pub fn compute_digest(body: &[u8]) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(body)
-    }
-}
-
 /// One attempt at one operation, with every participant's steps. All of them log it whole.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransactionRecord {

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    DataPolicy, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, PathEntry, Permissions,
-    QueueReason, ShardSet, Timestamp,
+    AttributeFilter, DataPolicy, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node,
+    PathEntry, Permissions, QueueReason, ShardSet, Timestamp,
 };
 use varve_txn::{LockKey, LockMode, LockSet};
 
@@ -105,6 +105,17 @@ pub enum Action {
         path: Vec<PathEntry>,
         directory: InodeId,
     },
+    /// Raises the change time of a renamed file, or of a directory's stripe on its owner shard. It
+    /// ignores an absent inode, so that a dangling entry can still be renamed.
+    RaiseChangeTime {
+        inode: InodeId,
+        is_directory: bool,
+    },
+    /// Requires that `file` matches `filter`.
+    RequireAttributes {
+        file: FileHandle,
+        filter: Box<AttributeFilter>,
+    },
 }
 
 /// An action, and the shards that each perform it on their own state.
@@ -185,7 +196,12 @@ impl Action {
             }
             Self::Repair(repair) => locks.insert(get_inode_lock(repair.get_inode()), Exclusive),
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
+            Self::RaiseChangeTime { inode, is_directory: true } => {
+                locks.insert(get_inode_lock(*inode), Commute)
+            }
             Self::PutInode { id: inode, .. }
+            | Self::RaiseChangeTime { inode, is_directory: false }
+            | Self::RequireAttributes { file: FileHandle { inode, .. }, .. }
             | Self::ChangeFileLocks { id: inode, .. }
             | Self::SetQueueEntry { id: inode, .. }
             | Self::RemoveInode { id: inode }
@@ -223,7 +239,9 @@ impl Action {
         let [locks, other_locks] = [self, other].map(|action| {
             let mut locks = LockSet::default();
             match action {
-                Self::RequireOwner { .. } | Self::RequirePath { .. } => {}
+                Self::RequireOwner { .. }
+                | Self::RequirePath { .. }
+                | Self::RequireAttributes { .. } => {}
                 Self::SetEntry { old, new, .. } if old == new => {}
                 _ => action.add_locks(&mut locks),
             }
@@ -245,6 +263,8 @@ impl Action {
             Self::LowerRank { directory, .. }
             | Self::SetDirectoryAttributes { directory, .. }
             | Self::SetDirectoryXattrs { directory, .. } => Some(StoreKey::Stripe(*directory)),
+            Self::RaiseChangeTime { inode, is_directory: false } => Some(StoreKey::Inode(*inode)),
+            Self::RaiseChangeTime { inode, is_directory: true } => Some(StoreKey::Stripe(*inode)),
             Self::Repair(repair) => Some(repair.get_modified_key()),
             Self::PutInode { .. }
             | Self::ChangeFileLocks { .. }
@@ -254,6 +274,7 @@ impl Action {
             | Self::CreateDirectoryWithPolicy(..)
             | Self::RemoveDirectory { .. }
             | Self::RequireOwner { .. }
+            | Self::RequireAttributes { .. }
             | Self::RequirePath { .. } => None,
         }
     }

@@ -13,7 +13,8 @@ pub use self::applicability::ApplyError;
 use crate::action::mix_bits;
 use crate::cache::{EntryKey, InodeKey, QueueKey, StripeKey};
 use crate::{
-    Action, Inode, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, Stripe, Xattrs,
+    Action, Inode, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, StoreKey, Stripe,
+    Xattrs,
 };
 
 impl Inode {
@@ -22,6 +23,12 @@ impl Inode {
         self.link_count = self.link_count.strict_add_signed(difference);
         // Concurrent changes of a link count commit in any order.
         self.times.change = self.times.change.max(time);
+    }
+
+    /// The change is visible even if the clock of `time` is slow.
+    #[inline]
+    pub fn raise_change_time(&mut self, time: Timestamp) {
+        self.times.change = self.times.change.add_nanoseconds(1).max(time);
     }
 }
 
@@ -32,7 +39,7 @@ impl Stripe {
 
     /// Records a change that stat or readdir can see. These effects commute.
     #[inline]
-    fn record_change(&mut self, id: TransactionId, time: Timestamp) {
+    pub(crate) fn record_change(&mut self, id: TransactionId, time: Timestamp) {
         // The ID of a record that a crash has lost is used again, but not with the same time.
         let hash = mix_bits(mix_bits(InodeId::new(id, id.coordinator).0) ^ time.0 as u64);
         self.version = self.version.wrapping_add(hash);
@@ -136,7 +143,16 @@ impl Namespace {
             Action::SetDirectoryXattrs { directory, xattrs } => {
                 self.change_stripe(*directory, id, time).xattrs = xattrs.clone();
             }
-            Action::RequireOwner { .. } | Action::RequirePath { .. } => {}
+            Action::RaiseChangeTime { inode, is_directory } => {
+                match self.has_inode(*inode, *is_directory).expect("the modified key is cached") {
+                    true if *is_directory => _ = self.change_stripe(*inode, id, time),
+                    true => self.cache.get_value_mut(InodeKey(*inode)).raise_change_time(time),
+                    false => {}
+                }
+            }
+            Action::RequireOwner { .. }
+            | Action::RequirePath { .. }
+            | Action::RequireAttributes { .. } => {}
             Action::Repair(repair) => self.apply_repair(repair, id, time),
             // An entry that may exist counts as present, which costs at most a needless deletion.
             Action::SetQueueEntry { id, reason } => {
@@ -151,6 +167,15 @@ impl Namespace {
                 self.cache.put_value(QueueKey(*id), None, true);
             }
         }
+    }
+
+    /// Fails with the key to load first.
+    #[inline]
+    pub(crate) fn has_inode(&mut self, id: InodeId, is_directory: bool) -> Result<bool, StoreKey> {
+        Ok(match is_directory {
+            true => self.cache.get_value(StripeKey(id))?.is_some(),
+            false => self.cache.get_value(InodeKey(id))?.is_some(),
+        })
     }
 
     fn get_position_mut(&mut self, directory: InodeId) -> &mut ParentLink {

@@ -23,6 +23,8 @@ impl Action {
             Self::SetDirectoryAttributes { changes, .. } => changes.are_permissions_changed,
             Self::PutInode { .. }
             | Self::RemoveInode { .. }
+            | Self::RaiseChangeTime { .. }
+            | Self::RequireAttributes { .. }
             | Self::AddLink { .. }
             | Self::DropLink { .. } => false,
             _ => true,
@@ -47,6 +49,12 @@ impl Action {
             Self::AddLink { file } | Self::DropLink { file } => {
                 [Some(LeaseKey::Inode(file.inode)), None]
             }
+            Self::RaiseChangeTime { inode, is_directory: false } => {
+                [Some(LeaseKey::Inode(*inode)), None]
+            }
+            Self::RaiseChangeTime { inode, is_directory: true } => {
+                [None, Some(LeaseKey::Stripe(*inode))]
+            }
             Self::RemoveDirectory { directory } => get_directory_keys(directory.inode),
             Self::SetDirectoryAttributes { directory, changes }
                 if !changes.are_permissions_changed =>
@@ -65,6 +73,7 @@ impl Action {
             | Self::LowerRank { .. }
             | Self::RequireOwner { .. }
             | Self::RequirePath { .. }
+            | Self::RequireAttributes { .. }
             | Self::ChangeFileLocks { .. }
             | Self::SetQueueEntry { .. } => [None, None],
         }
@@ -130,12 +139,17 @@ impl Stripe {
         let mut stripe = Self { xattrs: Xattrs::default(), inline_entries: None, ..*self };
         let mut entries = Vec::new();
         for action in actions {
-            if let Action::SetEntry { directory, name, old, new, .. } = action
-                && directory.inode == self.handle.inode
-                && old != new
-            {
-                stripe.record_entry_change(*old, *new, id, time);
-                entries.push((name.clone(), *new));
+            match action {
+                Action::SetEntry { directory, name, old, new, .. }
+                    if directory.inode == self.handle.inode && old != new =>
+                {
+                    stripe.record_entry_change(*old, *new, id, time);
+                    entries.push((name.clone(), *new));
+                }
+                Action::RaiseChangeTime { inode, .. } if *inode == self.handle.inode => {
+                    stripe.record_change(id, time)
+                }
+                _ => {}
             }
         }
         Grant::Stripe { header: stripe.get_header(), base_version: self.version, entries }

@@ -108,8 +108,13 @@ impl Namespace {
 
     #[inline]
     pub fn get_inode(&mut self, file: FileHandle) -> Result<&Inode, ReadError> {
-        let inode = self.cache.get_value(InodeKey(file.inode))?.ok_or(Errno::ENOENT)?;
+        let inode = self.get_inode_by_id(file.inode)?;
         if inode.kind == file.kind { Ok(inode) } else { Err(Errno::ESTALE.into()) }
+    }
+
+    #[inline]
+    pub fn get_inode_by_id(&mut self, id: InodeId) -> Result<&Inode, ReadError> {
+        Ok(self.cache.get_value(InodeKey(id))?.ok_or(Errno::ENOENT)?)
     }
 
     /// Returns the handle of a directory whose owner shard is this shard.

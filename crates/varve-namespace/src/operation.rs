@@ -13,7 +13,7 @@ mod rename;
 mod set_attributes;
 mod set_lock;
 
-use varve_proto::{Change, ChangeOutput, RenameConditions};
+use varve_proto::{Change, ChangeOutput, RenameMode};
 
 use crate::PlanError;
 use crate::planner::Planner;
@@ -23,6 +23,11 @@ pub(crate) type PlanResult<T = ChangeOutput> = Result<T, PlanError>;
 impl<'a> Planner<'a> {
     #[inline]
     pub(crate) fn plan_operation(&mut self, change: &'a Change) -> PlanResult {
+        if let Some(preconditions) = change.get_preconditions()
+            && let Some((parent, name)) = change.list_entries().next()
+        {
+            self.require_preconditions(parent, name, preconditions)?;
+        }
         match change {
             Change::Create { parent, name, file, mode } => {
                 self.plan_create(parent, name, file, *mode)
@@ -30,67 +35,20 @@ impl<'a> Planner<'a> {
             Change::Mkdir { parent, name, mode, layout } => {
                 self.plan_mkdir(parent, name, *mode, *layout)
             }
-            Change::Link { file, parent, name } => self.plan_link(*file, parent, name),
-            Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
-                self.plan_entry_link((source_parent, source_name), (target_parent, target_name))
+            Change::Link { source, parent, name, replaces_file, .. } => {
+                self.plan_link(source, (parent, name), *replaces_file)
             }
-            Change::Unlink { parent, name } => self.plan_remove(parent, name, false),
-            Change::Rmdir { parent, name } => self.plan_remove(parent, name, true),
-            Change::RemoveEntry { parent, name, expected_node, expected_path } => {
-                self.require_entry(expected_path, parent, name, *expected_node)?;
-                self.plan_remove(parent, name, expected_node.is_some_and(|it| it.is_directory()))
-            }
-            Change::RenameEntry {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                conditions,
-            } => {
-                let RenameConditions { expected_node, expected_path } = &**conditions;
-                self.require_entry(
-                    expected_path,
-                    source_parent,
-                    source_name,
-                    Some(*expected_node),
-                )?;
-                self.plan_rename(
-                    (source_parent, source_name),
-                    (target_parent, target_name),
-                    true,
-                    None,
-                )
-            }
-            Change::ReplaceWithLink { parent, name, link, expected_path } => {
-                self.require_entry(expected_path, parent, name, None)?;
-                self.plan_replacing_link(parent, name, link)
+            Change::Remove { parent, name, is_directory, .. } => {
+                self.plan_remove(parent, name, *is_directory)
             }
             Change::Rename {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                no_replace,
-            } => self.plan_rename(
-                (source_parent, source_name),
-                (target_parent, target_name),
-                *no_replace,
-                None,
-            ),
-            Change::ReplaceDirectory {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                expected_target,
-            } => self.plan_rename(
-                (source_parent, source_name),
-                (target_parent, target_name),
-                false,
-                Some(*expected_target),
-            ),
-            Change::Exchange { source_parent, source_name, target_parent, target_name } => {
-                self.plan_exchange((source_parent, source_name), (target_parent, target_name))
+                source_parent, source_name, target_parent, target_name, mode, ..
+            } => {
+                let (source, target) = ((source_parent, source_name), (target_parent, target_name));
+                match mode {
+                    RenameMode::Exchange => self.plan_exchange(source, target),
+                    _ => self.plan_rename(source, target, *mode),
+                }
             }
             Change::Data { inode, change } => self.plan_change_data(*inode, change),
             Change::SetAttributes { node, changes } => {

@@ -289,8 +289,8 @@ impl<'a> Planner<'a> {
             return self.fail_step(*shard, step.action, *errno);
         }
         if self.steps.is_empty() {
-            // Most transactions have two steps, and `Vec` would allocate four.
-            self.steps.reserve_exact(2);
+            // Most transactions have two or three steps, and `Vec` would allocate four.
+            self.steps.reserve_exact(3);
         }
         self.steps.push(step);
         Ok(())

@@ -34,32 +34,13 @@ impl PrefetchKeys {
 
     #[inline]
     pub fn add_change(&mut self, change: &Change) {
+        for (index, (parent, name)) in change.list_entries().enumerate() {
+            // The first entry's shard is the coordinator.
+            if index == 0 || parent.get_entry_shard(name) == self.shard {
+                self.add_entry(parent, name);
+            }
+        }
         match change {
-            Change::Create { parent, name, .. }
-            | Change::Mkdir { parent, name, .. }
-            | Change::Link { parent, name, .. }
-            | Change::Unlink { parent, name }
-            | Change::RemoveEntry { parent, name, .. }
-            | Change::ReplaceWithLink { parent, name, .. }
-            | Change::Rmdir { parent, name } => self.add_entry(parent, name),
-            Change::Rename { source_parent, source_name, target_parent, target_name, .. }
-            | Change::ReplaceDirectory {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                ..
-            }
-            | Change::RenameEntry {
-                source_parent, source_name, target_parent, target_name, ..
-            }
-            | Change::Exchange { source_parent, source_name, target_parent, target_name }
-            | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
-                self.add_entry(source_parent, source_name);
-                if target_parent.get_entry_shard(target_name) == self.shard {
-                    self.add_entry(target_parent, target_name);
-                }
-            }
             Change::SetAttributes { node, .. } => self.add_node(node),
             Change::Data { inode, .. } => self.add_file(*inode),
             _ => {}
@@ -82,6 +63,7 @@ impl PrefetchKeys {
         match action {
             Action::SetEntry { directory, name, .. } => self.add_entry(directory, name),
             Action::AddLink { file } | Action::DropLink { file } => self.add_file(file.inode),
+            Action::RaiseChangeTime { inode, is_directory: false } => self.add_file(*inode),
             Action::CreateDirectory(directory) => self.add_stripe(&directory.handle),
             Action::RemoveDirectory { directory } | Action::MoveDirectory { directory, .. } => {
                 self.add_stripe(directory)

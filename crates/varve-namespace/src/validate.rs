@@ -155,6 +155,13 @@ impl Namespace {
                 }
             }
             Action::RequirePath { path, directory } => self.validate_path(path, *directory)?,
+            Action::RequireAttributes { file, filter } => {
+                self.validate_attributes(*file, filter)?
+            }
+            // The key must be cached at the commit.
+            Action::RaiseChangeTime { inode, is_directory } => {
+                self.has_inode(*inode, *is_directory)?;
+            }
             Action::Repair(repair) => self.validate_repair(repair)?,
             Action::RequireOwner { node } => {
                 self.get_permissions(node)?.check_sticky_removal(caller)?

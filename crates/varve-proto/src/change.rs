@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttributeChanges, ClientId, DataChange, DataLayout, DataPolicy, DataState, DirectoryHandle,
-    Errno, FileGeneration, FileHandle, FileKind, InodeId, LayoutProposal, Name, Node, Permissions,
-    ShardId, ShardSet, Sharing, Timestamp,
+    Errno, FileGeneration, FileHandle, FileKind, InodeId, LayoutProposal, Name, Node, PathEntry,
+    Permissions, Preconditions, ShardId, ShardSet, Sharing, Timestamp,
 };
 
 /// The layout of a new directory.
@@ -109,25 +109,31 @@ pub enum Change {
         mode: u16,
         layout: LayoutRequest,
     },
+    /// With `replaces_file`, the link replaces anything but a directory that has its name.
     Link {
-        file: FileHandle,
+        source: LinkSource,
         parent: DirectoryHandle,
         name: Name,
+        replaces_file: bool,
+        /// They apply to a [`LinkSource::Entry`], and otherwise to the entry `name`.
+        preconditions: Option<Box<Preconditions>>,
     },
-    Unlink {
+    /// rmdir with `is_directory`, and otherwise unlink.
+    Remove {
         parent: DirectoryHandle,
         name: Name,
+        is_directory: bool,
+        preconditions: Option<Box<Preconditions>>,
     },
-    Rmdir {
-        parent: DirectoryHandle,
-        name: Name,
-    },
+    /// Also raises the change time of each inode that it moves.
     Rename {
         source_parent: DirectoryHandle,
         source_name: Name,
         target_parent: DirectoryHandle,
         target_name: Name,
-        no_replace: bool,
+        mode: RenameMode,
+        /// They apply to the source entry.
+        preconditions: Option<Box<Preconditions>>,
     },
     SetAttributes {
         node: Node,
@@ -145,102 +151,123 @@ pub enum Change {
         inode: InodeId,
         change: DataChange,
     },
-    /// A `Link` to the file that the source entry names, if that entry's shard is the file's owner shard.
-    /// For any other source, it changes nothing and returns [`ChangeOutput::SourceFound`].
-    LinkEntry {
-        source_parent: DirectoryHandle,
-        source_name: Name,
-        target_parent: DirectoryHandle,
-        target_name: Name,
-    },
-    /// Swaps what two existing entries name, as `RENAME_EXCHANGE` does.
-    Exchange {
-        source_parent: DirectoryHandle,
-        source_name: Name,
-        target_parent: DirectoryHandle,
-        target_name: Name,
-    },
-    /// An `Unlink` or `Rmdir` that gives `ENOENT` unless its conditions hold.
-    RemoveEntry {
-        parent: DirectoryHandle,
-        name: Name,
-        /// What the entry must name. `None` accepts any file, as `Unlink` does.
-        expected_node: Option<Node>,
-        /// The entries that must lead to `parent`.
-        expected_path: Vec<PathEntry>,
-    },
-    /// Makes a link, and replaces a file that has its name.
-    ReplaceWithLink {
-        parent: DirectoryHandle,
-        name: Name,
-        link: NewLink,
-        /// The entries that must lead to `parent`. Otherwise the result is `ENOENT`.
-        expected_path: Vec<PathEntry>,
-    },
-    /// A `Rename` that gives `ESTALE` unless it would remove the directory `expected_target`.
-    ReplaceDirectory {
-        source_parent: DirectoryHandle,
-        source_name: Name,
-        target_parent: DirectoryHandle,
-        target_name: Name,
-        expected_target: InodeId,
-    },
-    /// A `Rename` with `no_replace` that gives `ENOENT` unless its conditions hold.
-    RenameEntry {
-        source_parent: DirectoryHandle,
-        source_name: Name,
-        target_parent: DirectoryHandle,
-        target_name: Name,
-        conditions: Box<RenameConditions>,
-    },
 }
 
-/// One component of a path: a directory, and the name there of the next component's directory.
-pub type PathEntry = (DirectoryHandle, Name);
-
-/// What [`Change::RenameEntry`] requires.
+/// What [`Change::Link`] links to.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RenameConditions {
-    /// What the source entry must name.
-    pub expected_node: Node,
-    /// The entries that must lead to the source's parent.
-    pub expected_path: Vec<PathEntry>,
+pub enum LinkSource {
+    File(FileHandle),
+    /// The file that this entry names, if the entry's shard is the file's owner shard. For any
+    /// other source, the link changes nothing and returns [`ChangeOutput::SourceFound`].
+    Entry(DirectoryHandle, Name),
+    /// A new symbolic link with these contents.
+    Symlink(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
-/// What [`Change::ReplaceWithLink`] makes.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum NewLink {
-    Hard(FileHandle),
-    /// With the link's contents.
-    Symbolic(#[serde(with = "serde_bytes")] Vec<u8>),
+/// What [`Change::Rename`] does with an existing target.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RenameMode {
+    Replace,
+    /// `RENAME_NOREPLACE`: it gives `EEXIST`.
+    NoReplace,
+    /// `RENAME_EXCHANGE`: the target must exist, and gets the source's name.
+    Exchange,
+    /// Gives `ESTALE` unless the rename removes this directory.
+    ReplaceDirectory(InodeId),
+}
+
+impl RenameMode {
+    pub fn from_no_replace(no_replace: bool) -> Self {
+        if no_replace { Self::NoReplace } else { Self::Replace }
+    }
 }
 
 impl Change {
-    /// Returns the path that the change requires, which is empty for most.
-    pub fn get_expected_path(&self) -> &[PathEntry] {
-        match self {
-            Self::RemoveEntry { expected_path, .. }
-            | Self::ReplaceWithLink { expected_path, .. } => expected_path,
-            Self::RenameEntry { conditions, .. } => &conditions.expected_path,
-            _ => &[],
-        }
+    pub fn create_link(source: LinkSource, parent: DirectoryHandle, name: Name) -> Self {
+        Self::Link { source, parent, name, replaces_file: false, preconditions: None }
     }
 
-    /// Returns the coordinator. It depends on the request alone, so a retry reaches the same one.
-    pub fn get_coordinator(&self) -> ShardId {
-        match self {
+    pub fn create_unlink(parent: DirectoryHandle, name: Name) -> Self {
+        Self::Remove { parent, name, is_directory: false, preconditions: None }
+    }
+
+    pub fn create_rmdir(parent: DirectoryHandle, name: Name) -> Self {
+        Self::Remove { parent, name, is_directory: true, preconditions: None }
+    }
+
+    /// Returns an rmdir if `preconditions` expect a directory, and otherwise an unlink.
+    pub fn create_removal(
+        parent: DirectoryHandle,
+        name: Name,
+        preconditions: Preconditions,
+    ) -> Self {
+        let is_directory = preconditions.node.is_some_and(|node| node.is_directory());
+        Self::Remove { parent, name, is_directory, preconditions: Some(preconditions.into()) }
+    }
+
+    pub fn create_rename(
+        (source_parent, source_name): PathEntry,
+        (target_parent, target_name): PathEntry,
+        mode: RenameMode,
+    ) -> Self {
+        let preconditions = None;
+        Self::Rename { source_parent, source_name, target_parent, target_name, mode, preconditions }
+    }
+
+    /// Returns the entries that the change names: its source, if it has one, and its target.
+    #[inline]
+    pub fn list_entries(&self) -> impl Iterator<Item = (&DirectoryHandle, &Name)> {
+        let entries = match self {
+            Self::Rename {
+                source_parent,
+                source_name,
+                target_parent: parent,
+                target_name: name,
+                ..
+            }
+            | Self::Link {
+                source: LinkSource::Entry(source_parent, source_name),
+                parent,
+                name,
+                ..
+            } => [Some((source_parent, source_name)), Some((parent, name))],
             Self::Create { parent, name, .. }
             | Self::Mkdir { parent, name, .. }
             | Self::Link { parent, name, .. }
-            | Self::Unlink { parent, name }
-            | Self::Rmdir { parent, name }
-            | Self::RemoveEntry { parent, name, .. }
-            | Self::ReplaceWithLink { parent, name, .. }
-            | Self::Rename { source_parent: parent, source_name: name, .. }
-            | Self::ReplaceDirectory { source_parent: parent, source_name: name, .. }
-            | Self::RenameEntry { source_parent: parent, source_name: name, .. }
-            | Self::Exchange { source_parent: parent, source_name: name, .. }
-            | Self::LinkEntry { source_parent: parent, source_name: name, .. } => {
+            | Self::Remove { parent, name, .. } => [Some((parent, name)), None],
+            Self::SetAttributes { .. } | Self::ChangeXattr { .. } | Self::Data { .. } => {
+                [None, None]
+            }
+        };
+        entries.into_iter().flatten()
+    }
+
+    /// They apply to the first of [`Self::list_entries`].
+    #[inline]
+    pub fn get_preconditions(&self) -> Option<&Preconditions> {
+        match self {
+            Self::Link { preconditions, .. }
+            | Self::Remove { preconditions, .. }
+            | Self::Rename { preconditions, .. } => preconditions.as_deref(),
+            _ => None,
+        }
+    }
+
+    /// Returns the path that the change requires, which is empty for most.
+    pub fn get_expected_path(&self) -> &[PathEntry] {
+        self.get_preconditions().map_or(&[], |preconditions| &preconditions.path)
+    }
+
+    /// Returns the coordinator. It depends on the request alone, so a retry reaches the same one.
+    #[inline]
+    pub fn get_coordinator(&self) -> ShardId {
+        match self {
+            Self::Link { source: LinkSource::Entry(parent, name), .. }
+            | Self::Link { parent, name, .. }
+            | Self::Create { parent, name, .. }
+            | Self::Mkdir { parent, name, .. }
+            | Self::Remove { parent, name, .. }
+            | Self::Rename { source_parent: parent, source_name: name, .. } => {
                 parent.get_entry_shard(name)
             }
             Self::SetAttributes { node, .. } | Self::ChangeXattr { node, .. } => {
@@ -272,7 +299,7 @@ pub enum ChangeOutput {
         offset: u64,
         readable_size: u64,
     },
-    /// From a `LinkEntry` that made no link: the source is a directory, or has another owner shard.
+    /// From a `LinkSource::Entry` that made no link: the source is a directory, or has another owner shard.
     SourceFound {
         node: Node,
     },

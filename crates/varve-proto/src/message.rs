@@ -13,7 +13,7 @@ use crate::{
     Revocation, SessionId, ShardId,
 };
 
-/// The arguments of a change. Retries must send identical bytes.
+/// The arguments of a change.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeBody {
     pub credentials: Credentials,
@@ -27,6 +27,10 @@ pub enum ClientMessage<'a> {
     Change {
         tag: u64,
         id: RequestId,
+        /// From [`crate::saved_change::compute_digest`]. The client computes it, so that a retry
+        /// has the same one in every wire version.
+        #[serde(with = "postcard::fixint::le")]
+        digest: u64,
         #[serde(with = "serde_bytes")]
         body: &'a [u8],
         lease: Option<LeaseRequest>,

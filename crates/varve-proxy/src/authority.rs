@@ -52,12 +52,11 @@ mod tests {
         let proofs = [parent, ancestor].map(|it| authority.create_proof(&Node::Directory(it)));
         let name = varve_proto::Name::new("name").unwrap();
         let expected_path = vec![(ancestor, name.clone())];
-        let call = ProxyCall::Change(varve_proto::Change::RemoveEntry {
+        let call = ProxyCall::Change(varve_proto::Change::create_removal(
             parent,
             name,
-            expected_node: None,
-            expected_path,
-        });
+            varve_proto::Preconditions::new(None, expected_path),
+        ));
         assert!(authority.is_authorized(&call, &proofs));
         assert!(!authority.is_authorized(&call, &proofs[..1]));
     }

@@ -11,7 +11,7 @@ use varve_check::history::{Outcome, Recorder};
 use varve_check::workload::Namespace;
 use varve_client::{Client, Request};
 use varve_proto::{
-    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, Name, NewLink, Node, Query,
+    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, LinkSource, Name, Node, Query,
     QueryOutput,
 };
 use varve_txn::coverage::record_mark;
@@ -33,41 +33,16 @@ struct AuditState {
 #[derive(Default)]
 pub(crate) struct CacheAudit(RefCell<AuditState>);
 
-fn list_entries(change: &Change) -> Vec<Entry> {
-    match change.clone() {
-        Change::Create { parent, name, .. }
-        | Change::Mkdir { parent, name, .. }
-        | Change::Link { parent, name, .. }
-        | Change::Unlink { parent, name }
-        | Change::RemoveEntry { parent, name, .. }
-        | Change::ReplaceWithLink { parent, name, .. }
-        | Change::Rmdir { parent, name } => vec![(parent, name)],
-        Change::Rename { source_parent, source_name, target_parent, target_name, .. }
-        | Change::ReplaceDirectory {
-            source_parent, source_name, target_parent, target_name, ..
-        }
-        | Change::RenameEntry { source_parent, source_name, target_parent, target_name, .. }
-        | Change::Exchange { source_parent, source_name, target_parent, target_name }
-        | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
-            vec![(source_parent, source_name), (target_parent, target_name)]
-        }
-        _ => Vec::new(),
-    }
-}
-
 impl CacheAudit {
     /// Selects the queries whose result `change` may have changed.
     fn observe_change(&self, change: &Change, outcome: Outcome) -> Outcome {
         let Outcome::Replied(Ok(output)) = outcome else { return outcome };
         let state = &mut *self.0.borrow_mut();
-        let entries = list_entries(change);
+        let entries: Vec<Entry> =
+            change.list_entries().map(|(parent, name)| (*parent, name.clone())).collect();
         let operand = match (change, output) {
             (_, ChangeOutput::Created { node, .. }) => Some(node),
-            (
-                Change::Link { file, .. }
-                | Change::ReplaceWithLink { link: NewLink::Hard(file), .. },
-                _,
-            ) => Some(Node::File(*file)),
+            (Change::Link { source: LinkSource::File(file), .. }, _) => Some(Node::File(*file)),
             (Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. }, _) => {
                 Some(*node)
             }

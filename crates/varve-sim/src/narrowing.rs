@@ -6,9 +6,8 @@
 use std::collections::BTreeMap;
 
 use varve_check::history::{ChangeRecord, History, Outcome, Submission};
-use varve_core::RequestRecord;
-use varve_proto::codec::encode_value;
-use varve_proto::{ChangeBody, ChangeOutput};
+use varve_proto::ChangeOutput;
+use varve_proto::saved_change::compute_digest;
 
 /// A successful change in the logs.
 #[derive(Debug, Clone, Copy)]
@@ -64,9 +63,8 @@ pub(crate) fn narrow_history(history: &mut History, successes: impl Iterator<Ite
         group.successes.push(success);
     }
     for mut record in std::mem::take(&mut history.changes) {
-        let body =
-            ChangeBody { credentials: record.credentials.clone(), change: record.change.clone() };
-        let group = groups.entry(RequestRecord::compute_digest(&encode_value(&body))).or_default();
+        let digest = compute_digest(&record.credentials, &record.change, &mut Vec::new());
+        let group = groups.entry(digest).or_default();
         if !record
             .submissions
             .iter()

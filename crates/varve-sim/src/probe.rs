@@ -85,7 +85,7 @@ pub(crate) async fn use_live_directories(
         let (name, layout) = (create_name("probe"), LayoutRequest::StripeCount(-1));
         for change in [
             Change::Mkdir { parent, name: name.clone(), mode: 0o755, layout },
-            Change::Rmdir { parent, name },
+            Change::create_rmdir(parent, name),
         ] {
             let submission = recorder.start_submission(recorder.add_change(&caller, &change));
             let outcome = client.run_change(&caller, &change).await;

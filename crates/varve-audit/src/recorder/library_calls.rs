@@ -1,20 +1,23 @@
 //! Performs the calls of a namespace history through the client library.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use varve_client::proto::{
     AttributeChanges, Attributes, Change, ChangeOutput, DirectoryHandle, FileHandle, LayoutRequest,
-    Name, NewFile, Node, ShardId,
+    LinkSource, Name, NewFile, Node, RenameMode, ShardId,
 };
 use varve_client::{Changed, Client, Error};
 
 use super::select_item;
-use crate::record::{Call, INITIAL_MODE, Location, Reply, Target};
+use crate::record::{Call, INITIAL_MODE, Location, Reply, SoleName, Target};
 
 /// The handles that replies have shown to a group of callers.
 #[derive(Default)]
-pub(super) struct HandleTable(Mutex<(BTreeMap<u64, Node>, Vec<Target>)>);
+pub(super) struct HandleTable {
+    nodes: Mutex<(BTreeMap<u64, Node>, Vec<Target>)>,
+    pub(super) sole_names: Mutex<BTreeSet<SoleName>>,
+}
 
 fn convert_error(error: Error) -> Reply {
     match error {
@@ -39,7 +42,7 @@ fn select_layout(server_count: usize) -> LayoutRequest {
 impl HandleTable {
     pub(super) fn add_node(&self, node: Node) -> Target {
         let target = Target { inode: node.get_inode().0, is_directory: node.is_directory() };
-        let (nodes, targets) = &mut *self.0.lock();
+        let (nodes, targets) = &mut *self.nodes.lock();
         nodes.insert(target.inode, node);
         targets.retain(|other| *other != target);
         targets.push(target);
@@ -48,11 +51,11 @@ impl HandleTable {
 
     /// Returns all inodes, the most recently seen last.
     pub(super) fn list_targets(&self) -> Vec<Target> {
-        self.0.lock().1.clone()
+        self.nodes.lock().1.clone()
     }
 
     fn get_node(&self, inode: u64) -> Node {
-        self.0.lock().0[&inode]
+        self.nodes.lock().0[&inode]
     }
 
     fn get_file(&self, inode: u64) -> FileHandle {
@@ -83,31 +86,32 @@ impl HandleTable {
             }
             Call::Link { inode, location } => {
                 let (parent, name) = self.resolve_location(location);
-                Change::Link { file: self.get_file(inode), parent, name }
+                Change::create_link(LinkSource::File(self.get_file(inode)), parent, name)
             }
             Call::LinkEntry { source, target } => {
                 let (source_parent, source_name) = self.resolve_location(source);
                 let (target_parent, target_name) = self.resolve_location(target);
-                Change::LinkEntry { source_parent, source_name, target_parent, target_name }
+                Change::create_link(
+                    LinkSource::Entry(source_parent, source_name),
+                    target_parent,
+                    target_name,
+                )
             }
             Call::Unlink(location) => {
                 let (parent, name) = self.resolve_location(location);
-                Change::Unlink { parent, name }
+                Change::create_unlink(parent, name)
             }
             Call::Rmdir(location) => {
                 let (parent, name) = self.resolve_location(location);
-                Change::Rmdir { parent, name }
+                Change::create_rmdir(parent, name)
             }
             Call::Rename { source, target, no_replace } => {
-                let (source_parent, source_name) = self.resolve_location(source);
-                let (target_parent, target_name) = self.resolve_location(target);
-                Change::Rename {
-                    source_parent,
-                    source_name,
-                    target_parent,
-                    target_name,
-                    no_replace,
-                }
+                let mode = RenameMode::from_no_replace(no_replace);
+                Change::create_rename(
+                    self.resolve_location(source),
+                    self.resolve_location(target),
+                    mode,
+                )
             }
             Call::Chmod { inode, mode } => {
                 let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
@@ -153,7 +157,13 @@ impl HandleTable {
             }
             Call::Stat(location) => {
                 let (parent, name) = self.resolve_location(location);
-                self.convert_attributes(client.stat_at(parent, name).await?)
+                let attributes = client.stat_at(parent, name).await?;
+                if attributes.node.is_directory() || attributes.link_count == 1 {
+                    let (inode, change_time) =
+                        (attributes.node.get_inode().0, attributes.change_time.0);
+                    self.sole_names.lock().insert(SoleName { inode, change_time, location });
+                }
+                self.convert_attributes(attributes)
             }
             Call::GetAttributes(inode) => {
                 self.convert_attributes(client.get_attributes_of(self.get_node(inode)).await?)

@@ -274,6 +274,7 @@ impl<'a> Round<'a> {
             }
         }
         let root_inodes = self.roots.iter().map(|(inode, _)| *inode).collect();
-        Ok(History::Namespace(NamespaceHistory { root_inodes, operations }))
+        let sole_names = std::mem::take(&mut *self.handles.sole_names.lock());
+        Ok(History::Namespace(NamespaceHistory { root_inodes, operations, sole_names }))
     }
 }

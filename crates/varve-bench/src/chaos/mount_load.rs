@@ -20,8 +20,8 @@ use varve_check::workload::read_initial_state;
 use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::{
     Attributes, Change, ChangeOutput, Credentials, DirectoryEntry, DirectoryHandle, Errno,
-    FileHandle, FileKind, InodeId, LayoutRequest, Listing, Name, NewFile, Node, Permissions, Query,
-    QueryOutput, Timestamp,
+    FileHandle, FileKind, InodeId, LayoutRequest, LinkSource, Listing, Name, NewFile, Node,
+    Permissions, Query, QueryOutput, RenameMode, Timestamp,
 };
 
 use crate::names::generate_random_key;
@@ -267,7 +267,7 @@ impl<'a> MountCaller<'a> {
         });
         let Some((descriptor, Node::File(file))) = source_file else { return is_answered };
         let (parent, name) = self.locate_entry(target);
-        self.record_change(Change::Link { file, parent, name }, || {
+        self.record_change(Change::create_link(LinkSource::File(file), parent, name), || {
             let path = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
             let directory = &self.directories[target.index];
             rustix::fs::linkat(CWD, path, directory, target.name, AtFlags::SYMLINK_FOLLOW)?;
@@ -277,18 +277,18 @@ impl<'a> MountCaller<'a> {
 
     fn unlink_file(&self, entry: Entry) -> bool {
         let (parent, name) = self.locate_entry(entry);
-        self.record_change(Change::Unlink { parent, name }, || {
+        self.record_change(Change::create_unlink(parent, name), || {
             rustix::fs::unlinkat(&self.directories[entry.index], entry.name, AtFlags::empty())?;
             Ok(ChangeOutput::Done)
         })
     }
 
     fn rename_entry(&self, source: Entry, target: Entry) -> bool {
-        let [(source_parent, source_name), (target_parent, target_name)] =
-            [source, target].map(|entry| self.locate_entry(entry));
-        let no_replace = false;
-        let change =
-            Change::Rename { source_parent, source_name, target_parent, target_name, no_replace };
+        let change = Change::create_rename(
+            self.locate_entry(source),
+            self.locate_entry(target),
+            RenameMode::Replace,
+        );
         self.record_change(change, || {
             let [from, to] = [source, target].map(|entry| &self.directories[entry.index]);
             rustix::fs::renameat(from, source.name, to, target.name)?;

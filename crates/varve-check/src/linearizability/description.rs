@@ -1,6 +1,6 @@
 //! One-line descriptions of operations. `5/a` is the name `a` in the directory with inode 5.
 
-use varve_proto::{Attributes, Change, ChangeOutput, Permissions, Query, QueryOutput};
+use varve_proto::{Attributes, Change, ChangeOutput, LinkSource, Permissions, Query, QueryOutput};
 
 use super::operation::{Call, Operation};
 
@@ -35,30 +35,22 @@ pub(super) fn describe_change(change: &Change) -> String {
         Change::Mkdir { parent, name, mode, layout } => {
             format!("mkdir {}/{name} {layout:?} mode {mode:o}", parent.inode)
         }
-        Change::Link { file, parent, name } => {
-            format!("link {} {}/{name}", file.inode, parent.inode)
+        Change::Link { source, parent, name, replaces_file, .. } => {
+            let source = match source {
+                LinkSource::File(file) => file.inode.to_string(),
+                LinkSource::Entry(parent, name) => format!("{}/{name}", parent.inode),
+                LinkSource::Symlink(target) => format!("\"{}\"", target.escape_ascii()),
+            };
+            let flag = if *replaces_file { " Replace" } else { "" };
+            format!("link {source} {}/{name}{flag}", parent.inode)
         }
-        Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
+        Change::Remove { parent, name, is_directory, .. } => {
+            format!("{} {}/{name}", if *is_directory { "rmdir" } else { "unlink" }, parent.inode)
+        }
+        Change::Rename { source_parent, source_name, target_parent, target_name, mode, .. } => {
             let (source, target) = (source_parent.inode, target_parent.inode);
-            format!("link {source}/{source_name} {target}/{target_name}")
+            format!("rename {source}/{source_name} {target}/{target_name} {mode:?}")
         }
-        Change::Unlink { parent, name } => format!("unlink {}/{name}", parent.inode),
-        Change::RemoveEntry { parent, name, .. } => format!("remove {}/{name}", parent.inode),
-        Change::ReplaceWithLink { parent, name, .. }
-        | Change::ReplaceDirectory { target_parent: parent, target_name: name, .. }
-        | Change::RenameEntry { target_parent: parent, target_name: name, .. } => {
-            format!("replace {}/{name}", parent.inode)
-        }
-        Change::Rmdir { parent, name } => format!("rmdir {}/{name}", parent.inode),
-        Change::Rename { source_parent, source_name, target_parent, target_name, no_replace } => {
-            let flag = if *no_replace { " NOREPLACE" } else { "" };
-            let (source, target) = (source_parent.inode, target_parent.inode);
-            format!("rename {source}/{source_name} {target}/{target_name}{flag}")
-        }
-        Change::Exchange { source_parent, source_name, target_parent, target_name } => format!(
-            "exchange {}/{source_name} {}/{target_name}",
-            source_parent.inode, target_parent.inode
-        ),
         Change::Data { inode, change } => format!("data {inode} {change:?}"),
         Change::SetAttributes { node, changes } => {
             format!("setattr {} {changes:?}", node.get_inode())

@@ -40,8 +40,7 @@ impl Operation<'_> {
             Call::Query { .. } | Call::Change { result: Some(Err(_)), .. } => true,
             Call::Change {
                 change:
-                    Change::Rename { source_parent, source_name, target_parent, target_name, .. }
-                    | Change::Exchange { source_parent, source_name, target_parent, target_name },
+                    Change::Rename { source_parent, source_name, target_parent, target_name, .. },
                 result: Some(Ok(_)),
                 ..
             } => source_parent == target_parent && source_name == target_name,

@@ -3,7 +3,7 @@
 
 use rustc_hash::FxHashMap;
 use varve_proto::{
-    Change, ChangeOutput, DirectoryHandle, InodeId, Name, NewLink, Query, QueryOutput,
+    Change, ChangeOutput, DirectoryHandle, InodeId, LinkSource, Name, Query, QueryOutput,
 };
 
 use super::operation::{Call, Operation};
@@ -29,40 +29,15 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
         Call::Change { change, result, .. } => {
             let path = change.get_expected_path().iter();
             objects.extend(path.map(|(parent, name)| get_entry_object(parent, name)));
+            objects
+                .extend(change.list_entries().map(|(parent, name)| get_entry_object(parent, name)));
             match change {
-                Change::Create { parent, name, .. }
-                | Change::Mkdir { parent, name, .. }
-                | Change::Unlink { parent, name }
-                | Change::RemoveEntry { parent, name, .. }
-                | Change::ReplaceWithLink { parent, name, link: NewLink::Symbolic(_), .. }
-                | Change::Rmdir { parent, name } => objects.push(get_entry_object(parent, name)),
-                Change::Link { file, parent, name }
-                | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file), .. } => {
-                    objects.push(get_entry_object(parent, name));
-                    inodes.push(file.inode);
-                }
-                Change::Rename {
-                    source_parent, source_name, target_parent, target_name, ..
-                }
-                | Change::ReplaceDirectory {
-                    source_parent,
-                    source_name,
-                    target_parent,
-                    target_name,
-                    ..
-                }
-                | Change::RenameEntry {
-                    source_parent,
-                    source_name,
-                    target_parent,
-                    target_name,
-                    ..
-                }
-                | Change::Exchange { source_parent, source_name, target_parent, target_name }
-                | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
-                    objects.push(get_entry_object(source_parent, source_name));
-                    objects.push(get_entry_object(target_parent, target_name));
-                }
+                Change::Link { source: LinkSource::File(file), .. } => inodes.push(file.inode),
+                Change::Create { .. }
+                | Change::Mkdir { .. }
+                | Change::Link { .. }
+                | Change::Remove { .. }
+                | Change::Rename { .. } => {}
                 Change::Data { inode, .. } => inodes.push(*inode),
                 Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
                     inodes.push(node.get_inode());

@@ -1,7 +1,8 @@
 //! Changes that Linux lacks: those with conditions, and a link that replaces a file.
 
 use varve_proto::{
-    Credentials, Errno, InodeId, NewFile, NewLink, Node, PathEntry, RenameConditions,
+    AttributeFilter, Change, Credentials, Errno, InodeId, LinkSource, NewFile, PathEntry,
+    Preconditions,
 };
 
 use super::Model;
@@ -29,29 +30,31 @@ impl Model {
         })
     }
 
-    pub(super) fn plan_conditional_removal(
-        &self,
-        caller: &Credentials,
-        location: Location<'_>,
-        expected_node: Option<Node>,
-        expected_path: &[PathEntry],
-    ) -> Plan {
-        let is_met = expected_node.is_none_or(|node| self.has_child(location, node.get_inode()))
-            && self.has_path(expected_path, location.0.inode);
-        let expects_directory = expected_node.is_some_and(|node| node.is_directory());
-        add_condition(self.plan_removal(caller, location, expects_directory), is_met, Errno::ENOENT)
+    /// The model lacks the times that shards choose, so it supports no bounds on times.
+    fn matches_filter(&self, (parent, name): Location<'_>, filter: &AttributeFilter) -> bool {
+        let times = [filter.modified_after, filter.modified_before, filter.changed_before];
+        assert_eq!(times, [None; 3], "the model cannot judge a filter on times");
+        self.find_child(self.get_key(parent.inode), name).is_some_and(|child @ (_, inode)| {
+            let (_, size, ..) = self.compute_counts(child);
+            !inode.is_directory()
+                && filter.uid.is_none_or(|uid| uid == inode.permissions.uid)
+                && filter.gid.is_none_or(|gid| gid == inode.permissions.gid)
+                && (filter.min_size.unwrap_or(0)..=filter.max_size.unwrap_or(u64::MAX))
+                    .contains(&size)
+        })
     }
 
-    pub(super) fn plan_conditional_rename(
-        &self,
-        caller: &Credentials,
-        source: Location<'_>,
-        target: Location<'_>,
-        conditions: &RenameConditions,
-    ) -> Plan {
-        let is_met = self.has_child(source, conditions.expected_node.get_inode())
-            && self.has_path(&conditions.expected_path, source.0.inode);
-        add_condition(self.plan_rename(caller, source, target, true), is_met, Errno::ENOENT)
+    /// Makes `plan`, the plan of `change` without its preconditions, fail unless they hold.
+    pub(super) fn add_preconditions(&self, plan: Plan, change: &Change) -> Plan {
+        let (Some(Preconditions { node, path, filter }), Some(location)) =
+            (change.get_preconditions(), change.list_entries().next())
+        else {
+            return plan;
+        };
+        let is_in_place = node.is_none_or(|node| self.has_child(location, node.get_inode()))
+            && self.has_path(path, location.0.inode);
+        let is_match = filter.as_ref().is_none_or(|filter| self.matches_filter(location, filter));
+        add_condition(add_condition(plan, is_in_place, Errno::ENOENT), is_match, Errno::ESTALE)
     }
 
     pub(super) fn plan_directory_replacement(
@@ -66,25 +69,27 @@ impl Model {
         add_condition(self.plan_rename(caller, source, target, false), is_met, Errno::ESTALE)
     }
 
-    pub(super) fn plan_replacing_link(
+    pub(super) fn plan_link(
         &self,
         caller: &Credentials,
+        source: &LinkSource,
         location: Location<'_>,
-        link: &NewLink,
-        expected_path: &[PathEntry],
+        replaces_file: bool,
         new_inode: InodeId,
     ) -> Plan {
-        let plan = match link {
-            NewLink::Hard(file) if self.has_child(location, file.inode) => self
-                .look_up_child(caller, location.0, location.1)
-                .map(|_| Vec::new())
-                .map_err(Into::into),
-            NewLink::Hard(file) => self.plan_link(caller, file, location, true),
-            NewLink::Symbolic(target) => {
+        let source = match source {
+            LinkSource::File(file) => self.find_inode(file.inode),
+            // As in Linux, an error of the source's lookup hides those of the target.
+            LinkSource::Entry(parent, name) => Some(self.look_up_child(caller, parent, name)?),
+            LinkSource::Symlink(target) => {
                 let file = NewFile::Symlink { target: target.clone() };
-                self.plan_create(caller, location, &file, 0o777, new_inode, true)
+                return self.plan_create(caller, location, &file, 0o777, new_inode, replaces_file);
             }
         };
-        add_condition(plan, self.has_path(expected_path, location.0.inode), Errno::ENOENT)
+        if replaces_file && source.is_some_and(|(key, _)| self.has_child(location, key)) {
+            self.look_up_child(caller, location.0, location.1)?;
+            return Ok(Vec::new());
+        }
+        self.plan_link_insertion(caller, source, location, replaces_file)
     }
 }

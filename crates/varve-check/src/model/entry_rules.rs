@@ -2,8 +2,8 @@
 
 use varve_proto::limits::MAX_PATH_BYTES;
 use varve_proto::{
-    Credentials, DirectoryHandle, Errno, FileHandle, FileKind, InodeId, LayoutRequest, Name,
-    NewFile, Permissions, ShardSet,
+    Credentials, DirectoryHandle, Errno, FileKind, InodeId, LayoutRequest, Name, NewFile,
+    Permissions, ShardSet,
 };
 
 use super::state::{Contents, Inode, READ, SEARCH, WRITE, is_member_or_root};
@@ -187,37 +187,15 @@ impl Model {
         Ok(slot.plan_insertion(new_inode, Inode::new(contents, permissions)))
     }
 
-    pub(super) fn plan_link(
-        &self,
-        caller: &Credentials,
-        file: &FileHandle,
-        location: Location<'_>,
-        replaces_file: bool,
-    ) -> Plan {
-        let mut errnos = ErrnoSet::default();
-        let source = errnos.require_present(self.find_inode(file.inode));
-        self.plan_link_insertion(caller, source, location, replaces_file, errnos)
-    }
-
-    /// As in Linux, an error of the source's lookup hides those of the target.
-    pub(super) fn plan_entry_link(
-        &self,
-        caller: &Credentials,
-        source: Location<'_>,
-        target: Location<'_>,
-    ) -> Plan {
-        let source = self.look_up_child(caller, source.0, source.1)?;
-        self.plan_link_insertion(caller, Some(source), target, false, ErrnoSet::default())
-    }
-
-    fn plan_link_insertion(
+    pub(super) fn plan_link_insertion(
         &self,
         caller: &Credentials,
         source: Option<(InodeId, &Inode)>,
         location: Location<'_>,
         replaces_file: bool,
-        mut errnos: ErrnoSet,
     ) -> Plan {
+        let mut errnos = ErrnoSet::default();
+        errnos.insert_if(source.is_none(), Errno::ENOENT);
         let is_protected = source.is_some_and(|(_, inode)| is_link_protected(caller, inode));
         errnos.insert_if(is_protected, Errno::EPERM);
         let slot = self.find_free_slot(caller, location, replaces_file, errnos)?;

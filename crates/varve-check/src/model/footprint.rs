@@ -4,7 +4,7 @@
 //! those operations can reach: an operation that changes which inode a name or a parent pointer
 //! refers to writes both the reference and that inode.
 
-use varve_proto::{Change, DirectoryHandle, InodeId, Name, NewLink, Query};
+use varve_proto::{Change, DirectoryHandle, InodeId, LinkSource, Name, Query};
 
 use super::Model;
 
@@ -68,49 +68,27 @@ impl Model {
         for (parent, name) in change.get_expected_path() {
             footprint.add_entry(self, parent, name, Access::Read);
         }
+        for (parent, name) in change.list_entries() {
+            footprint.add_entry(self, parent, name, access);
+        }
         match change {
-            Change::Create { parent, name, .. }
-            | Change::Mkdir { parent, name, .. }
-            | Change::ReplaceWithLink { parent, name, link: NewLink::Symbolic(_), .. } => {
-                footprint.add_entry(self, parent, name, access);
-                footprint.add_inode(new_inode, access);
+            Change::Create { .. }
+            | Change::Mkdir { .. }
+            | Change::Link { source: LinkSource::Symlink(_), .. } => {
+                footprint.add_inode(new_inode, access)
             }
-            Change::Link { file, parent, name }
-            | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file), .. } => {
-                footprint.add_entry(self, parent, name, access);
-                footprint.add_inode(self.get_key(file.inode), access);
+            Change::Link { source: LinkSource::File(file), .. } => {
+                footprint.add_inode(self.get_key(file.inode), access)
             }
-            Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
-                footprint.add_entry(self, source_parent, source_name, access);
-                footprint.add_entry(self, target_parent, target_name, access);
-            }
-            Change::Unlink { parent, name }
-            | Change::RemoveEntry { parent, name, .. }
-            | Change::Rmdir { parent, name } => {
-                footprint.add_entry(self, parent, name, access);
-            }
-            Change::Rename { source_parent, source_name, target_parent, target_name, .. }
-            | Change::ReplaceDirectory {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                ..
-            }
-            | Change::RenameEntry {
-                source_parent, source_name, target_parent, target_name, ..
-            }
-            | Change::Exchange { source_parent, source_name, target_parent, target_name } => {
-                for (parent, name) in [(source_parent, source_name), (target_parent, target_name)] {
-                    footprint.add_entry(self, parent, name, access);
-                    if source_parent != target_parent {
-                        let ancestors = self.list_ancestors(self.get_key(parent.inode));
-                        footprint
-                            .0
-                            .extend(ancestors.map(|key| (Resource::Inode(key), Access::Read)));
-                    }
+            Change::Rename { source_parent, target_parent, .. }
+                if source_parent != target_parent =>
+            {
+                for parent in [source_parent, target_parent] {
+                    let ancestors = self.list_ancestors(self.get_key(parent.inode));
+                    footprint.0.extend(ancestors.map(|key| (Resource::Inode(key), Access::Read)));
                 }
             }
+            Change::Link { .. } | Change::Remove { .. } | Change::Rename { .. } => {}
             Change::Data { inode, .. } => footprint.add_inode(self.get_key(*inode), access),
             Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
                 footprint.add_inode(self.get_key(node.get_inode()), access);

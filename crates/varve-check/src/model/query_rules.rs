@@ -37,7 +37,7 @@ impl Model {
         }
     }
 
-    /// A `LinkEntry` that returns its source is a lookup. It must not return a file that it could link.
+    /// A link that returns its source is a lookup. It must not return a file that it could link.
     pub(super) fn judge_found_source(
         &self,
         caller: &Credentials,
@@ -160,7 +160,7 @@ impl Model {
     }
 
     /// Returns the link count, size, device number and default stripe count.
-    fn compute_counts(&self, (key, inode): (InodeId, &Inode)) -> (u32, u64, u32, i16) {
+    pub(super) fn compute_counts(&self, (key, inode): (InodeId, &Inode)) -> (u32, u64, u32, i16) {
         match &inode.contents {
             Contents::Directory { default_stripe_count, .. } => {
                 let children = self.list_children(key);

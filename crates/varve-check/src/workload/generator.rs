@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use varve_proto::{
     AttributeChanges, Change, ChangeOutput, Credentials, DirectoryHandle, Errno, FileHandle,
-    FileKind, InodeId, LayoutRequest, Name, NewFile, NewLink, Node, Query, QueryOutput, ShardId,
-    ShardSet, TimeChange, Timestamp, XattrChange,
+    FileKind, InodeId, LayoutRequest, LinkSource, Name, NewFile, Node, Query, QueryOutput,
+    RenameMode, ShardId, ShardSet, TimeChange, Timestamp, XattrChange,
 };
 
 const REMOVED_NODE_COUNT: usize = 4;
@@ -231,12 +231,20 @@ impl Generator {
         let (source_parent, source_name) = self.choose_entry(filter);
         if self.is_chosen(15) {
             let (target_parent, target_name) = self.choose_entry(|_| true);
-            return Change::Exchange { source_parent, source_name, target_parent, target_name };
+            return Change::create_rename(
+                (source_parent, source_name),
+                (target_parent, target_name),
+                RenameMode::Exchange,
+            );
         }
         let (target_parent, target_name) =
             if self.is_chosen(25) { self.choose_entry(filter) } else { self.choose_location() };
         let no_replace = self.is_chosen(20);
-        Change::Rename { source_parent, source_name, target_parent, target_name, no_replace }
+        Change::create_rename(
+            (source_parent, source_name),
+            (target_parent, target_name),
+            RenameMode::from_no_replace(no_replace),
+        )
     }
 
     fn generate_change(&mut self) -> Change {
@@ -255,17 +263,12 @@ impl Generator {
             },
             (0..22, _) => {
                 let (parent, name) = self.choose_entry(Node::is_directory);
-                Change::Rmdir { parent, name }
+                Change::create_rmdir(parent, name)
             }
-            (22..27, Some(file)) => Change::Link { file, parent, name },
+            (22..27, Some(file)) => Change::create_link(LinkSource::File(file), parent, name),
             (27..33, Some(_)) => {
                 let (source_parent, source_name) = self.choose_entry(is_file);
-                Change::LinkEntry {
-                    source_parent,
-                    source_name,
-                    target_parent: parent,
-                    target_name: name,
-                }
+                Change::create_link(LinkSource::Entry(source_parent, source_name), parent, name)
             }
             (22..40, _) => {
                 let (file, mode) = (self.choose_new_file(), self.choose_mode());
@@ -273,7 +276,7 @@ impl Generator {
             }
             (40..52, _) => {
                 let (parent, name) = self.choose_entry(is_file);
-                Change::Unlink { parent, name }
+                Change::create_unlink(parent, name)
             }
             (52..65, _) => self.generate_rename(is_file),
             (65..82, _) => self.generate_rename(Node::is_directory),
@@ -325,14 +328,11 @@ impl Generator {
         Call::Change(match self.random.u32(..20) {
             0..5 => return Call::Query(Query::OpenListing { directory: parent }),
             5 => return Call::Query(Query::GetAttributes { node: Node::Directory(parent) }),
-            6 => Change::Unlink { parent, name },
-            7..10 => Change::Rename {
-                source_parent: parent,
-                source_name: name,
-                target_parent: parent,
-                target_name,
-                no_replace: self.is_chosen(50),
-            },
+            6 => Change::create_unlink(parent, name),
+            7..10 => {
+                let mode = RenameMode::from_no_replace(self.is_chosen(50));
+                Change::create_rename((parent, name), (parent, target_name), mode)
+            }
             _ => Change::Create { parent, name, file: NewFile::Regular, mode: 0o644 },
         })
     }
@@ -360,52 +360,38 @@ impl Generator {
             (
                 Change::Create { parent, name, .. }
                 | Change::Mkdir { parent, name, .. }
-                | Change::ReplaceWithLink { parent, name, .. },
+                | Change::Link { parent, name, .. },
                 Ok(ChangeOutput::Created { node, .. }),
             ) => self.set_entry(parent, name, Some(*node)),
-            (
-                Change::Link { file, parent, name }
-                | Change::ReplaceWithLink { parent, name, link: NewLink::Hard(file), .. },
-                Ok(_),
-            ) => {
+            (Change::Link { source: LinkSource::File(file), parent, name, .. }, Ok(_)) => {
                 self.set_entry(parent, name, Some(Node::File(*file)));
             }
             (
-                Change::LinkEntry { source_parent, source_name, target_parent, target_name },
+                Change::Link {
+                    source: LinkSource::Entry(source_parent, source_name),
+                    parent,
+                    name,
+                    ..
+                },
                 Ok(ChangeOutput::Done),
             ) => {
                 let node = self.entries.get(&(*source_parent, source_name.clone())).copied();
-                self.set_entry(target_parent, target_name, node);
+                self.set_entry(parent, name, node);
+            }
+            (Change::Remove { parent, name, .. }, Ok(_))
+            | (Change::Remove { parent, name, preconditions: None, .. }, Err(Errno::ENOENT)) => {
+                self.set_entry(parent, name, None)
             }
             (
-                Change::Unlink { parent, name } | Change::Rmdir { parent, name },
-                Ok(_) | Err(Errno::ENOENT),
-            ) => self.set_entry(parent, name, None),
-            (Change::RemoveEntry { parent, name, .. }, Ok(_)) => self.set_entry(parent, name, None),
-            (
-                Change::Rename { source_parent, source_name, target_parent, target_name, .. }
-                | Change::RenameEntry {
-                    source_parent, source_name, target_parent, target_name, ..
-                }
-                | Change::ReplaceDirectory {
-                    source_parent,
-                    source_name,
-                    target_parent,
-                    target_name,
-                    ..
+                Change::Rename {
+                    source_parent, source_name, target_parent, target_name, mode, ..
                 },
-                Ok(_),
-            ) => {
-                let node = self.entries.remove(&(*source_parent, source_name.clone()));
-                self.set_entry(target_parent, target_name, node);
-            }
-            (
-                Change::Exchange { source_parent, source_name, target_parent, target_name },
                 Ok(_),
             ) => {
                 let source_node = self.entries.get(&(*source_parent, source_name.clone())).copied();
                 let target_node = self.entries.get(&(*target_parent, target_name.clone())).copied();
-                self.set_entry(source_parent, source_name, target_node);
+                let exchanged_node = target_node.filter(|_| *mode == RenameMode::Exchange);
+                self.set_entry(source_parent, source_name, exchanged_node);
                 self.set_entry(target_parent, target_name, source_node);
             }
             _ => {}

@@ -42,13 +42,11 @@ fn build_created(number: u64) -> Outcome {
 
 fn build_rename(source_name: &str, target_parent: DirectoryHandle, target_name: &str) -> Change {
     let (source_name, target_name) = (to_name(source_name), to_name(target_name));
-    Change::Rename {
-        source_parent: get_root(),
-        source_name,
-        target_parent,
-        target_name,
-        no_replace: false,
-    }
+    Change::create_rename(
+        (get_root(), source_name),
+        (target_parent, target_name),
+        RenameMode::Replace,
+    )
 }
 
 #[derive(Clone)]
@@ -192,7 +190,7 @@ fn unknown_change_is_applied_at_most_once_at_any_later_time() {
 
 #[test]
 fn inode_numbers_are_never_reused() {
-    let rmdir = Change::Rmdir { parent: get_root(), name: to_name("a") };
+    let rmdir = Change::create_rmdir(get_root(), to_name("a"));
     let history = start_with_directory().add_change((3, 4), rmdir, DONE);
     history.clone().add_change((5, 6), build_mkdir("b"), build_created(2)).assert_pass();
     history.clone().add_change((5, 6), build_mkdir("b"), build_created(1)).assert_violation();
@@ -287,4 +285,38 @@ fn equal_concurrent_changes_do_not_multiply_search_states() {
     let changes = AttributeChanges { mode: Some(0o755), ..AttributeChanges::default() };
     let node = Node::Directory(get_root());
     build_violation_after_changes(|_| Change::SetAttributes { node, changes }).assert_violation();
+}
+
+#[test]
+fn rename_must_change_the_change_time() {
+    let node = Node::Directory(get_directory(1));
+    let build_history = |change_times: [i64; 2]| {
+        let mut rename = build_rename("a", get_root(), "b");
+        if let Change::Rename { mode, preconditions, .. } = &mut rename {
+            *mode = RenameMode::NoReplace;
+            *preconditions = Some(Preconditions::new(Some(node), Vec::new()).into());
+        }
+        let mut builder = Builder::new()
+            .add_change((1, 2), build_mkdir("a"), build_created(1))
+            .add_change((5, 6), rename, DONE);
+        for (interval, change_time) in [(3, 4), (7, 8)].into_iter().zip(change_times) {
+            let attributes = Attributes {
+                node,
+                permissions: PERMISSIONS,
+                link_count: 2,
+                size: 0,
+                device: 0,
+                default_stripe_count: 1,
+                access_time: Timestamp(0),
+                modify_time: Timestamp(0),
+                change_time: Timestamp(change_time),
+                contents: Default::default(),
+            };
+            let output = QueryOutput::Attributes(attributes);
+            builder = builder.add_query(interval, Query::GetAttributes { node }, Ok(output));
+        }
+        builder
+    };
+    build_history([1, 2]).assert_pass();
+    assert!(build_history([1, 1]).assert_violation().contains("change time"));
 }

@@ -197,10 +197,7 @@ impl LinuxDirectory {
         caller: &Credentials,
         change: &Change,
     ) -> Option<Result<ChangeOutput, Errno>> {
-        if matches!(change, Change::Link { .. } | Change::LinkEntry { .. })
-            && !caller.is_root()
-            && !*HAS_PROTECTED_LINKS
-        {
+        if matches!(change, Change::Link { .. }) && !caller.is_root() && !*HAS_PROTECTED_LINKS {
             return None;
         }
         let result = self.call_change(caller, change);
@@ -212,10 +209,8 @@ impl LinuxDirectory {
         let get_parent = |parent: &DirectoryHandle| self.get_descriptor(parent.inode);
         match change {
             Change::Data { .. }
-            | Change::RemoveEntry { .. }
-            | Change::ReplaceWithLink { .. }
-            | Change::ReplaceDirectory { .. }
-            | Change::RenameEntry { .. } => {
+            | Change::Link { source: LinkSource::Symlink(_), .. }
+            | Change::Rename { mode: RenameMode::ReplaceDirectory(_), .. } => {
                 unreachable!("the generator makes no such change")
             }
             Change::Create { parent, name, file, mode } => {
@@ -240,14 +235,19 @@ impl LinuxDirectory {
                 let parent = get_parent(parent)?;
                 run_as(caller, || fs::mkdirat(parent, name.as_bytes(), to_mode(mode)))
             }
-            Change::Link { file, parent, name } => {
+            Change::Link { source: LinkSource::File(file), parent, name, .. } => {
                 let (path, parent) =
                     (get_path(self.get_descriptor(file.inode)?), get_parent(parent)?);
                 run_as(caller, || {
                     fs::linkat(CWD, path, parent, name.as_bytes(), AtFlags::SYMLINK_FOLLOW)
                 })
             }
-            Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
+            Change::Link {
+                source: LinkSource::Entry(source_parent, source_name),
+                parent: target_parent,
+                name: target_name,
+                ..
+            } => {
                 let source = get_parent(source_parent)?;
                 let (source_name, target_name) = (source_name.as_bytes(), target_name.as_bytes());
                 // The harness reports a removed target directory itself, so it keeps Linux's order.
@@ -257,38 +257,23 @@ impl LinuxDirectory {
                     fs::linkat(source, source_name, target, target_name, AtFlags::empty())
                 })
             }
-            Change::Unlink { parent, name } | Change::Rmdir { parent, name } => {
-                let is_rmdir = matches!(change, Change::Rmdir { .. });
-                let flags = if is_rmdir { AtFlags::REMOVEDIR } else { AtFlags::empty() };
+            Change::Remove { parent, name, is_directory, .. } => {
+                let flags = if *is_directory { AtFlags::REMOVEDIR } else { AtFlags::empty() };
                 let parent = get_parent(parent)?;
                 run_as(caller, || fs::unlinkat(parent, name.as_bytes(), flags))
             }
             Change::Rename {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                no_replace,
+                source_parent, source_name, target_parent, target_name, mode, ..
             } => {
                 let (source, target) = (get_parent(source_parent)?, get_parent(target_parent)?);
-                let flags = if *no_replace { RenameFlags::NOREPLACE } else { RenameFlags::empty() };
+                let flags = match mode {
+                    RenameMode::NoReplace => RenameFlags::NOREPLACE,
+                    RenameMode::Exchange => RenameFlags::EXCHANGE,
+                    _ => RenameFlags::empty(),
+                };
                 let (source_name, target_name) = (source_name.as_bytes(), target_name.as_bytes());
                 run_as(caller, || {
                     fs::renameat_with(source, source_name, target, target_name, flags)
-                })
-            }
-            Change::Exchange { source_parent, source_name, target_parent, target_name } => {
-                let source = get_parent(source_parent)?;
-                let target = get_parent(target_parent)?;
-                let flags = RenameFlags::EXCHANGE;
-                run_as(caller, || {
-                    fs::renameat_with(
-                        source,
-                        source_name.as_bytes(),
-                        target,
-                        target_name.as_bytes(),
-                        flags,
-                    )
                 })
             }
             Change::SetAttributes { node, changes } => self.set_attributes(caller, node, changes),

@@ -187,7 +187,9 @@ async fn apply_unsaved_change(
         match client.change(change.clone()).await {
             // A rename may have replaced an inode after its lookup, while the path existed.
             // A tree that has taken the name of a removed one is not removed too.
-            Err(Error::Errno(Errno::ENOENT)) if !matches!(change, Change::RemoveEntry { .. }) => {
+            Err(Error::Errno(Errno::ENOENT))
+                if !matches!(change, Change::Remove { preconditions: Some(_), .. }) =>
+            {
                 failed_change = Some(change)
             }
             result => return Ok(result?.output),

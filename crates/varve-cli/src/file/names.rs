@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use varve_client::{Client, Error, PathChange, Symlinks};
-use varve_proto::{Change, Errno, FileKind, NewFile, NewLink, Node};
+use varve_proto::{Change, Errno, FileKind, LinkSource, NewFile, Node};
 
 use super::change_runner::{ChangeArgs, StepRunner};
 use super::{find_node, follow_operand, ignore_errno, ignore_unresolvable};
@@ -208,9 +208,9 @@ async fn plan_link(
         )
     };
     let (parent, name, link) = match change {
-        Change::Link { file, parent, name } if args.force => (parent, name, NewLink::Hard(file)),
+        Change::Link { source, parent, name, .. } if args.force => (parent, name, source),
         Change::Create { parent, name, file: NewFile::Symlink { target }, .. } if args.force => {
-            (parent, name, NewLink::Symbolic(target))
+            (parent, name, LinkSource::Symlink(target))
         }
         change => return Ok(Some(change)),
     };
@@ -233,7 +233,7 @@ async fn plan_link(
             || args.symbolic && is_last_name(client, &target, &path).await?;
         ensure!(!is_same, "they are the same file");
     }
-    Ok(Some(Change::ReplaceWithLink { parent, name, link, expected_path: Vec::new() }))
+    Ok(Some(Change::Link { source: link, parent, name, replaces_file: true, preconditions: None }))
 }
 
 /// Returns whether `entry_path` is the only name of the file that `path` leads to.

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 use tokio::sync::OnceCell;
 use varve_client::{Client, Error, PathChange, Symlinks};
-use varve_proto::{Change, Errno, Node};
+use varve_proto::{Change, Errno, Node, Preconditions};
 
 use super::change_runner::{ChangeArgs, StepRunner};
 use super::ignore_errno;
@@ -89,12 +89,8 @@ async fn plan_removal(
                 expected_path.pop();
                 walker.walk_directory(top).await?;
             }
-            return Ok(Some(Change::RemoveEntry {
-                parent,
-                name,
-                expected_node: Some(node),
-                expected_path,
-            }));
+            let preconditions = Preconditions::new(Some(node), expected_path);
+            return Ok(Some(Change::create_removal(parent, name, preconditions)));
         }
     }
     Ok(Some(client.resolve_change(PathChange::Unlink { path: &path.0 }).await?))
@@ -115,7 +111,8 @@ impl Visitor for Remover {
         if entry.node.is_directory() {
             return Ok(());
         }
-        entry.remove_name(client, None, acquire_removal_permit().await).await
+        let _permit = acquire_removal_permit().await;
+        entry.remove_name(client, None, None).await
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use tokio::sync::OnceCell;
 use varve_client::{Client, Error, Symlinks};
-use varve_proto::{Attributes, MetadataServerId, Node};
+use varve_proto::{AttributeFilter, Errno, MetadataServerId, Node, Timestamp};
 
 use super::output::OutputQueue;
 use super::{Entry, Visitor, acquire_removal_permit, walk_paths};
@@ -16,6 +16,9 @@ use crate::client::ClientArgs;
 use crate::operand::{Access, Operand};
 use crate::text::{append_escaped, append_record, describe_type};
 use crate::users::{parse_group, parse_user};
+
+/// How often a file is read again after its shard has refused to remove it.
+const MAX_REFUSAL_COUNT: u32 = 2;
 
 #[derive(clap::Args)]
 pub(crate) struct FindArgs {
@@ -94,22 +97,22 @@ impl Filters {
             && self.name.as_ref().is_none_or(|pattern| matches_pattern(pattern, entry.get_name()))
     }
 
-    fn needs_attributes(&self) -> bool {
-        self.user.or(self.group).is_some()
-            || self.older_than.or(self.newer_than).is_some()
-            || self.min_size.or(self.max_size).is_some()
-    }
-
-    fn matches_attributes(&self, attributes: &Attributes, now: Duration) -> bool {
-        let age = now.as_nanos() as i128 - i128::from(attributes.modify_time.0);
-        let change_age = now.as_nanos() as i128 - i128::from(attributes.change_time.0);
-        let idle_age = if self.ignore_ctime { age } else { age.min(change_age) };
-        self.user.is_none_or(|uid| attributes.permissions.uid == uid)
-            && self.group.is_none_or(|gid| attributes.permissions.gid == gid)
-            && self.older_than.is_none_or(|limit| idle_age > limit.as_nanos() as i128)
-            && self.newer_than.is_none_or(|limit| age < limit.as_nanos() as i128)
-            && self.min_size.is_none_or(|limit| attributes.size >= limit)
-            && self.max_size.is_none_or(|limit| attributes.size <= limit)
+    /// Returns the filters that need the inode, if any. `now` is the time since 1970.
+    fn create_attribute_filter(&self, now: Duration) -> Option<AttributeFilter> {
+        let convert_age = |age: Duration| {
+            let time = now.as_nanos() as i128 - age.as_nanos() as i128;
+            Timestamp(time.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
+        };
+        let filter = AttributeFilter {
+            uid: self.user,
+            gid: self.group,
+            min_size: self.min_size,
+            max_size: self.max_size,
+            modified_after: self.newer_than.map(convert_age),
+            modified_before: self.older_than.map(convert_age),
+            changed_before: self.older_than.filter(|_| !self.ignore_ctime).map(convert_age),
+        };
+        (filter != AttributeFilter::default()).then_some(filter)
     }
 }
 
@@ -121,8 +124,8 @@ fn matches_pattern(pattern: &CString, name: &[u8]) -> bool {
 
 struct Finder {
     options: FindOptions,
-    /// The start of the command, since 1970.
-    now: Duration,
+    /// Ages count from the start of the command.
+    attribute_filter: Option<AttributeFilter>,
     output: OutputQueue,
     /// By shard index. Only `--server` needs it.
     preferred_leaders: OnceCell<Vec<MetadataServerId>>,
@@ -133,7 +136,7 @@ impl Finder {
         let mut lines = Vec::new();
         let mut parent_path = None;
         for (entry, output) in outputs {
-            let Some(Match { link_count }) = output else { continue };
+            let Some(Match { link_count, .. }) = output else { continue };
             let path = entry.create_batch_path(&mut parent_path);
             if !self.options.tsv {
                 append_record(&path.0, self.options.print0, &mut lines);
@@ -147,6 +150,39 @@ impl Finder {
             }
         }
         Ok(self.output.push_lines(lines)?)
+    }
+
+    /// Applies the filters that need the inode.
+    async fn match_inode(&self, client: &Client, entry: Entry<'_>) -> Result<Option<Match>, Error> {
+        let shows_link_count = self.options.tsv && describe_type(entry.node).0 == 'f';
+        if !shows_link_count && self.attribute_filter.is_none() {
+            return Ok(Some(Match { node: entry.node, link_count: None }));
+        }
+        let attributes = entry.read_attributes(client).await?;
+        let is_match = self.attribute_filter.is_none_or(|it| it.matches_attributes(&attributes));
+        let link_count = shows_link_count.then_some(attributes.link_count);
+        Ok(is_match.then_some(Match { node: attributes.node, link_count }))
+    }
+
+    /// The removal checks the filters again. Gives `EBUSY` for a match that keeps its writer.
+    async fn remove_match(
+        &self,
+        client: &Client,
+        entry: Entry<'_>,
+    ) -> Result<Option<Match>, Error> {
+        let _permit = acquire_removal_permit().await;
+        let mut refusal_count = 0;
+        while let Some(output) = self.match_inode(client, entry).await? {
+            match entry.remove_name(client, Some(output.node), self.attribute_filter).await {
+                Err(Error::Errno(Errno::ESTALE | Errno::EBUSY))
+                    if refusal_count < MAX_REFUSAL_COUNT =>
+                {
+                    refusal_count += 1
+                }
+                result => return result.map(|()| Some(output)),
+            }
+        }
+        Ok(None)
     }
 
     async fn is_on_server(&self, client: &Client, node: Node, server: u8) -> Result<bool, Error> {
@@ -163,6 +199,7 @@ impl Finder {
 }
 
 struct Match {
+    node: Node,
     /// Set if the output shows it.
     link_count: Option<u32>,
 }
@@ -191,25 +228,16 @@ impl Visitor for Finder {
         {
             return Ok(None);
         }
-        let permit = if delete { Some(Box::pin(acquire_removal_permit()).await) } else { None };
-        let shows_link_count = tsv && describe_type(entry.node).0 == 'f';
-        let (mut node, mut link_count) = (entry.node, None);
-        if shows_link_count || filters.needs_attributes() {
-            let attributes = entry.read_attributes(client).await?;
-            if !filters.matches_attributes(&attributes, self.now) {
-                return Ok(None);
-            }
-            node = attributes.node;
-            link_count = shows_link_count.then_some(attributes.link_count);
+        if !delete {
+            return self.match_inode(client, entry).await;
         }
-        if let Some(permit) = permit {
-            Box::pin(entry.remove_name(client, Some(node), permit)).await?;
-            // At once, because an error or a signal may end the batch. `finish_batch` reports a
-            // closed stdout.
-            _ = self.print_matches(vec![(entry, Some(Match { link_count }))]);
-            return Ok(None);
+        // At once, because an error or a signal may end the batch. `finish_batch` reports a
+        // closed stdout.
+        let output = Box::pin(self.remove_match(client, entry)).await?;
+        if output.is_some() {
+            _ = self.print_matches(vec![(entry, output)]);
         }
-        Ok(Some(Match { link_count }))
+        Ok(None)
     }
 
     fn finish_batch(&self, outputs: Vec<(Entry<'_>, Option<Match>)>) -> anyhow::Result<()> {
@@ -217,7 +245,7 @@ impl Visitor for Finder {
     }
 
     fn is_sending_requests(&self) -> bool {
-        self.options.tsv || self.options.delete || self.options.filters.needs_attributes()
+        self.options.tsv || self.options.delete || self.attribute_filter.is_some()
     }
 
     fn get_max_depth(&self) -> usize {
@@ -232,8 +260,11 @@ pub(crate) fn run_find(args: FindArgs) -> anyhow::Result<ExitCode> {
     let (output, writer) = OutputQueue::start_writer();
     let access = if args.options.delete { Access::Change } else { Access::Read };
     let finder = Finder {
+        attribute_filter: args
+            .options
+            .filters
+            .create_attribute_filter(SystemTime::UNIX_EPOCH.elapsed()?),
         options: args.options,
-        now: SystemTime::UNIX_EPOCH.elapsed()?,
         output,
         preferred_leaders: OnceCell::new(),
     };

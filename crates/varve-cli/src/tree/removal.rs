@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use varve_client::{Client, Error};
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
-use varve_proto::{Change, Errno, Name, Node, RenameConditions};
+use varve_proto::{AttributeFilter, Change, Errno, Name, Node, Preconditions, RenameMode};
 
 use super::Directory;
 use crate::client::defer_interruption;
@@ -35,18 +35,18 @@ pub(crate) enum RemovalOutcome {
 
 impl Directory {
     /// Removes `name`, which named `listed_node`, unless this directory has left the tree. It must
-    /// name `expected_node`, or with `None` any file.
+    /// name `expected_node`, or with `None` any file, and match `filter`.
     pub(crate) async fn apply_removal(
         &self,
         client: &Client,
         name: &Name,
         listed_node: Node,
         expected_node: Option<Node>,
+        filter: Option<AttributeFilter>,
     ) -> Result<RemovalOutcome, Error> {
-        let (parent, expected_path) = (self.handle, self.list_path_entries());
-        let change =
-            Change::RemoveEntry { parent, name: name.clone(), expected_node, expected_path };
-        match client.change(change).await {
+        let (parent, path) = (self.handle, self.list_path_entries());
+        let preconditions = Preconditions { node: expected_node, path, filter };
+        match client.change(Change::create_removal(parent, name.clone(), preconditions)).await {
             Err(Error::Errno(Errno::ENOENT)) => {}
             result => return result.map(|_| RemovalOutcome::Removed),
         }
@@ -67,12 +67,13 @@ impl Directory {
         name: &Name,
         listed_node: Node,
         expected_node: Option<Node>,
+        filter: Option<AttributeFilter>,
     ) -> Result<(), Error> {
         if self.tree.is_stopped.load(Ordering::Relaxed) {
             return Err(Errno::ENOENT.into());
         }
         let _guard = defer_interruption().await;
-        let result = self.apply_removal(client, name, listed_node, expected_node).await;
+        let result = self.apply_removal(client, name, listed_node, expected_node, filter).await;
         if matches!(&result, Err(error) if !matches!(error, Error::Errno(_))) {
             self.tree.is_stopped.store(true, Ordering::Relaxed);
         }
@@ -99,16 +100,14 @@ impl Directory {
     ) -> Result<Arc<Self>, Error> {
         let (parent, name) = self.parent.as_ref().expect("`top` is an ancestor");
         let target_name = Name::new(format!(".varve-remove-{:016x}", self.handle.inode.0))?;
-        let conditions = Box::new(RenameConditions {
-            expected_node: Node::Directory(self.handle),
-            expected_path: parent.list_path_entries(),
-        });
-        let rename = Change::RenameEntry {
+        let node = Node::Directory(self.handle);
+        let rename = Change::Rename {
             source_parent: parent.handle,
             source_name: name.clone(),
             target_parent: top.handle,
             target_name: target_name.clone(),
-            conditions,
+            mode: RenameMode::NoReplace,
+            preconditions: Some(Preconditions::new(Some(node), parent.list_path_entries()).into()),
         };
         client.change(rename).await?;
         Ok(top.create_child(target_name, self.handle))

@@ -2,9 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
-use tokio::sync::SemaphorePermit;
 use varve_client::{Client, Error};
-use varve_proto::{Attributes, Change, Errno, Name, Node};
+use varve_proto::{AttributeFilter, Attributes, Change, Errno, Name, Node, Preconditions};
 
 use super::directory::Directory;
 use crate::client::defer_interruption;
@@ -75,24 +74,24 @@ impl Entry<'_> {
         if has_same_type { Ok(attributes) } else { Err(Errno::ENOENT.into()) }
     }
 
-    /// Removes the entry if it names `expected_node`, or with `None` any file. Otherwise gives `ENOENT`.
+    /// Removes the entry if it names `node`, or with `None` any file. Otherwise gives `ENOENT`.
+    /// See [`Preconditions::filter`]. The caller holds a removal permit.
     pub(crate) async fn remove_name(
         &self,
         client: &Client,
-        expected_node: Option<Node>,
-        _permit: SemaphorePermit<'_>,
+        node: Option<Node>,
+        filter: Option<AttributeFilter>,
     ) -> Result<(), Error> {
         match self.origin {
             Origin::Operand(_, path) => {
                 // Boxed to keep the common future small.
                 let (parent, name) = Box::pin(client.resolve_parent(path)).await?;
-                let change =
-                    Change::RemoveEntry { parent, name, expected_node, expected_path: Vec::new() };
+                let preconditions = Preconditions { node, path: Vec::new(), filter };
                 let _guard = defer_interruption().await;
-                client.change(change).await.map(drop)
+                client.change(Change::create_removal(parent, name, preconditions)).await.map(drop)
             }
             Origin::Listing(parent, name) => {
-                parent.remove_entry(client, name, self.node, expected_node).await
+                parent.remove_entry(client, name, self.node, node, filter).await
             }
         }
     }

@@ -12,6 +12,7 @@ mod main_job;
 mod monitoring;
 mod mount_table;
 mod operands;
+mod purge;
 mod replacement;
 mod resources;
 mod support;

@@ -9,8 +9,8 @@ use varve_client::Error;
 use varve_cluster::testing::{TestCluster, wait_until};
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
 use varve_proto::{
-    AttributeChanges, Change, Errno, LayoutRequest, MetadataServerId, Name, Node, TimeChange,
-    Timestamp,
+    AttributeChanges, Change, Errno, LayoutRequest, MetadataServerId, Name, Node, Preconditions,
+    TimeChange, Timestamp,
 };
 
 use crate::support::{BackgroundCommand, PROGRAM, run_line, run_lines, sort_lines};
@@ -78,7 +78,11 @@ fn conditional_removal_requires_its_inode_and_its_directory_in_place() {
         let remove_name = async |expected_node: Option<Node>, expected_path| {
             let name = name.clone();
             client
-                .change(Change::RemoveEntry { parent, name, expected_node, expected_path })
+                .change(Change::create_removal(
+                    parent,
+                    name,
+                    Preconditions::new(expected_node, expected_path),
+                ))
                 .await
                 .map(drop)
         };

@@ -17,8 +17,8 @@ use indexmap::map::Entry;
 use rustc_hash::FxBuildHasher;
 use varve_proto::{
     Attachment, Change, DirectoryEntry, DirectoryHandle, Grant, GrantId, InodeId, LeaseGeneration,
-    LeaseKey, LeaseRequest, LeaseScope, LeaseTarget, LeaseUpdate, ListingId, MonotonicTime, Name,
-    Node, Query, Revocation, ShardId, ShardSet, TimerRenewal,
+    LeaseKey, LeaseRequest, LeaseScope, LeaseTarget, LeaseUpdate, LinkSource, ListingId,
+    MonotonicTime, Name, Node, Query, RenameMode, Revocation, ShardId, ShardSet, TimerRenewal,
 };
 
 use self::lost::LostLeases;
@@ -79,26 +79,8 @@ fn notify_listener(listener: &Option<EntryRevocationListener>, key: LeaseKey) {
 
 #[inline]
 fn list_written_entries(change: &Change) -> impl Iterator<Item = (&DirectoryHandle, &Name)> {
-    let entries = match change {
-        Change::Create { parent, name, .. }
-        | Change::Mkdir { parent, name, .. }
-        | Change::Link { parent, name, .. }
-        | Change::LinkEntry { target_parent: parent, target_name: name, .. }
-        | Change::Unlink { parent, name }
-        | Change::RemoveEntry { parent, name, .. }
-        | Change::ReplaceWithLink { parent, name, .. }
-        | Change::Rmdir { parent, name } => [Some((parent, name)), None],
-        Change::Rename { source_parent, source_name, target_parent, target_name, .. }
-        | Change::ReplaceDirectory {
-            source_parent, source_name, target_parent, target_name, ..
-        }
-        | Change::RenameEntry { source_parent, source_name, target_parent, target_name, .. }
-        | Change::Exchange { source_parent, source_name, target_parent, target_name } => {
-            [Some((source_parent, source_name)), Some((target_parent, target_name))]
-        }
-        _ => [None, None],
-    };
-    entries.into_iter().flatten()
+    let only_reads_source = matches!(change, Change::Link { source: LinkSource::Entry(..), .. });
+    change.list_entries().skip(only_reads_source.into())
 }
 
 impl Cache {
@@ -379,16 +361,26 @@ impl Cache {
         }
         let changed_node = match change {
             Change::Create { .. } | Change::Mkdir { .. } => None,
-            Change::Link { file, .. } => Some(Node::File(*file)),
-            Change::LinkEntry { source_parent: parent, source_name: name, .. }
-            | Change::Rename { target_parent: parent, target_name: name, .. }
-            | Change::ReplaceDirectory { target_parent: parent, target_name: name, .. }
-            | Change::RenameEntry { target_parent: parent, target_name: name, .. }
-            | Change::Exchange { target_parent: parent, target_name: name, .. }
-            | Change::Unlink { parent, name }
-            | Change::RemoveEntry { parent, name, .. }
-            | Change::ReplaceWithLink { parent, name, .. }
-            | Change::Rmdir { parent, name } => self.guess_node(parent, name),
+            Change::Link { source: LinkSource::File(file), .. } => Some(Node::File(*file)),
+            Change::Link { source: LinkSource::Entry(parent, name), .. }
+            | Change::Link { parent, name, .. }
+            | Change::Remove { parent, name, .. } => self.guess_node(parent, name),
+            Change::Rename {
+                source_parent, source_name, target_parent, target_name, mode, ..
+            } => {
+                let source = self.guess_node(source_parent, source_name);
+                let mut target = self.guess_node(target_parent, target_name);
+                let exchanged = target.take_if(|_| *mode == RenameMode::Exchange);
+                // Only the change time of a moved inode changes, which its owner shard holds.
+                for node in source.into_iter().chain(exchanged) {
+                    let key = match node {
+                        Node::File(file) => LeaseKey::Inode(file.inode),
+                        Node::Directory(directory) => LeaseKey::Stripe(directory.inode),
+                    };
+                    self.suspend_key(node.get_owner_shards(), key, grants);
+                }
+                target
+            }
             Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => Some(*node),
             Change::Data { inode, .. } => {
                 self.suspend_key(inode.get_owner_shard().into(), LeaseKey::Inode(*inode), grants);

@@ -15,7 +15,7 @@ use varve_proto::limits::{
     MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_ENTRY_COUNT, MAX_XATTR_VALUE_BYTES,
 };
 use varve_proto::{
-    Change, ChangeReply, Credentials, Errno, GrantId, MonotonicTime, NewFile, NewLink, Query,
+    Change, ChangeReply, Credentials, Errno, GrantId, LinkSource, MonotonicTime, NewFile, Query,
     QueryOutput, RequestId, ShardId, ShardSet, XattrChange,
 };
 
@@ -121,7 +121,7 @@ impl CallRequest {
         match self {
             Self::Change { change, .. } | Self::Submit { change, .. } => match change {
                 Change::Create { file: NewFile::Symlink { target }, .. }
-                | Change::ReplaceWithLink { link: NewLink::Symbolic(target), .. } => {
+                | Change::Link { source: LinkSource::Symlink(target), .. } => {
                     check_size(target, MAX_PATH_BYTES, Errno::ENAMETOOLONG)
                 }
                 _ if change.get_expected_path().len() > MAX_PATH_ENTRY_COUNT => {

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use varve_proto::codec::append_encoded;
+use varve_proto::saved_change::compute_digest;
 use varve_proto::{ClientMessage, MonotonicTime, Query, RequestId, ShardId};
 
 use super::CallRequest;
@@ -121,11 +122,12 @@ impl Channel {
         let message = match &call.request {
             CallRequest::Change { id: None, .. } => return self.wait_for_session(index, output),
             CallRequest::Change { change, id: Some(id) } | CallRequest::Submit { change, id } => {
+                let digest = compute_digest(&credentials, change, body_buffer);
                 body_buffer.clear();
                 // The encoding of `ChangeBody`.
                 append_encoded(&(credentials, change), body_buffer);
                 let lease = cache.create_change_request(*shard, change, &call.suspended_grants);
-                ClientMessage::Change { tag, id: *id, body: body_buffer, lease }
+                ClientMessage::Change { tag, id: *id, digest, body: body_buffer, lease }
             }
             CallRequest::Query(query) => {
                 let lease = cache.create_query_request(*shard, query, *now);

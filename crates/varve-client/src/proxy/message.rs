@@ -9,7 +9,7 @@ use varve_net::append_frame_with;
 use varve_proto::codec::append_encoded;
 use varve_proto::{
     Attributes, Change, ChangeOutput, Credentials, DataChange, DataServerStatus, DirectoryHandle,
-    FileHandle, FileKind, InodeId, ListingId, Name, NewFile, NewLink, Node, Query, QueryOutput,
+    FileHandle, FileKind, InodeId, LinkSource, ListingId, Name, NewFile, Node, Query, QueryOutput,
     ShardId,
 };
 
@@ -271,22 +271,16 @@ fn list_change_nodes(change: &Change) -> Option<NodeList> {
             ..
         }
         | Change::Mkdir { parent, .. }
-        | Change::Unlink { parent, .. }
-        | Change::RemoveEntry { parent, .. }
-        | Change::ReplaceWithLink { parent, link: NewLink::Symbolic(_), .. }
-        | Change::Rmdir { parent, .. } => {
+        | Change::Remove { parent, .. }
+        | Change::Link { parent, source: LinkSource::Symlink(_), .. } => {
             smallvec![Node::Directory(parent)]
         }
-        Change::Link { file, parent, .. }
-        | Change::ReplaceWithLink { parent, link: NewLink::Hard(file), .. } => {
+        Change::Link { parent, source: LinkSource::File(file), .. } => {
             smallvec![Node::File(file), Node::Directory(parent)]
         }
-        Change::Rename { source_parent, target_parent, .. }
-        | Change::ReplaceDirectory { source_parent, target_parent, .. }
-        | Change::RenameEntry { source_parent, target_parent, .. }
-        | Change::Exchange { source_parent, target_parent, .. }
-        | Change::LinkEntry { source_parent, target_parent, .. } => {
-            smallvec![Node::Directory(source_parent), Node::Directory(target_parent)]
+        Change::Rename { source_parent, target_parent: parent, .. }
+        | Change::Link { source: LinkSource::Entry(source_parent, _), parent, .. } => {
+            smallvec![Node::Directory(source_parent), Node::Directory(parent)]
         }
         Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => smallvec![node],
         Change::Data { inode, change: DataChange::SetCopyCount { is_default: false, .. } } => {

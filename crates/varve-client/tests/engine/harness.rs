@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
-use varve_proto::{ShardId, ShardIncarnation, ShardSet};
+use varve_proto::{Name, ShardId, ShardIncarnation, ShardSet};
 
 use varve_client::engine::{ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
 use varve_client::proto::codec::{decode_next, decode_value, encode_value};
@@ -60,7 +60,7 @@ pub(crate) fn create_entry_grants(
 
 /// Returns a change that `shard` coordinates.
 pub(crate) fn create_unlink(shard: u8) -> Change {
-    Change::Unlink { parent: create_directory(1, shard), name: create_name("file") }
+    Change::create_unlink(create_directory(1, shard), create_name("file"))
 }
 
 #[derive(Default)]

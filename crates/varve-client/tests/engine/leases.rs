@@ -175,8 +175,7 @@ fn change_releases_its_grant_which_an_older_one_does_not_revive() {
     cache_entry(&mut harness, "other", PUBLIC);
     let older_grant = create_grant(&mut harness, "a", PUBLIC);
     cache_entry(&mut harness, "a", PUBLIC);
-    let change =
-        harness.start_change(Change::Rmdir { parent: get_parent(), name: create_name("a") });
+    let change = harness.start_change(Change::create_rmdir(get_parent(), create_name("a")));
     let (tag, _) = harness.expect_change(SHARD);
     assert!(!is_cached(&harness, "a"));
     let released = harness.released_grants.iter().map(|grant| (grant.key, grant.sequence));

@@ -154,6 +154,8 @@ impl<'a> GrantBuilder<'a> {
     /// holder, which names it in `released_grants`.
     pub(crate) fn add_record(&mut self, record: &TransactionRecord, released_grants: &[GrantId]) {
         let shard = self.context.id;
+        let was_held =
+            |key| released_grants.iter().any(|grant| grant.shard == shard && grant.key == key);
         for action in record.iterate_updates(shard) {
             match action {
                 Action::SetEntry { directory, name, old, new, .. } if old != new => {
@@ -161,10 +163,7 @@ impl<'a> GrantBuilder<'a> {
                         self.scope = LeaseScope::Directories;
                     }
                     let key = LeaseKey::Stripe(directory.inode);
-                    let was_held = released_grants
-                        .iter()
-                        .any(|grant| grant.shard == shard && grant.key == key);
-                    if was_held {
+                    if was_held(key) {
                         self.add_changed_stripe(directory, record);
                     }
                     if !self.contains_key(key) {
@@ -172,8 +171,22 @@ impl<'a> GrantBuilder<'a> {
                     }
                 }
                 Action::PutInode { id, inode, .. } => self.add_file(*id, inode),
-                Action::AddLink { file } => self.add_relinked_file(*file, 1, record),
-                Action::DropLink { file } => self.add_relinked_file(*file, -1, record),
+                Action::AddLink { file } => self
+                    .add_changed_file(file.inode, |inode| inode.change_link_count(1, record.time)),
+                Action::DropLink { file } => self
+                    .add_changed_file(file.inode, |inode| inode.change_link_count(-1, record.time)),
+                Action::RaiseChangeTime { inode: id, is_directory: false }
+                    if was_held(LeaseKey::Inode(*id)) =>
+                {
+                    self.add_changed_file(*id, |inode| inode.raise_change_time(record.time))
+                }
+                Action::RaiseChangeTime { inode, is_directory: true }
+                    if was_held(LeaseKey::Stripe(*inode)) =>
+                {
+                    if let Ok(directory) = self.context.database.namespace.get_handle(*inode) {
+                        self.add_changed_stripe(&directory, record)
+                    }
+                }
                 Action::CreateDirectory(directory)
                 | Action::CreateDirectoryWithPolicy(directory, _)
                     if self.admit_stripe(directory.handle.inode) =>
@@ -361,13 +374,13 @@ impl<'a> GrantBuilder<'a> {
         }
     }
 
-    fn add_relinked_file(&mut self, file: FileHandle, difference: i32, record: &TransactionRecord) {
+    fn add_changed_file(&mut self, id: InodeId, change_inode: impl FnOnce(&mut Inode)) {
         if self.scope == LeaseScope::All
-            && let Ok(inode) = self.context.database.namespace.get_inode(file)
+            && let Ok(inode) = self.context.database.namespace.get_inode_by_id(id)
         {
             let mut inode = inode.clone();
-            inode.change_link_count(difference, record.time);
-            self.add_file(file.inode, &inode);
+            change_inode(&mut inode);
+            self.add_file(id, &inode);
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::lease::RestoreTask;
 use crate::query::Origin;
 use crate::query_queue::{ClientQuery, QueryQueue};
 use crate::session::check_request_id;
-use crate::{ConnectionId, ProtocolError, RequestRecord, Settings};
+use crate::{ConnectionId, ProtocolError, Settings};
 
 /// Bytes of log that may await fsync before the shard starts no new change.
 const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
@@ -79,13 +79,13 @@ impl ClientInput {
         context.counters.client_request_count += 1;
         context.database.namespace.holds.record_contact(|| context.leases.find_client(connection));
         match message {
-            ClientMessage::Change { tag, id, body: encoded_body, lease } => {
+            ClientMessage::Change { tag, id, digest, body: encoded_body, lease } => {
                 executor.reads.recalls.record_change(context, connection);
                 let request = ChangeRequest {
                     connection,
                     tag,
                     id,
-                    digest: RequestRecord::compute_digest(encoded_body),
+                    digest,
                     body: change_body.expect("`ClientRequest::decode_next` decodes the body"),
                     lease,
                     byte_count: REQUEST_OVERHEAD_BYTES + encoded_body.len(),

@@ -3,7 +3,7 @@
 
 use fuser::INodeNo;
 use varve_client::Error;
-use varve_proto::{Change, DirectoryHandle, Errno, Node};
+use varve_proto::{Change, DirectoryHandle, Errno, Node, Preconditions, RenameMode};
 
 use super::Namespace;
 use crate::caller::Caller;
@@ -101,9 +101,9 @@ impl Namespace {
         let expected_node = self.find_expected_directory(operand).map(Node::Directory);
         let change = match expected_node {
             Some(_) => {
-                Change::RemoveEntry { parent, name, expected_node, expected_path: Vec::new() }
+                Change::create_removal(parent, name, Preconditions::new(expected_node, Vec::new()))
             }
-            None => Change::Rmdir { parent, name },
+            None => Change::create_rmdir(parent, name),
         };
         match client.change(change).await {
             Err(error) if error == Errno::ENOENT && expected_node.is_some() => {
@@ -134,22 +134,11 @@ impl Namespace {
             return Err(self.request_retry(caller, &[&target]));
         }
         let expected_target = self.find_expected_directory(replaced).filter(|_| !no_replace);
-        let change = match expected_target {
-            Some(directory) => Change::ReplaceDirectory {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                expected_target: directory.inode,
-            },
-            None => Change::Rename {
-                source_parent,
-                source_name,
-                target_parent,
-                target_name,
-                no_replace,
-            },
-        };
+        let mode = expected_target.map_or(RenameMode::from_no_replace(no_replace), |directory| {
+            RenameMode::ReplaceDirectory(directory.inode)
+        });
+        let change =
+            Change::create_rename((source_parent, source_name), (target_parent, target_name), mode);
         match client.change(change).await {
             Err(error) if error == Errno::ESTALE => {
                 return Err(self.request_retry(caller, &[&source, &target]));

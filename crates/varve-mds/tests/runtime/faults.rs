@@ -41,7 +41,7 @@ async fn full_disk_refuses_growth_permits_removal_and_recovers() {
     client.run_change(create_file_change(parent, "old")).await.unwrap();
     cluster.set_faults(0, Faults { free_bytes: Some(0), ..Faults::default() }).await;
     assert_eq!(client.run_change(create_file_change(parent, "new")).await, Err(Errno::ENOSPC));
-    client.run_change(Change::Unlink { parent, name: create_name("old") }).await.unwrap();
+    client.run_change(Change::create_unlink(parent, create_name("old"))).await.unwrap();
     cluster.set_faults(0, Faults::default()).await;
     client.run_change(create_file_change(parent, "new")).await.unwrap();
 }

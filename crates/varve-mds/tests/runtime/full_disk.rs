@@ -74,7 +74,7 @@ async fn server_restarts_on_a_full_disk_permits_removal_and_recovers() {
     let mut admin = cluster.connect_admin(0).await;
     let checkpoint =
         tokio::spawn(async move { admin.send_request(&AdminRequest::WriteCheckpoint).await });
-    client.run_change(Change::Unlink { parent, name: create_name("old") }).await.unwrap();
+    client.run_change(Change::create_unlink(parent, create_name("old"))).await.unwrap();
     cluster.wait_for_status(0, |status| status.uptime_milliseconds > 500).await;
     assert!(!checkpoint.is_finished());
 
@@ -140,7 +140,7 @@ async fn removals_return_their_space_on_a_disk_that_the_namespace_has_filled() {
     cluster.connect_admin(0).await.send_request(&AdminRequest::WriteCheckpoint).await.unwrap();
     cluster.wait_for_status(0, |status| status.is_full).await;
     for name in &names {
-        client.run_change(Change::Unlink { parent, name: create_name(name) }).await.unwrap();
+        client.run_change(Change::create_unlink(parent, create_name(name))).await.unwrap();
     }
     cluster.connect_admin(0).await.send_request(&AdminRequest::WriteCheckpoint).await.unwrap();
     cluster.wait_for_status(0, |status| !status.is_full).await;
@@ -169,7 +169,7 @@ async fn log_on_a_full_disk_takes_more_batches_than_its_segments_have_blocks() {
     volume.fill_space();
     cluster.wait_for_status(0, |status| status.is_full).await;
     for name in &names {
-        client.run_change(Change::Unlink { parent, name: create_name(name) }).await.unwrap();
+        client.run_change(Change::create_unlink(parent, create_name(name))).await.unwrap();
     }
     server.stop().unwrap();
 }

@@ -262,8 +262,11 @@ impl Client {
             },
         };
         self.last_id = Some(id);
-        let body = encode_value(&ChangeBody { credentials: Credentials::default(), change });
+        let credentials = Credentials::default();
+        let digest = saved_change::compute_digest(&credentials, &change, &mut Vec::new());
+        let body = encode_value(&ChangeBody { credentials, change });
         self.exchange_frames(&encode_value(&ClientMessage::Change {
+            digest,
             tag: 0,
             id,
             body: &body,

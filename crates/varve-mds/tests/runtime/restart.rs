@@ -16,7 +16,7 @@ async fn changes_before_and_after_a_checkpoint_survive_a_restart() {
         client.run_change(create_file_change(parent, &format!("file-{index}"))).await.unwrap();
     }
     cluster.connect_admin(0).await.send_request(&AdminRequest::WriteCheckpoint).await.unwrap();
-    client.run_change(Change::Unlink { parent, name: create_name("file-0") }).await.unwrap();
+    client.run_change(Change::create_unlink(parent, create_name("file-0"))).await.unwrap();
     client.run_change(create_file_change(parent, "file-100")).await.unwrap();
 
     cluster.take_server(0).stop().unwrap();

@@ -19,11 +19,16 @@ impl<'a> Planner<'a> {
 
         self.set_entry(source_parent, source_name, source, Some(target_node))?;
         self.set_entry(target_parent, target_name, target, Some(source_node))?;
-        if source_parent.inode != target_parent.inode && source_node != target_node {
+        if source_node == target_node {
+            return Ok(ChangeOutput::Done);
+        }
+        if source_parent.inode != target_parent.inode {
             let hints = self.context.hints;
             self.move_node(source_node, target_parent, hints.target_parent_rank)?;
             self.move_node(target_node, source_parent, hints.source_parent_rank)?;
         }
+        self.raise_change_time(source_node)?;
+        self.raise_change_time(target_node)?;
         Ok(ChangeOutput::Done)
     }
 }

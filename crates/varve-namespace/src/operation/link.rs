@@ -1,6 +1,8 @@
 //! link.
 
-use varve_proto::{ChangeOutput, DirectoryHandle, Errno, FileHandle, Name, NewFile, NewLink, Node};
+use varve_proto::{
+    ChangeOutput, DirectoryHandle, Errno, FileHandle, LinkSource, Name, NewFile, Node,
+};
 
 use super::PlanResult;
 use super::remove::check_type;
@@ -10,69 +12,63 @@ use crate::planner::{EntryState, Planner};
 impl<'a> Planner<'a> {
     pub(super) fn plan_link(
         &mut self,
-        file: FileHandle,
-        parent: &DirectoryHandle,
-        name: &Name,
+        source: &'a LinkSource,
+        target @ (parent, name): (&DirectoryHandle, &'a Name),
+        replaces_file: bool,
     ) -> PlanResult {
-        self.require_absent(parent, name)?;
-        self.add_link_steps(file, parent, name, EntryState::default())
-    }
-
-    pub(super) fn plan_replacing_link(
-        &mut self,
-        parent: &DirectoryHandle,
-        name: &Name,
-        link: &NewLink,
-    ) -> PlanResult {
-        let old_state @ (entry, _) = self.read_entry(parent, name)?;
-        let output = match *link {
-            NewLink::Hard(file) if entry.node == Some(Node::File(file)) => {
-                self.set_entry(parent, name, entry, entry.node)?;
-                return Ok(ChangeOutput::Done);
-            }
-            NewLink::Hard(file) => self.add_link_steps(file, parent, name, entry)?,
-            NewLink::Symbolic(ref target) => {
-                let file = NewFile::Symlink { target: target.clone() };
-                self.add_create_steps(parent, name, old_state, &file, 0o777)?
-            }
+        let check_target = |entry: EntryState| match entry.node {
+            Some(_) if !replaces_file => Err(Errno::EEXIST),
+            _ => Ok(entry),
         };
-        if let Some(replaced) = entry.node {
-            check_type(&replaced, false)?;
-            self.release_node(replaced)?;
+        match source {
+            LinkSource::File(file) => {
+                let entry = check_target(self.read_entry(parent, name)?.0)?;
+                self.add_link_steps(*file, target, entry)
+            }
+            // The participants are the same: the file's owner shard and the target entry's shards.
+            LinkSource::Entry(source_parent, source_name) => {
+                let shard = self.get_shard();
+                let node = self.read_entry(source_parent, source_name)?.0.node;
+                let node = node.ok_or(Errno::ENOENT)?;
+                let file = match node {
+                    Node::File(file) if file.inode.get_owner_shard() == shard => file,
+                    _ => return Ok(ChangeOutput::SourceFound { node }),
+                };
+                let entry =
+                    check_target(self.read_target((source_parent, source_name), node, target)?)?;
+                // A step, because a restarted shard locks only the keys that the record names.
+                let check = Action::create_entry_check(*source_parent, source_name, Some(node));
+                self.add_step(shard.into(), check)?;
+                self.add_link_steps(file, target, entry)
+            }
+            LinkSource::Symlink(contents) => {
+                let old_state = self.read_entry(parent, name)?;
+                let entry = check_target(old_state.0)?;
+                let file = NewFile::Symlink { target: contents.clone() };
+                let output = self.add_create_steps(parent, name, old_state, &file, 0o777)?;
+                self.release_replaced_file(entry)?;
+                Ok(output)
+            }
         }
-        Ok(output)
-    }
-
-    /// The participants are those of `plan_link`: the file's owner shard and the target entry's shards.
-    pub(super) fn plan_entry_link(
-        &mut self,
-        source @ (source_parent, source_name): (&DirectoryHandle, &'a Name),
-        target @ (target_parent, target_name): (&DirectoryHandle, &'a Name),
-    ) -> PlanResult {
-        let shard = self.get_shard();
-        let node = self.read_entry(source_parent, source_name)?.0.node.ok_or(Errno::ENOENT)?;
-        let file = match node {
-            Node::File(file) if file.inode.get_owner_shard() == shard => file,
-            _ => return Ok(ChangeOutput::SourceFound { node }),
-        };
-        if self.read_target(source, node, target)?.node.is_some() {
-            return Err(Errno::EEXIST.into());
-        }
-        // A step, because a restarted shard locks only the keys that the record names.
-        let source_check = Action::create_entry_check(*source_parent, source_name, Some(node));
-        self.add_step(shard.into(), source_check)?;
-        self.add_link_steps(file, target_parent, target_name, EntryState::default())
     }
 
     fn add_link_steps(
         &mut self,
         file: FileHandle,
-        parent: &DirectoryHandle,
-        name: &Name,
+        (parent, name): (&DirectoryHandle, &Name),
         old_entry: EntryState,
     ) -> PlanResult {
         self.set_entry(parent, name, old_entry, Some(Node::File(file)))?;
-        self.add_step(file.inode.get_owner_shard().into(), Action::AddLink { file })?;
+        if old_entry.node != Some(Node::File(file)) {
+            self.add_step(file.inode.get_owner_shard().into(), Action::AddLink { file })?;
+            self.release_replaced_file(old_entry)?;
+        }
         Ok(ChangeOutput::Done)
+    }
+
+    fn release_replaced_file(&mut self, entry: EntryState) -> PlanResult<()> {
+        let Some(replaced) = entry.node else { return Ok(()) };
+        check_type(&replaced, false)?;
+        self.release_node(replaced)
     }
 }

@@ -1,6 +1,6 @@
 //! rename. The shard of the source entry coordinates, so only the target entry can be unknown.
 
-use varve_proto::{ChangeOutput, DirectoryHandle, Errno, InodeId, Name, Node};
+use varve_proto::{ChangeOutput, DirectoryHandle, Errno, Name, Node, RenameMode};
 
 use super::PlanResult;
 use super::remove::check_type;
@@ -12,19 +12,18 @@ impl<'a> Planner<'a> {
         &mut self,
         (source_parent, source_name): (&DirectoryHandle, &'a Name),
         (target_parent, target_name): (&DirectoryHandle, &'a Name),
-        no_replace: bool,
-        expected_target: Option<InodeId>,
+        mode: RenameMode,
     ) -> PlanResult {
         let (source, _) = self.read_entry(source_parent, source_name)?;
         let node = source.node.ok_or(Errno::ENOENT)?;
         let target =
             self.read_target((source_parent, source_name), node, (target_parent, target_name))?;
 
-        if target.node.is_some() && no_replace {
+        if target.node.is_some() && mode == RenameMode::NoReplace {
             return Err(Errno::EEXIST.into());
         }
         let replaced_inode = target.node.filter(|&it| it != node).map(|it| it.get_inode());
-        if expected_target.is_some_and(|inode| replaced_inode != Some(inode)) {
+        if matches!(mode, RenameMode::ReplaceDirectory(inode) if replaced_inode != Some(inode)) {
             return Err(Errno::ESTALE.into());
         }
         if target.node == source.node {
@@ -42,7 +41,15 @@ impl<'a> Planner<'a> {
         if source_parent.inode != target_parent.inode {
             self.move_node(node, target_parent, self.context.hints.target_parent_rank)?;
         }
+        self.raise_change_time(node)?;
         Ok(ChangeOutput::Done)
+    }
+
+    /// Adds the step for an inode that gets another name.
+    pub(super) fn raise_change_time(&mut self, node: Node) -> Result<(), PlanError> {
+        let action =
+            Action::RaiseChangeTime { inode: node.get_inode(), is_directory: node.is_directory() };
+        self.add_step(node.get_owner_shards(), action)
     }
 
     /// Adds the step for an inode that moves to `parent`, whose rank is at most `parent_rank`.

@@ -69,7 +69,7 @@ fn lookups_and_listings_match_a_map_across_checkpoints_evictions_and_late_reads(
                     "seed {seed}"
                 ),
                 _ if expected.remove(&name).is_some() => {
-                    shard.run_change(Change::Unlink { parent, name }).unwrap();
+                    shard.run_change(Change::create_unlink(parent, name)).unwrap();
                 }
                 _ if is_growing => {
                     let file = shard.create_file(parent, &name);
@@ -91,7 +91,7 @@ fn file_that_is_removed_before_a_checkpoint_never_reaches_the_store() {
     }
     assert_eq!(shard.write_checkpoint(), 1 + 2 * 40);
     shard.create_file(parent, "temporary");
-    shard.run_change(Change::Unlink { parent, name: create_name("temporary") }).unwrap();
+    shard.run_change(Change::create_unlink(parent, create_name("temporary"))).unwrap();
     assert_eq!(shard.write_checkpoint(), 1);
     assert_eq!(shard.write_checkpoint(), 0);
 }
@@ -105,7 +105,7 @@ fn removing_every_entry_leaves_only_the_stripe_in_the_store() {
     }
     for index in 0..100 {
         shard.write_checkpoint();
-        shard.run_change(Change::Unlink { parent, name: create_name(index) }).unwrap();
+        shard.run_change(Change::create_unlink(parent, create_name(index))).unwrap();
     }
     shard.write_checkpoint();
     assert_eq!(

@@ -3,4 +3,5 @@
 mod cache;
 mod copies;
 mod planning;
+mod preconditions;
 mod shard;

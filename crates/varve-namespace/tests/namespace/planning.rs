@@ -5,8 +5,8 @@ use varve_namespace::{
     get_inode_lock,
 };
 use varve_proto::{
-    Change, Credentials, DirectoryHandle, Errno, FileHandle, FileKind, InodeId, Node, ShardId,
-    Timestamp, TransactionId,
+    Change, Credentials, DirectoryHandle, Errno, FileHandle, FileKind, InodeId, LinkSource, Node,
+    RenameMode, ShardId, Timestamp, TransactionId,
 };
 use varve_txn::LockMode;
 
@@ -19,13 +19,11 @@ fn build_rename(
     name: &str,
     target_parent: DirectoryHandle,
 ) -> Change {
-    Change::Rename {
-        source_parent,
-        source_name: create_name(name),
-        target_parent,
-        target_name: create_name(name),
-        no_replace: false,
-    }
+    Change::create_rename(
+        (source_parent, create_name(name)),
+        (target_parent, create_name(name)),
+        RenameMode::Replace,
+    )
 }
 
 #[test]
@@ -36,7 +34,7 @@ fn rename_assumes_an_absent_remote_target_until_a_participant_reports_one() {
     let rename = build_rename(shard.root, "file", target_parent);
     let steps = shard.plan_change(&rename).steps;
     assert!(
-        matches!(steps[..], [_, ref step] if matches!(step.action, Action::SetEntry { old: None, .. }))
+        matches!(steps[..], [_, ref step, _] if matches!(step.action, Action::SetEntry { old: None, .. }))
     );
 
     let file = FileHandle { inode: InodeId::new(REMOTE_ID, ShardId(2)), kind: FileKind::Regular };
@@ -50,7 +48,7 @@ fn rename_assumes_an_absent_remote_target_until_a_participant_reports_one() {
     );
     let steps = shard.plan_change(&rename).steps;
     let shards: Vec<_> = steps.iter().map(|step| step.shards).collect();
-    assert_eq!(shards, [0, 1, 2].map(|index| ShardId(index).into()));
+    assert_eq!(shards, [0, 1, 2, 0].map(|index| ShardId(index).into()));
     assert_eq!(steps[2].action, Action::DropLink { file });
 }
 
@@ -78,7 +76,7 @@ fn only_the_owner_removes_an_entry_of_a_sticky_directory() {
     shard.create_file(shard.root, "file");
     for (uid, expected) in [(1001, Err(Errno::EPERM.into())), (1000, Ok(()))] {
         shard.caller.uid = uid;
-        let unlink = Change::Unlink { parent: shard.root, name: create_name("file") };
+        let unlink = Change::create_unlink(shard.root, create_name("file"));
         assert_eq!(shard.run_change(unlink).map(drop), expected);
     }
 }
@@ -89,11 +87,15 @@ fn link_count_admits_one_holder_less_than_its_value() {
     let parent = shard.root;
     let file = shard.create_file(parent, "file");
     for max_holder_count in 0..4 {
-        let plan = shard.plan_change(&Change::Unlink { parent, name: create_name("file") });
+        let plan = shard.plan_change(&Change::create_unlink(parent, create_name("file")));
         let expected = (get_inode_lock(file.inode), LockMode::Escrow { max_holder_count });
         assert!(plan.locks.iter().any(|lock| lock == expected), "{plan:?}");
         shard
-            .run_change(Change::Link { file, parent, name: create_name(max_holder_count) })
+            .run_change(Change::create_link(
+                LinkSource::File(file),
+                parent,
+                create_name(max_holder_count),
+            ))
             .unwrap();
     }
 }
@@ -104,7 +106,11 @@ fn changes_of_a_link_count_give_the_same_inode_in_either_order() {
         let mut shard = Shard::new();
         let file = shard.create_file(shard.root, "file");
         shard
-            .run_change(Change::Link { file, parent: shard.root, name: create_name("link") })
+            .run_change(Change::create_link(
+                LinkSource::File(file),
+                shard.root,
+                create_name("link"),
+            ))
             .unwrap();
         let updates = [(Action::AddLink { file }, 1 << 40), (Action::DropLink { file }, 1 << 41)];
         for (action, time) in order.map(|index| &updates[index]) {
@@ -120,7 +126,7 @@ fn changes_of_a_link_count_give_the_same_inode_in_either_order() {
 fn update_of_a_removed_inode_is_inapplicable() {
     let mut shard = Shard::new();
     let file = shard.create_file(shard.root, "file");
-    shard.run_change(Change::Unlink { parent: shard.root, name: create_name("file") }).unwrap();
+    shard.run_change(Change::create_unlink(shard.root, create_name("file"))).unwrap();
     let expected = Err(ApplyError::MissingKey(StoreKey::Inode(file.inode)));
     assert_eq!(shard.namespace.check_applicable(&Action::DropLink { file }), expected);
 }
@@ -138,7 +144,7 @@ fn damaged_entry_count_fails_an_unlink_before_it_is_logged() {
         [(Repair::CreateStripe(stripe), Err(Errno::EIO.into())), (correction, Ok(()))]
     {
         shard.namespace.apply_action(&Action::Repair(Box::new(repair)), REMOTE_ID, Timestamp(0));
-        let unlink = Change::Unlink { parent: shard.root, name: create_name("file") };
+        let unlink = Change::create_unlink(shard.root, create_name("file"));
         assert_eq!(shard.run_change(unlink).map(drop), expected);
     }
 }

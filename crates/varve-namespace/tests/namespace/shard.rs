@@ -125,7 +125,7 @@ impl Shard {
             .0
     }
 
-    fn get_next_id(&self) -> TransactionId {
+    pub(crate) fn get_next_id(&self) -> TransactionId {
         TransactionId { coordinator: SHARD, sequence: self.next_sequence }
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{Client, Error};
-use varve_proto::{Change, DirectoryHandle, Errno, LayoutRequest, Query, ShardId};
+use varve_proto::{Change, DirectoryHandle, Errno, LayoutRequest, Preconditions, Query, ShardId};
 use varve_sim::Cluster;
 
 use crate::support::*;
@@ -179,7 +179,8 @@ fn removals_that_require_a_path_neither_starve_nor_follow_its_rename() {
         let removers = Vec::from_iter((0..64).map(|index| {
             let (name, expected_path) = (create_name(&index.to_string()), expected_path.clone());
             let creation = build_create(parent, name.clone());
-            let removal = Change::RemoveEntry { parent, name, expected_node: None, expected_path };
+            let removal =
+                Change::create_removal(parent, name, Preconditions::new(None, expected_path));
             cluster.spawn_task(1, async move |client| {
                 loop {
                     client.change(creation.clone()).await.unwrap();

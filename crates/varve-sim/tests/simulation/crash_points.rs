@@ -1,6 +1,6 @@
 //! Each multi-server operation, with each subset of its servers crashed after each event.
 
-use varve_proto::{AttributeChanges, Change, Node, ShardId, ShardSet};
+use varve_proto::{AttributeChanges, Change, LinkSource, Node, ShardId, ShardSet};
 use varve_sim::{Cluster, Fault};
 
 use crate::support::*;
@@ -99,7 +99,7 @@ fn file_rename_over_a_linked_file_is_atomic() {
         cluster.create_file("/source/moved");
         let file = cluster.create_file("/other/file");
         cluster
-            .run_change(Change::Link { file, parent: target, name: create_name("link") })
+            .run_change(Change::create_link(LinkSource::File(file), target, create_name("link")))
             .unwrap();
         build_rename((source, "moved"), (target, "link"))
     };
@@ -119,7 +119,7 @@ fn striped_rmdir_is_atomic() {
     let setup = |cluster: &mut Cluster| {
         let parent = cluster.create_directory("/parent", &[2]);
         cluster.create_directory("/parent/old", &[0, 1, 3]);
-        Change::Rmdir { parent, name: create_name("old") }
+        Change::create_rmdir(parent, create_name("old"))
     };
     check_all_crash_points(setup, 4);
 }
@@ -141,11 +141,11 @@ fn link_with_a_witness_is_atomic() {
     let setup = |cluster: &mut Cluster| {
         cluster.create_directory("/source", &[2]);
         let parent = cluster.create_directory("/target", &[3]);
-        Change::Link {
-            file: cluster.create_file("/source/file"),
+        Change::create_link(
+            LinkSource::File(cluster.create_file("/source/file")),
             parent,
-            name: create_name("link"),
-        }
+            create_name("link"),
+        )
     };
     check_all_crash_points(setup, 2);
 }

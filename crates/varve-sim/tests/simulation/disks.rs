@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use varve_client::Error;
 use varve_log::Storage;
-use varve_proto::{Change, Errno, MetadataServerId, ShardId};
+use varve_proto::{Change, Errno, LinkSource, MetadataServerId, ShardId};
 use varve_sim::{Disk, DiskSpace, ExitCause, Fault};
 
 use crate::support::*;
@@ -20,7 +20,7 @@ fn full_participant_refuses_growth_allows_removal_and_recovers() {
     let growth = [
         build_create(full, create_name("created")),
         build_mkdir(healthy, "striped", &[0, 1, 2]),
-        Change::Link { file, parent: full, name: create_name("link") },
+        Change::create_link(LinkSource::File(file), full, create_name("link")),
         build_rename((healthy, "file"), (full, "renamed")),
     ];
     let tree = cluster.read_tree();
@@ -30,8 +30,8 @@ fn full_participant_refuses_growth_allows_removal_and_recovers() {
         assert_eq!(cluster.run_change(change.clone()), Err(Errno::ENOSPC.into()), "{change:?}");
     }
     assert_eq!(cluster.read_tree(), tree);
-    cluster.run_change(Change::Unlink { parent: full, name: create_name("old") }).unwrap();
-    cluster.run_change(Change::Rmdir { parent: healthy, name: create_name("old") }).unwrap();
+    cluster.run_change(Change::create_unlink(full, create_name("old"))).unwrap();
+    cluster.run_change(Change::create_rmdir(healthy, create_name("old"))).unwrap();
 
     cluster.apply_fault(Fault::SetDiskSpace(MetadataServerId(2), DiskSpace::Ample));
     growth.into_iter().for_each(|change| cluster.run_change(change).unwrap());

@@ -11,7 +11,7 @@ use varve_core::{
 use varve_proto::codec::{decode_next, decode_value, encode_value};
 use varve_proto::limits::MAX_XATTR_VALUE_BYTES;
 use varve_proto::{
-    Change, ChangeBody, ClientId, ClientMessage, Credentials, InodeId, LayoutProposal,
+    Change, ChangeBody, ClientId, ClientMessage, Credentials, InodeId, LayoutProposal, LinkSource,
     MAX_RENEWAL_INODE_COUNT, MetadataServerId, NewFile, Node, Query, RequestId, SessionId, ShardId,
     ShardMessage, TransactionId, XattrChange,
 };
@@ -40,7 +40,7 @@ fn start_populated_cluster(seed: u64, is_auditing: bool) -> (Cluster, Generator)
         let directory = cluster.create_directory(path, servers);
         let file = cluster.create_file(&format!("{path}/c"));
         cluster
-            .run_change(Change::Link { file, parent: directory, name: create_name("d") })
+            .run_change(Change::create_link(LinkSource::File(file), directory, create_name("d")))
             .unwrap();
         generator.add_known_value(Node::Directory(directory));
         generator.add_known_value(directory.inode);
@@ -105,13 +105,21 @@ fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ShardId, 
             if generator.random.bool() {
                 change = generator.mutate_value(&change);
             }
+            let digest =
+                varve_proto::saved_change::compute_digest(&credentials, &change, &mut Vec::new());
             let (server, body) =
                 (change.get_coordinator(), encode_value(&ChangeBody { credentials, change }));
             let id =
                 RequestId { session: FUZZ_SESSION, slot: generator.random.u32(..64), sequence };
             (
                 Some(server),
-                encode_value(&ClientMessage::Change { tag: 0, id, body: &body, lease: None }),
+                encode_value(&ClientMessage::Change {
+                    tag: 0,
+                    id,
+                    digest,
+                    body: &body,
+                    lease: None,
+                }),
             )
         }
     };

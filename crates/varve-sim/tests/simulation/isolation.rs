@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use varve_client::Error;
-use varve_proto::{Change, DirectoryHandle, Errno, LayoutRequest, MetadataServerId, ShardId};
+use varve_proto::{
+    Change, DirectoryHandle, Errno, LayoutRequest, LinkSource, MetadataServerId, ShardId,
+};
 use varve_sim::{Cluster, ClusterConfig, Fault, Probe, Task};
 
 use crate::support::*;
@@ -191,11 +193,11 @@ fn connection_that_breaks_in_a_batch_applies_each_operation_once() {
                 .collect();
             let tasks: Vec<_> = (files.iter().enumerate())
                 .map(|(index, &file)| {
-                    cluster.spawn_change(Change::Link {
-                        file,
+                    cluster.spawn_change(Change::create_link(
+                        LinkSource::File(file),
                         parent,
-                        name: create_name(&index.to_string()),
-                    })
+                        create_name(&index.to_string()),
+                    ))
                 })
                 .collect();
             // The first events only wake the client, once for each task.

@@ -36,7 +36,7 @@ fn start_with_leases() -> (Cluster, DirectoryHandle) {
 #[test]
 fn one_request_restores_the_cache_with_current_and_revocable_values() {
     let (mut cluster, parent) = start_with_leases();
-    let build_unlink = |name| Change::Unlink { parent, name: create_name(name) };
+    let build_unlink = |name| Change::create_unlink(parent, create_name(name));
     let kept_node = look_up_name(&mut cluster, parent, "kept");
     cluster.apply_fault(Fault::KillServer(LEADER));
     cluster.run_change(build_unlink("removed_before")).unwrap();

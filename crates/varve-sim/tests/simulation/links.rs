@@ -1,7 +1,7 @@
 //! Hard links by path: requests, participants and errors.
 
 use varve_client::Error;
-use varve_proto::{Change, Credentials, Errno, MetadataServerId};
+use varve_proto::{Change, Credentials, Errno, LinkSource, MetadataServerId};
 use varve_sim::{Cluster, Fault};
 
 use crate::support::*;
@@ -106,16 +106,19 @@ fn concurrent_changes_of_one_link_count_commit_in_batches() {
     let mut cluster = create_tree();
     let directory = cluster.create_directory("/links", &[0, 1, 2, 3]);
     let file = cluster.create_file("/other/file");
-    let link_time =
-        cluster.time_change(Change::Link { file, parent: directory, name: create_name("first") });
+    let link_time = cluster.time_change(Change::create_link(
+        LinkSource::File(file),
+        directory,
+        create_name("first"),
+    ));
     for (is_removal, expected_link_count) in [(false, LINK_COUNT + 2), (true, 2)] {
         let start_time = cluster.get_time();
         let create_change = |index: u32| {
             let name = create_name(&index.to_string());
             if is_removal {
-                Change::Unlink { parent: directory, name }
+                Change::create_unlink(directory, name)
             } else {
-                Change::Link { file, parent: directory, name }
+                Change::create_link(LinkSource::File(file), directory, name)
             }
         };
         let tasks: Vec<_> =

@@ -1,7 +1,7 @@
 //! Pairs of conflicting operations, started at every distance in events from each other.
 
 use varve_client::Error;
-use varve_proto::{Change, Errno, ShardId};
+use varve_proto::{Change, Errno, LinkSource, ShardId};
 use varve_sim::{Cluster, ClusterConfig, Fault};
 
 use crate::support::*;
@@ -46,7 +46,7 @@ fn rmdir_and_create_in_any_stripe_exclude_each_other() {
             let parent = cluster.create_directory("/parent", &[0]);
             let directory = cluster.create_directory("/parent/striped", &[1, 2, 3]);
             let create = build_create(directory, find_name(directory, server_index, "file"));
-            [Change::Rmdir { parent, name: create_name("striped") }, create]
+            [Change::create_rmdir(parent, create_name("striped")), create]
         };
         let win_counts = check_race(setup, |results, tree| match results {
             [Ok(()), Err(Error::Errno(Errno::ENOENT))] => assert_eq!(tree.len(), 1),
@@ -66,7 +66,7 @@ fn link_does_not_revive_a_file_that_a_rename_has_replaced() {
         let file = cluster.create_file("/d2/old");
         [
             build_rename((source, "new"), (target, "old")),
-            Change::Link { file, parent: other, name: create_name("link") },
+            Change::create_link(LinkSource::File(file), other, create_name("link")),
         ]
     };
     check_race(setup, |results, tree| match results {
@@ -84,11 +84,11 @@ fn unlink_removes_the_inode_that_the_name_has_when_it_commits() {
         cluster.create_file("/d1/new");
         let file = cluster.create_file("/d3/file");
         cluster
-            .run_change(Change::Link { file, parent: target, name: create_name("name") })
+            .run_change(Change::create_link(LinkSource::File(file), target, create_name("name")))
             .unwrap();
         [
             build_rename((source, "new"), (target, "name")),
-            Change::Unlink { parent: target, name: create_name("name") },
+            Change::create_unlink(target, create_name("name")),
         ]
     };
     check_race(setup, |results, tree| {

@@ -4,8 +4,8 @@ use varve_core::PeerMessage;
 use varve_namespace::{StoreKey, WriteBatch};
 use varve_proto::codec::encode_value;
 use varve_proto::{
-    Change, ChangeOutput, DirectoryHandle, Errno, LayoutRequest, MetadataServerId, Name, Node,
-    ShardId,
+    Change, ChangeOutput, DirectoryHandle, Errno, LayoutRequest, LinkSource, MetadataServerId,
+    Name, Node, ShardId,
 };
 use varve_sim::{Cluster, ClusterConfig, Fault};
 use varve_txn::coverage::take_marks;
@@ -221,7 +221,8 @@ fn record_that_waits_while_its_coordinator_dies_takes_no_lock() {
     let [first, second, _] =
         [0, 1, 3].map(|index| cluster.create_directory(&format!("/d{index}"), &[index]));
     let file = cluster.create_file("/d3/file");
-    let build_link = |parent| Change::Link { file, parent, name: create_name("link") };
+    let build_link =
+        |parent| Change::create_link(LinkSource::File(file), parent, create_name("link"));
     // The first link holds the file's lock, and the second waits for it.
     cluster.set_blocked(get_machine(3), get_machine(0), true);
     cluster.spawn_change(build_link(first));

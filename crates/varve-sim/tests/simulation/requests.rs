@@ -48,7 +48,7 @@ fn retry_gets_the_first_error_although_its_cause_is_gone() {
     let mut cluster = start_cluster(3);
     let parent = cluster.create_directory("/parent", &[1]);
     let request =
-        prepare_request(&mut cluster, 0, Change::Unlink { parent, name: create_name("file") });
+        prepare_request(&mut cluster, 0, Change::create_unlink(parent, create_name("file")));
     assert_eq!(submit_request(&mut cluster, 0, &request), Err(Errno::ENOENT.into()));
     cluster.create_file("/parent/file");
     restart_server(&mut cluster, MetadataServerId(1));
@@ -134,7 +134,7 @@ fn copy_that_arrives_after_later_requests_is_not_executed() {
     cluster
         .run_task(0, async move |client| client.acknowledge_request(&acknowledged_request).await)
         .unwrap();
-    cluster.run_change(Change::Unlink { parent, name: create_name("file") }).unwrap();
+    cluster.run_change(Change::create_unlink(parent, create_name("file"))).unwrap();
     cluster.set_blocked(Machine::Client(1), get_machine(1), false);
     assert_eq!(
         cluster.finish_task(&late_copy),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use varve_client::{Client, Error};
 use varve_proto::{
-    Change, DirectoryHandle, FileHandle, LayoutRequest, MetadataServerId, Name, NewFile, Node,
-    ShardId, ShardSet,
+    Change, DirectoryHandle, FileHandle, LayoutRequest, LinkSource, MetadataServerId, Name,
+    NewFile, Node, RenameMode, ShardId, ShardSet,
 };
 use varve_sim::{Cluster, ClusterConfig, Fault, Machine, PROGRESS_TIMEOUT, SimulatedTime, Task};
 
@@ -52,25 +52,22 @@ pub(crate) fn build_rename(
     source: (DirectoryHandle, &str),
     target: (DirectoryHandle, &str),
 ) -> Change {
-    Change::Rename {
-        source_parent: source.0,
-        source_name: create_name(source.1),
-        target_parent: target.0,
-        target_name: create_name(target.1),
-        no_replace: false,
-    }
+    Change::create_rename(
+        (source.0, create_name(source.1)),
+        (target.0, create_name(target.1)),
+        RenameMode::Replace,
+    )
 }
 
 pub(crate) fn build_entry_link(
     source: (DirectoryHandle, &str),
     target: (DirectoryHandle, &str),
 ) -> Change {
-    Change::LinkEntry {
-        source_parent: source.0,
-        source_name: create_name(source.1),
-        target_parent: target.0,
-        target_name: create_name(target.1),
-    }
+    Change::create_link(
+        LinkSource::Entry(source.0, create_name(source.1)),
+        target.0,
+        create_name(target.1),
+    )
 }
 
 /// For each path: the inode's mode and link count.

@@ -1,7 +1,10 @@
 //! The conditional forms of generated changes. Their conditions come from the generator's view of
 //! the entries, so most hold unless a concurrent change ends them.
 
-use varve_proto::{Change, DirectoryHandle, NewFile, NewLink, Node, PathEntry, RenameConditions};
+use varve_proto::{
+    AttributeFilter, Change, DirectoryHandle, LinkSource, Name, NewFile, Node, PathEntry,
+    Preconditions, RenameMode,
+};
 
 use super::Generator;
 
@@ -20,53 +23,52 @@ impl Generator {
         path
     }
 
-    /// Returns `change` itself if it has no conditional form.
-    pub(super) fn add_conditions(&mut self, change: Change) -> Change {
-        match change.clone() {
-            Change::Unlink { parent, name } | Change::Rmdir { parent, name } => {
-                let node = self.entries.get(&(parent, name.clone())).copied();
-                let expected_node = node.filter(|node| node.is_directory() || self.is_chosen(50));
-                let expected_path = self.choose_expected_path(parent);
-                Change::RemoveEntry { parent, name, expected_node, expected_path }
-            }
-            Change::Link { file, parent, name } => {
-                let expected_path = self.choose_expected_path(parent);
-                Change::ReplaceWithLink { parent, name, expected_path, link: NewLink::Hard(file) }
-            }
-            Change::Create { parent, name, file: NewFile::Symlink { target }, .. } => {
-                let expected_path = self.choose_expected_path(parent);
-                Change::ReplaceWithLink {
-                    parent,
-                    name,
-                    expected_path,
-                    link: NewLink::Symbolic(target),
-                }
-            }
-            Change::Rename { source_parent, source_name, target_parent, target_name, .. } => {
-                let source = self.entries.get(&(source_parent, source_name.clone())).copied();
-                match (source, self.entries.get(&(target_parent, target_name.clone()))) {
-                    (_, Some(Node::Directory(target))) => Change::ReplaceDirectory {
-                        source_parent,
-                        source_name,
-                        target_parent,
-                        target_name,
-                        expected_target: target.inode,
-                    },
-                    (Some(expected_node), None) => {
-                        let expected_path = self.choose_expected_path(source_parent);
-                        let conditions = RenameConditions { expected_node, expected_path }.into();
-                        Change::RenameEntry {
-                            source_parent,
-                            source_name,
-                            target_parent,
-                            target_name,
-                            conditions,
-                        }
-                    }
-                    _ => change,
-                }
-            }
-            _ => change,
+    /// Returns a filter that matches some of the generated files.
+    fn choose_filter(&mut self) -> Option<AttributeFilter> {
+        let filter = AttributeFilter::default();
+        match self.random.u32(..12) {
+            0 | 1 => Some(AttributeFilter { uid: Some(0), ..filter }),
+            2 => Some(AttributeFilter { gid: Some(0), ..filter }),
+            3 => Some(AttributeFilter { max_size: Some(0), ..filter }),
+            _ => None,
         }
+    }
+
+    /// Returns `change` itself if it has no conditional form.
+    pub(super) fn add_conditions(&mut self, mut change: Change) -> Change {
+        if let Change::Create { parent, name, file: NewFile::Symlink { target }, .. } = change {
+            change = Change::create_link(LinkSource::Symlink(target), parent, name);
+        }
+        let find_node =
+            |(parent, name): (&_, &Name)| self.entries.get(&(*parent, name.clone())).copied();
+        let Some(entry @ (&parent, _)) = change.list_entries().next() else { return change };
+        let (node, target) = (find_node(entry), change.list_entries().nth(1).and_then(find_node));
+        let (node, preconditions) = match &mut change {
+            Change::Remove { is_directory, preconditions, .. } => {
+                *is_directory = node.is_some_and(|node| node.is_directory());
+                (node.filter(|_| *is_directory || self.is_chosen(50)), preconditions)
+            }
+            Change::Link { replaces_file, preconditions, .. } => {
+                *replaces_file = true;
+                (None, preconditions)
+            }
+            Change::Rename { mode, preconditions, .. } => {
+                match target {
+                    _ if *mode == RenameMode::Exchange => {}
+                    Some(Node::Directory(target)) => {
+                        *mode = RenameMode::ReplaceDirectory(target.inode);
+                        return change;
+                    }
+                    Some(Node::File(_)) => {}
+                    None => *mode = RenameMode::NoReplace,
+                }
+                (node, preconditions)
+            }
+            _ => return change,
+        };
+        let filter = self.choose_filter().filter(|_| node.is_none_or(|node| !node.is_directory()));
+        let path = self.choose_expected_path(parent);
+        *preconditions = Some(Preconditions { node, path, filter }.into());
+        change
     }
 }

@@ -15,7 +15,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinSet;
 use varve_client::{Client, Error};
-use varve_proto::{Attributes, Change, DirectoryHandle, Errno, FileHandle, InodeId, NewFile, Node};
+use varve_proto::{
+    Attributes, Change, DirectoryHandle, Errno, FileHandle, InodeId, LinkSource, NewFile, Node,
+};
 
 use super::ImportOptions;
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
@@ -153,7 +155,7 @@ impl Importer {
             let (parent, name) = (target.parent.handle, target.name.clone());
             let change = match target.old_node {
                 Some(_) => target.create_replacement(file),
-                None => Change::Link { file, parent, name },
+                None => Change::create_link(LinkSource::File(file), parent, name),
             };
             client.change(change).await?;
         }

@@ -7,7 +7,7 @@ use anyhow::Context;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{
     AttributeChanges, Attributes, Change, DirectoryHandle, Errno, FileHandle, FileKind,
-    LayoutRequest, Name, NewLink, Node, Permissions,
+    LayoutRequest, LinkSource, Name, Node, Permissions, Preconditions,
 };
 
 use super::is_within;
@@ -71,17 +71,18 @@ impl Target {
     /// left the target tree.
     pub(super) async fn remove_old_node(&self, client: &Client) -> Result<(), Error> {
         let Some(node) = self.old_node else { return Ok(()) };
-        let outcome = self.parent.apply_removal(client, &self.name, node, Some(node)).await?;
+        let outcome = self.parent.apply_removal(client, &self.name, node, Some(node), None).await?;
         if outcome == RemovalOutcome::PathChanged { Err(Errno::ESTALE.into()) } else { Ok(()) }
     }
 
     /// Returns a change that gives `ENOENT` once the parent has left the target tree.
     pub(super) fn create_replacement(&self, file: FileHandle) -> Change {
-        Change::ReplaceWithLink {
+        Change::Link {
+            source: LinkSource::File(file),
             parent: self.parent.handle,
             name: self.name.clone(),
-            link: NewLink::Hard(file),
-            expected_path: self.parent.list_path_entries(),
+            replaces_file: true,
+            preconditions: Some(Preconditions::new(None, self.parent.list_path_entries()).into()),
         }
     }
 
@@ -162,7 +163,7 @@ impl Target {
     ) -> Result<(), Error> {
         let (parent, name) = (self.parent.handle, name.clone());
         let removal =
-            Change::RemoveEntry { parent, name, expected_node, expected_path: Vec::new() };
+            Change::create_removal(parent, name, Preconditions::new(expected_node, Vec::new()));
         match client.change(removal).await {
             Err(Error::Errno(Errno::ENOENT)) => Ok(()),
             result => result.map(drop),

@@ -1,34 +1,44 @@
-//! The precondition that a path still leads to a directory.
+//! The [`Preconditions`] of a link, a removal or a rename.
 //!
 //! The shards of the path's entries take part in the transaction, and share those entries' locks
 //! until its outcome. So no change that requires a path follows the rename of a component.
 
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
-use varve_proto::{DirectoryHandle, Errno, InodeId, Name, Node, PathEntry, ShardSet};
+use varve_proto::{
+    AttributeFilter, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, PathEntry,
+    Preconditions, ShardSet, Sharing,
+};
 
 use crate::planner::Planner;
 use crate::{Action, Namespace, PlanError, ReadError};
 
 impl Planner<'_> {
-    /// Requires that `path` leads to `parent`, and that the local entry names `expected_node`, if
-    /// that is set.
-    pub(crate) fn require_entry(
+    /// The entry `name` is local.
+    pub(crate) fn require_preconditions(
         &mut self,
-        path: &[PathEntry],
         parent: &DirectoryHandle,
         name: &Name,
-        expected_node: Option<Node>,
+        Preconditions { node, path, filter }: &Preconditions,
     ) -> Result<(), PlanError> {
         let (entry, _) = self.read_entry(parent, name)?;
         if path.len() > MAX_PATH_ENTRY_COUNT {
             return Err(Errno::ENAMETOOLONG.into());
-        } else if expected_node.is_some_and(|node| entry.node != Some(node)) {
+        } else if node.is_some() && entry.node != *node {
             return Err(Errno::ENOENT.into());
-        } else if path.is_empty() {
-            return Ok(());
         }
-        let shards = self.choose_path_shards(path)?;
-        self.add_step(shards, Action::RequirePath { path: path.into(), directory: parent.inode })
+        if !path.is_empty() {
+            let shards = self.choose_path_shards(path)?;
+            let action = Action::RequirePath { path: path.clone(), directory: parent.inode };
+            self.add_step(shards, action)?;
+        }
+        match (filter, entry.node) {
+            (None, _) => Ok(()),
+            (Some(filter), Some(Node::File(file))) => {
+                let action = Action::RequireAttributes { file, filter: Box::new(*filter) };
+                self.add_step(file.inode.get_owner_shard().into(), action)
+            }
+            (Some(_), _) => Err(Errno::ESTALE.into()),
+        }
     }
 
     /// Returns one shard for each entry. Either replica of the root serves, because a change there
@@ -47,6 +57,28 @@ impl Planner<'_> {
 }
 
 impl Namespace {
+    /// See [`Preconditions::filter`].
+    pub(crate) fn validate_attributes(
+        &mut self,
+        file: FileHandle,
+        filter: &AttributeFilter,
+    ) -> Result<(), ReadError> {
+        let inode = self.get_inode(file)?;
+        let is_match = filter.matches_attributes(&inode.get_attributes(file.inode));
+        // A shared write is committed before it returns, so only an exclusive lease hides writes.
+        let has_writer = match inode.get_data().map(|data| data.sharing) {
+            Some(Sharing::Exclusive(holder)) => self.holds.is_holder_alive(holder),
+            _ => false,
+        };
+        if has_writer && (!is_match || filter.has_upper_bound()) {
+            Err(Errno::EBUSY.into())
+        } else if is_match {
+            Ok(())
+        } else {
+            Err(Errno::ESTALE.into())
+        }
+    }
+
     /// Gives `ENOENT` unless this shard's entries of `path` lead toward `directory`.
     pub(crate) fn validate_path(
         &mut self,
