@@ -9,7 +9,7 @@ use varve_proto::{ContentState, Credentials, Errno, FileHandle, FileLock, LockCl
 
 use crate::Error;
 use crate::data_engine::split_into_units;
-use crate::file::{FileLocks, PageLease};
+use crate::file::{CommitTime, FileLocks, PageLease};
 
 /// Implements [`File`]. The defaults suit a backend without buffers, leases and locks of its own.
 #[async_trait]
@@ -24,8 +24,18 @@ pub(crate) trait FileBackend: Send + Sync {
     async fn flush(&self) -> Result<(), Error>;
     async fn close(self: Box<Self>) -> Result<(), Error>;
 
-    async fn append_prefix(&self, _data: &[u8]) -> Result<usize, Error> {
-        Err(Errno::EOPNOTSUPP.into())
+    /// Writes `data`, which lies in one stripe unit, at `offset`, or appends any `data`. Returns the
+    /// count of bytes that were written.
+    async fn write_prefix(
+        &self,
+        offset: Option<u64>,
+        data: &[u8],
+        commit_time: CommitTime,
+    ) -> Result<usize, Error> {
+        let (Some(offset), CommitTime::Deferred) = (offset, commit_time) else {
+            return Err(Errno::EOPNOTSUPP.into());
+        };
+        self.write_at(offset, data).await.map(|()| data.len())
     }
 
     fn try_write_at(&self, _offset: u64, _data: &[u8]) -> Result<bool, Error> {
@@ -146,11 +156,35 @@ impl File {
     /// Like `pwrite`: returns the count of bytes that were written, which is short if the rest was
     /// refused. A refusal such as `ENOSPC` is returned only if it has left the file unchanged.
     pub async fn write_prefix_at(&self, offset: u64, data: &[u8]) -> Result<usize, Error> {
+        self.write_prefix(Some(offset), data, CommitTime::Deferred).await
+    }
+
+    /// Like [`Self::write_prefix_at`], or [`Self::append_prefix`] without `offset`, but the bytes are
+    /// durable on return. Unlike after a write and a sync, no refused byte stays buffered. On a client
+    /// of a mount, it gives `EOPNOTSUPP`.
+    pub async fn write_prefix_durably(
+        &self,
+        offset: Option<u64>,
+        data: &[u8],
+    ) -> Result<usize, Error> {
+        self.write_prefix(offset, data, CommitTime::Immediate).await
+    }
+
+    async fn write_prefix(
+        &self,
+        offset: Option<u64>,
+        data: &[u8],
+        commit_time: CommitTime,
+    ) -> Result<usize, Error> {
+        let Some(offset) = offset else {
+            return self.0.write_prefix(None, data, commit_time).await;
+        };
         crate::file::check_range(offset, data.len())?;
         let mut byte_count = 0;
         for (start, length) in split_into_units(offset, offset + data.len() as u64) {
-            match self.write_at(start, &data[byte_count..][..length]).await {
-                Ok(()) => byte_count += length,
+            match self.0.write_prefix(Some(start), &data[byte_count..][..length], commit_time).await
+            {
+                Ok(_) => byte_count += length,
                 Err(error) => return convert_short_write(byte_count, error),
             }
         }
@@ -160,7 +194,7 @@ impl File {
     /// Like [`Self::append`], with the result of [`Self::write_prefix_at`]. On a client of a mount,
     /// it gives `EOPNOTSUPP`.
     pub async fn append_prefix(&self, data: &[u8]) -> Result<usize, Error> {
-        self.0.append_prefix(data).await
+        self.write_prefix(None, data, CommitTime::Deferred).await
     }
 
     /// Like [`Self::write_at`], but returns false and changes nothing if that would have to wait.

@@ -59,14 +59,12 @@ impl OpenFile {
     /// Returns the count of bytes that were written.
     async fn write_prefix(&self, offset: u64, data: &[u8], mode: WriteMode) -> Result<u64, Error> {
         self.record_unprivileged_write(mode.unprivileged_writer);
-        let byte_count = match mode.is_append {
-            true => self.file.append_prefix(data).await?,
-            false => self.file.write_prefix_at(offset, data).await?,
+        let byte_count = match (mode.is_synchronous, (!mode.is_append).then_some(offset)) {
+            (true, offset) => self.file.write_prefix_durably(offset, data).await?,
+            (false, None) => self.file.append_prefix(data).await?,
+            (false, Some(offset)) => self.file.write_prefix_at(offset, data).await?,
         };
         self.record_unprivileged_write(mode.unprivileged_writer);
-        if mode.is_synchronous {
-            self.file.sync().await?;
-        }
         Ok(byte_count as u64)
     }
 
@@ -372,6 +370,7 @@ impl OpenFiles {
     ) -> Result<u32, Error> {
         let open_file = self.handles.get_handle(handle)?;
         let (file, cached_file) = (&open_file.file, &open_file.reference.file);
+        mode.is_synchronous |= !self.buffers_writes.load(Relaxed);
         if mode.is_writeback {
             return cached_file
                 .write_back_pages(file, offset, &data)
@@ -393,9 +392,6 @@ impl OpenFiles {
                 .run_write((range, mode.is_append), thread_id, try_buffer, write)
                 .await?;
             position.finish_write(file, byte_count);
-            if !self.buffers_writes.load(Relaxed) {
-                Box::pin(cached_file.flush_write(file, mode.thread_id)).await?;
-            }
             if mode.is_append {
                 cached_file.correct_size_after_append(file).await;
             }

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{CommandOutput, TestCluster, report_skip, require_fuse};
 
 pub(crate) const METADATA_SERVER_COUNT: usize = 4;
@@ -14,6 +15,53 @@ pub(crate) struct MountedCluster {
     /// Each mount has its own process and kernel state, like a node of its own.
     pub(crate) first: PathBuf,
     pub(crate) second: PathBuf,
+}
+
+/// When a mount makes a write durable.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteMode {
+    /// At the next sync or close, or after a delay.
+    Buffered,
+    /// Before the write returns.
+    Durable,
+}
+
+impl WriteMode {
+    /// Returns `options` and those that select this mode.
+    pub(crate) fn extend_options<'a>(self, options: &[&'a str]) -> Vec<&'a str> {
+        let mode_option = (self == Self::Buffered).then_some("--buffer-writes");
+        options.iter().copied().chain(mode_option).collect()
+    }
+}
+
+/// Defines the tests `$name::buffered` and `$name::durable`, which call the function `$name`.
+macro_rules! test_both_write_modes {
+    ($name:ident) => {
+        mod $name {
+            #[test]
+            fn buffered() {
+                super::$name($crate::fixture::WriteMode::Buffered);
+            }
+
+            #[test]
+            fn durable() {
+                super::$name($crate::fixture::WriteMode::Durable);
+            }
+        }
+    };
+}
+pub(crate) use test_both_write_modes;
+
+/// Returns what `varve cluster start` chooses for these server counts.
+pub(crate) fn get_default_specification() -> ClusterSpecification {
+    ClusterSpecification {
+        metadata_server_count: METADATA_SERVER_COUNT,
+        data_server_count: DATA_SERVER_COUNT,
+        replica_count: 3,
+        data_replica_count: 2,
+        shard_count: Some(4 * METADATA_SERVER_COUNT),
+        ..Default::default()
+    }
 }
 
 pub(crate) fn start_cluster() -> TestCluster {
@@ -58,7 +106,7 @@ impl MountedCluster {
         Self::mount_with_exact_options(cluster, &[options, &["--buffer-writes"]].concat())
     }
 
-    fn mount_with_exact_options(cluster: TestCluster, options: &[&str]) -> Self {
+    pub(crate) fn mount_with_exact_options(cluster: TestCluster, options: &[&str]) -> Self {
         let [first, second] = ["first", "second"].map(|name| {
             let path = cluster.get_scratch_path(name);
             std::fs::create_dir(&path).unwrap();

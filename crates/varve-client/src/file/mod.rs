@@ -61,6 +61,7 @@ pub use self::page_lease::PageLease;
 use self::read_ahead::ReadPattern;
 pub(crate) use self::service::DataService;
 pub use self::subscription::{ChangeListener, FileSubscription};
+pub(crate) use self::write::CommitTime;
 use crate::file_backend::{FileBackend, convert_short_write};
 use crate::{Client, Error};
 
@@ -118,6 +119,23 @@ impl InProcessFile {
         }
         let known_count = self.initial_loss_count.max(self.reported_loss_count.load(Relaxed));
         self.shared.state.lock().losses.get_errors().check_since(known_count)
+    }
+
+    /// Like [`OpenFile::write_data`], without an allocation if the write can be buffered at once.
+    async fn write_part(
+        &self,
+        offset: Option<u64>,
+        data: &[u8],
+        commit_time: CommitTime,
+        prefix_bytes: &mut usize,
+    ) -> Result<u64, Error> {
+        if (commit_time == CommitTime::Deferred || data.is_empty())
+            && let Some(offset) = self.shared.try_buffer_write(&self.client, offset, data)?
+        {
+            return Ok(offset);
+        }
+        Box::pin(self.shared.write_data(&self.client, offset, data, commit_time, prefix_bytes))
+            .await
     }
 
     fn stop_writing(&mut self) {
@@ -185,13 +203,10 @@ impl FileBackend for InProcessFile {
         self.check_writable()?;
         check_range(start, data.len())?;
         for (offset, part) in split_write(start, data, MAX_WRITE_PART_BYTES) {
-            if self.shared.try_buffer_write(&self.client, Some(offset), part)?.is_none() {
-                Box::pin(self.shared.write_data(&self.client, Some(offset), part, &mut 0))
-                    .await
-                    .map_err(
-                        |error| if offset > start { error.into_outcome_unknown() } else { error },
-                    )?;
-            }
+            let result = self.write_part(Some(offset), part, CommitTime::Deferred, &mut 0).await;
+            result.map_err(
+                |error| if offset > start { error.into_outcome_unknown() } else { error },
+            )?;
         }
         self.shared.finish_change(&self.client).await
     }
@@ -203,22 +218,22 @@ impl FileBackend for InProcessFile {
     }
 
     async fn append(&self, data: &[u8]) -> Result<u64, Error> {
-        let offset = match self.try_append(data)? {
-            Some(offset) => offset,
-            None => Box::pin(self.shared.write_data(&self.client, None, data, &mut 0)).await?,
-        };
+        self.check_writable()?;
+        let offset = self.write_part(None, data, CommitTime::Deferred, &mut 0).await?;
         self.shared.finish_change(&self.client).await.map(|()| offset)
     }
 
-    async fn append_prefix(&self, data: &[u8]) -> Result<usize, Error> {
+    async fn write_prefix(
+        &self,
+        offset: Option<u64>,
+        data: &[u8],
+        commit_time: CommitTime,
+    ) -> Result<usize, Error> {
+        self.check_writable()?;
         let mut prefix_bytes = 0;
-        let byte_count = if self.try_append(data)?.is_none()
-            && let Err(error) =
-                Box::pin(self.shared.write_data(&self.client, None, data, &mut prefix_bytes)).await
-        {
-            convert_short_write(prefix_bytes, error)?
-        } else {
-            data.len()
+        let byte_count = match self.write_part(offset, data, commit_time, &mut prefix_bytes).await {
+            Ok(_) => data.len(),
+            Err(error) => convert_short_write(prefix_bytes, error)?,
         };
         self.shared.finish_change(&self.client).await.map(|()| byte_count)
     }

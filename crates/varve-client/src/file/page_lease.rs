@@ -8,6 +8,7 @@ use varve_proto::{ChangeOutput, DataChange, Errno};
 use super::open_file::{LeasePurpose, OpenFile};
 use super::sharing::end_writing;
 use super::state::AccessMode;
+use super::write::CommitTime;
 use crate::{Client, Error};
 
 /// The delay before a failed attempt to end write-sharing or to hold the lease is repeated.
@@ -128,7 +129,11 @@ impl OpenFile {
             } else if mode != AccessMode::Exclusive {
                 // A truncation of this client is replacing the lease.
                 self.service.engine.sleep(RETRY_DELAY).await;
-            } else if self.write_exclusive(client, &data, Some(offset), bytes).await?.is_some() {
+            } else if self
+                .write_exclusive(client, &data, Some(offset), bytes, CommitTime::Deferred)
+                .await?
+                .is_some()
+            {
                 return Ok(());
             }
             self.get_owner_shard(client).check_deadline(deadline)?;

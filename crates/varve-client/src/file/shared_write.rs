@@ -225,11 +225,10 @@ impl<'a> SharedWrite<'a> {
                 // The units before the refused one are written. Only an earlier attempt can have
                 // written others, or have left a request running.
                 if self.is_repeated || !self.commit_writes(commit).await? {
-                    self.file.change_data(self.client, DataChange::RaiseBarrier).await?;
-                    self.file.expire_state();
-                    complete_barrier(self.file.get_owner_shard(self.client)).await?;
+                    self.run_barrier().await?;
                 }
                 self.abandonment.raises_epoch = false;
+                self.cancel_reservation(data).await?;
                 return Err(error);
             }
             result => return result,
@@ -239,6 +238,25 @@ impl<'a> SharedWrite<'a> {
             self.abandonment = Abandonment::default();
         }
         Ok(is_committed)
+    }
+
+    async fn run_barrier(&self) -> Result<(), Error> {
+        self.file.change_data(self.client, DataChange::RaiseBarrier).await?;
+        self.file.expire_state();
+        complete_barrier(self.file.get_owner_shard(self.client)).await
+    }
+
+    /// Gives up the unwritten part of the reserved range, which the next append would otherwise leave
+    /// as a hole. A barrier without pending appends frees all ranges beyond the size.
+    async fn cancel_reservation(&mut self, data: &DataState) -> Result<(), Error> {
+        let sequence = self.abandonment.append_sequence;
+        if sequence == 0 {
+            return Ok(());
+        }
+        let writes = WriteSummary::default();
+        self.file.commit_shared(self.client, data.epoch, &writes, sequence, true).await?;
+        self.abandonment.append_sequence = 0;
+        self.run_barrier().await
     }
 
     /// Adds each unit that all copies have to `writes`. Returns false if that must be repeated.

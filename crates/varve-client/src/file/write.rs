@@ -1,17 +1,32 @@
 //! The choice of a write's mode, and the writes under the exclusive lease.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
-use varve_proto::{DataState, FileIntent, MonotonicTime};
+use varve_proto::{DataState, FileIntent, MonotonicTime, STRIPE_UNIT_BYTES};
 
 use super::check_range;
 use super::open_file::{LeasePurpose, OpenFile};
 use super::shared_write::SharedWrite;
+use super::sharing::end_writing;
 use super::starvation::StarvationGuard;
-use super::state::{AccessMode, State};
+use super::state::{AccessMode, ExclusiveLease, State};
 use crate::{Client, Error};
+
+/// A server that has reported less free space may be full before its next report.
+const LOW_FREE_BYTES: u64 = 4 << 30;
+const SHARING_END_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+/// When a write under the exclusive lease is committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CommitTime {
+    /// After the call, if the write has reserved space.
+    Deferred,
+    /// Before the call returns. The write is a batch of its own, which a refusal discards.
+    Immediate,
+}
 
 impl OpenFile {
     /// Buffers `data` at `offset`, or at the end of the file, and returns that offset. Returns
@@ -63,6 +78,7 @@ impl OpenFile {
         data: &DataState,
         offset: Option<u64>,
         bytes: &[u8],
+        commit_time: CommitTime,
     ) -> Result<Option<u64>, Error> {
         self.wait_for_buffer_space(client).await?;
         let start = offset.unwrap_or_else(|| self.state.lock().get_size());
@@ -71,9 +87,13 @@ impl OpenFile {
         self.service.engine.wait_for_grants(data, start..start + bytes.len() as u64).await;
         // Waits for a truncation or recall, during which nothing is buffered.
         drop(self.lease_order.read().await);
-        if let Some(offset) = self.try_buffer_write(client, offset, bytes)? {
+        if commit_time == CommitTime::Immediate {
+            // Concurrent writes must not refill the buffers.
+            self.state.lock().get_lease_mut().map(ExclusiveLease::require_write_through);
+        } else if let Some(offset) = self.try_buffer_write(client, offset, bytes)? {
             return Ok(Some(offset));
-        } else if self.state.lock().get_buffered_bytes() > 0 {
+        }
+        if self.state.lock().get_buffered_bytes() > 0 {
             // The commit returns the reservations of these bytes.
             return self
                 .wait_for_batch(client)
@@ -113,10 +133,13 @@ impl OpenFile {
         client: &Client,
         offset: Option<u64>,
         bytes: &[u8],
+        commit_time: CommitTime,
         prefix_bytes: &mut usize,
     ) -> Result<u64, Error> {
         let deadline = client.compute_deadline();
         let mut starvation_guard = StarvationGuard::default();
+        // A shared append that is refused leaves a hole if another node has reserved the next range.
+        let mut may_be_refused = false;
         loop {
             let (mode, data) = self.gain_write_access(client, deadline).await?;
             starvation_guard.record_attempt(self.get_owner_shard(client), &data).await;
@@ -126,17 +149,29 @@ impl OpenFile {
                     None
                 }
                 (AccessMode::ReadOnly, _) => {
-                    let purpose = offset.map_or(LeasePurpose::Append, |_| LeasePurpose::Write);
+                    let purpose = match offset {
+                        Some(_) => LeasePurpose::Write,
+                        None if may_be_refused => LeasePurpose::Pages,
+                        None => LeasePurpose::Append,
+                    };
                     self.acquire_lease(client, &data, purpose).await?;
                     None
                 }
                 (AccessMode::Exclusive, _) => {
-                    self.write_exclusive(client, &data, offset, bytes).await?
+                    self.write_exclusive(client, &data, offset, bytes, commit_time).await?
                 }
                 (AccessMode::Shared, Some(offset)) => {
                     let write = SharedWrite::write_at(self, client, data, offset, bytes);
                     Box::pin(write).await.map_err(Error::into_outcome_unknown)?;
                     Some(offset)
+                }
+                (AccessMode::Shared, None) if self.lacks_append_space(&data, bytes.len()).await => {
+                    if std::mem::replace(&mut may_be_refused, true) {
+                        self.service.engine.sleep(SHARING_END_RETRY_DELAY).await;
+                    }
+                    let result = end_writing(self.get_owner_shard(client), &data).await;
+                    self.expire_state();
+                    result.map(|()| None).map_err(Error::into_not_applied)?
                 }
                 (AccessMode::Shared, None) => {
                     let append = SharedWrite::append(self, client, bytes, prefix_bytes);
@@ -151,6 +186,27 @@ impl OpenFile {
                 None => self.get_owner_shard(client).check_deadline(deadline)?,
             }
         }
+    }
+
+    /// Returns whether a nearly full server grants no space for an append of `length` bytes, on any
+    /// stripe that it may reach, and write-sharing could be ended instead.
+    async fn lacks_append_space(&self, data: &DataState, length: usize) -> bool {
+        let engine = &self.service.engine;
+        let statuses = data.layout.list_copies().map(|(_, copy)| engine.get_status(copy.server));
+        let is_nearly_full = statuses
+            .map(|status| status.ok().map(|it| it.free_bytes < LOW_FREE_BYTES + length as u64))
+            .try_fold(false, |is_any_full, is_full| Some(is_any_full | is_full?));
+        if is_nearly_full != Some(true) || self.requires_sharing() {
+            return false;
+        }
+        let size = self.state.lock().get_size();
+        for stripe_index in 0..data.layout.stripes.len() as u64 {
+            let start = size + stripe_index * STRIPE_UNIT_BYTES;
+            if !Box::pin(engine.wait_for_grants(data, start..start + length as u64)).await {
+                return true;
+            }
+        }
+        false
     }
 
     /// Returns whether `data` has no layout, and the file would not be inline after the write.

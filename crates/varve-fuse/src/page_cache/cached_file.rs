@@ -394,12 +394,6 @@ impl CachedFile {
         Ok(byte_count)
     }
 
-    /// Follows [`Self::run_write`], and makes that write durable. `fsync` reports its error too.
-    pub(crate) async fn flush_write(&self, file: &File, thread_id: u32) -> Result<(), Error> {
-        // After an error, the kernel does not apply the size that `run_write` has recorded.
-        file.flush().await.inspect_err(|_| self.state.lock().size.record_change(None, thread_id))
-    }
-
     pub(crate) fn get_change_start_time(&self) -> Option<Instant> {
         self.state.lock().change_start_time
     }

@@ -546,6 +546,10 @@ impl FileUpdate<'_> {
             }
             self.commit_writes(writes)?;
             if self.data.barrier.take().is_some() {
+                // No earlier write can still arrive, so the ranges of failed appends are free.
+                if self.data.pending_appends.is_empty() {
+                    self.data.reserved_size = 0;
+                }
                 let is_ending = self.data.sharing == Sharing::Ending;
                 self.data.set_sharing(if is_ending { Sharing::None } else { self.data.sharing });
             }

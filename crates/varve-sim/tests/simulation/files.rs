@@ -65,11 +65,12 @@ fn check_append_is_retryable(cluster: &mut Cluster, append: &Task<Result<u64, Er
 fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
     let (mut cluster, files) = open_shared_file();
     let set_free_space = |free| Fault::DataServer(DataServerId(0), DataFault::SetFreeSpace(free));
+    // Without a grant, the append would take the exclusive lease instead of a range.
+    let append = start_expired_append(&mut cluster, &files);
     for _ in 0..4 {
         cluster.apply_fault(set_free_space(Some(Space::ZERO)));
         cluster.run_for(SECOND);
     }
-    let append = start_expired_append(&mut cluster, &files);
     let [_, other_file] = files;
     cluster.run_task(1, async move |client| {
         let error = other_file.write_at(STRIPE_UNIT_BYTES, b"refused").await.unwrap_err();
