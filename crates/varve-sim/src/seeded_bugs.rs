@@ -40,6 +40,8 @@ struct SeededBug {
     /// The bug needs a crash inside one request, which the tests of `varve-objects` enumerate.
     #[serde(default)]
     uses_store_tests: bool,
+    /// The full name of a test that is known to catch the bug. It runs first, to save time.
+    scenario: Option<String>,
     /// Replace the seeds and the scripted scenarios.
     #[serde(skip)]
     own_tests: Option<&'static [&'static str]>,
@@ -137,6 +139,12 @@ fn find_failing_scenario(workspace: &Path, tests: &[&str]) -> Result<Option<Stri
     Ok(name.map(str::to_owned))
 }
 
+/// Like [`find_failing_scenario`], for only that one of `tests` whose full name is `name`.
+fn run_scenario(workspace: &Path, tests: &[&str], name: &str) -> Result<Option<String>> {
+    let targets = tests.iter().copied().take_while(|it| it.starts_with("--") && *it != "--");
+    find_failing_scenario(workspace, &Vec::from_iter(targets.chain(["--", "--exact", name])))
+}
+
 /// Builds and runs the simulator in `workspace`. Returns the lowest failing seed and its cause.
 fn find_first_failure(
     workspace: &Path,
@@ -184,16 +192,21 @@ pub(crate) fn check_seeded_bugs(
     println!("| Seeded bug | First failing seed | Failure |\n|---|---|---|");
     let mut caught_count = 0;
     let mut highest_seeds = BTreeMap::new();
-    let mut used_tests = BTreeSet::new();
+    let mut failed_scenarios = BTreeSet::new();
     for bug in &bugs {
         let path = copy.path().join("crates").join(&bug.file);
         let (text, changed_text) = bug.substitute_text(copy.path())?;
         fs::write(&path, changed_text)?;
-        let (tests, failure) = if let Some(tests) = bug.own_tests {
-            (tests, None)
+        let tests = bug.own_tests.unwrap_or(SCRIPTED_TESTS);
+        let mut scenario = match &bug.scenario {
+            Some(name) => run_scenario(copy.path(), tests, name)?,
+            None => None,
+        };
+        let failure = if scenario.is_some() || bug.own_tests.is_some() {
+            None
         } else {
-            let failure = find_first_failure(copy.path(), bug.first_seed, seed_count, thread_count);
-            (SCRIPTED_TESTS, failure.context(bug.name.clone())?)
+            find_first_failure(copy.path(), bug.first_seed, seed_count, thread_count)
+                .context(bug.name.clone())?
         };
         let (seed, cause) = match failure {
             Some((seed, cause)) => {
@@ -202,8 +215,10 @@ pub(crate) fn check_seeded_bugs(
                 ((seed - bug.first_seed).to_string(), Some(cause))
             }
             None => {
-                used_tests.insert(tests);
-                let scenario = find_failing_scenario(copy.path(), tests)?;
+                if scenario.is_none() {
+                    scenario = find_failing_scenario(copy.path(), tests)?;
+                }
+                failed_scenarios.extend(scenario.clone().map(|name| (tests, name)));
                 ("-".to_owned(), scenario.map(|name| format!("`{name}`")))
             }
         };
@@ -220,8 +235,8 @@ pub(crate) fn check_seeded_bugs(
             bail!("seed {seed} fails without a seeded bug: {cause}");
         }
     }
-    for tests in used_tests {
-        if let Some(name) = find_failing_scenario(copy.path(), tests)? {
+    for (tests, name) in failed_scenarios {
+        if run_scenario(copy.path(), tests, &name)?.is_some() {
             bail!("{name} fails without a seeded bug");
         }
     }
