@@ -13,7 +13,39 @@ That also protects files between `recover` and `fsck --repair` (data-25). An ino
 **Regression.** The first version counted every object with a skipped epoch as lost. A tester of the fix, a model, lost files that way whose only discarded change was a sparse or shared write.
 Epochs now advance in steps of 4,096, plus 1 for each reduction of the size, so the object's epoch shows whether the discarded history has had one.
 
-**Limits.** Objects keep no old versions, so discarded overwrites within the size stay visible. A file whose objects are ahead gives `EIO` until its epoch skips or `fsck --repair` runs.
+**Limit.** A file whose objects are ahead gives `EIO` until its epoch skips or `fsck --repair` runs.
 
 **Test.** `restored_metadata::*` (`data` suite).
-`restored_file_has_no_discarded_overwrite` is an expected failure. No fix was built: it could only give `EIO` for bytes that their writer had synced.
+
+## Discarded overwrites
+
+An overwrite changed no epoch, so after a restore it was visible and fsck said `clean`. Objects keep no old bytes, so the only right answer is an error.
+
+| Option | Verdict |
+|---|---|
+| Compare the object's disk version with the inode's | No. A crashed writer, a comparison of copies and every aborted lease of formats 1 to 4 leave a later version, so a crash could give `EIO`. The next commit would also hide the difference |
+| Start an epoch with every lease, and refuse each written object with a foreign one | Exact, but it refuses every file that was only appended to, which was the regression above |
+| Count overwrites in the epoch's low bits, like reductions | It misses one file in 4,096 |
+| Start an epoch at a lease's first overwrite and with write-sharing. The object records the epoch of its latest overwrite | Chosen |
+
+An epoch reaches the inode before any object, and only epochs that were never published are skipped. So no crash can make a recorded epoch foreign.
+The client says which writes are overwrites: a data server would mistake the reordered or repeated requests of an append for them. A transferred unit always counts.
+The row's `deletion_incarnation` became an enum whose first two variants encode as the option did, so no disk is converted.
+
+**Wrong first design.** The object refused to apply the skipping epoch. Its file then stayed in the queue for good, and a confirmation through another, lost copy would
+have dropped the skipped range and made the object outdated, which no operator can undo. The object now stores the verdict, and applies epochs as usual.
+
+A sparse file's short object used to count as lost if it had a foreign epoch and a later write. Overwrites now cause such epochs, so that would have destroyed files
+that were readable before. Such an object is refused instead, and can be accepted.
+
+**A regression, caught before it landed.** A repair must finish within one epoch. A loop of `open`, overwrite and `close` now raised it every few milliseconds, and the file
+never regained its copy (`file_regains_its_copy_beside_a_loop_of_leases_that_overwrite`). The repair's deferral of truncations now covers those epochs.
+
+`slow_writer_that_alone_is_cut_off_from_a_server_completes_its_sync` counts changes of the copies by their epochs. It now subtracts the overwrite's epoch, and keeps its limit.
+
+**Cost.** A lease that overwrites committed bytes takes one more commit and one more read of the inode, and each object that it uses one more journal record. New files, appends and
+rewrites after `O_TRUNC` pay nothing, unless they go back over flushed bytes. The first such lease after a shard's start also queues a confirmation.
+
+**Still undetected.** Later overwrites of the lease or the period of sharing that the restored inode has. They equal the unsynced writes of a writer that crashed.
+
+**Tests.** `restored_file_has_no_discarded_overwrite` (`data` suite) and `discarded_writes::*` (simulator), with two seeded bugs.

@@ -11,7 +11,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
 use varve_client::{Client, Connector};
 use varve_fsck::{
-    Cluster, DataCheckOptions, DataCounts, Finding, FsckReport, Progress, RepairSummary,
+    Cluster, DataCheckOptions, DataCounts, Fault, Finding, FsckReport, Progress, RepairSummary,
     repair_cluster, retire_disk,
 };
 use varve_maintenance::ObjectClient;
@@ -35,6 +35,9 @@ pub(crate) struct FsckArgs {
     /// List what --repair would remove and recover, and change nothing
     #[arg(long, requires = "repair")]
     dry_run: bool,
+    /// Make the files that are listed as `discarded_writes` readable, with those writes
+    #[arg(long, requires = "repair", conflicts_with = "dry_run")]
+    accept_discarded_writes: bool,
     /// First read all file contents on the data servers, and check their checksums
     #[arg(long)]
     scrub: bool,
@@ -304,6 +307,7 @@ async fn check_and_repair(
     let deletes_orphans = args.repair && !args.dry_run;
     let options = DataCheckOptions {
         deletes_orphans,
+        accepts_discarded_writes: args.accept_discarded_writes,
         compares_bytes: args.compare_contents,
         max_fault_count,
     };
@@ -313,10 +317,18 @@ async fn check_and_repair(
         Ok((report, counts))
     };
     let (mut data_report, mut data_counts) = cluster.repeat_after_failover(check_data).await?;
-    let is_fenced = |it: &Finding| matches!(it.fault, varve_fsck::Fault::WrongObjectEpoch { .. });
-    if deletes_orphans && data_report.findings.iter().any(is_fenced) {
-        // Only another check shows which of the fenced files have lost bytes.
-        data_report.findings.retain(is_fenced);
+    let is_repaired = |finding: &Finding| match finding.fault {
+        Fault::WrongObjectEpoch { .. } => deletes_orphans,
+        Fault::DiscardedWrites { .. } => args.accept_discarded_writes,
+        _ => false,
+    };
+    // Only another check shows which of the fenced files have lost bytes, or have discarded writes.
+    // After their acceptance, a third shows what remains.
+    for _ in 0..1 + usize::from(args.accept_discarded_writes) {
+        if !data_report.findings.iter().any(is_repaired) {
+            break;
+        }
+        data_report.findings.retain(is_repaired);
         output.print_text(|| format_findings(&data_report.findings))?;
         let deleted_count = data_counts.deleted_count;
         (data_report, data_counts) = cluster.repeat_after_failover(check_data).await?;

@@ -36,6 +36,8 @@ const CONCURRENT_FILE_COUNT: usize = 32;
 pub struct DataCheckOptions {
     /// Delete the objects that no inode uses, and fence those that are ahead of their inode.
     pub deletes_orphans: bool,
+    /// Make the files of each `Fault::DiscardedWrites` readable, with those writes.
+    pub accepts_discarded_writes: bool,
     /// Read and compare the bytes of all copies, besides their stamps.
     pub compares_bytes: bool,
     pub max_fault_count: usize,
@@ -118,6 +120,14 @@ impl Cluster {
     }
 }
 
+/// Ignores the failure of a repair whose file has changed since it was read.
+fn ignore_conflict(result: Result<(), varve_client::Error>) -> Result<()> {
+    match result {
+        Err(error) if error != Errno::ENOENT && error != Errno::ESTALE => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
 /// A stalled server would answer no request, and a removed one keeps objects that no inode uses.
 fn check_usable(
     server: DataServerId,
@@ -146,10 +156,7 @@ impl Checker<'_> {
 
     /// Applies `change`, unless the file has changed since it was read.
     async fn repair_file(&self, inode: InodeId, change: DataChange) -> Result<()> {
-        match self.client.change(Change::Data { inode, change }).await {
-            Err(error) if error != Errno::ENOENT && error != Errno::ESTALE => Err(error.into()),
-            _ => Ok(()),
-        }
+        ignore_conflict(self.client.change(Change::Data { inode, change }).await.map(drop))
     }
 
     /// Returns the present data state of `inode` with its size, if it has one.
@@ -190,7 +197,14 @@ impl Checker<'_> {
             });
             let mut reports = futures::stream::iter(checks).buffered(CONCURRENT_FILE_COUNT);
             while let Some((inode, report)) = reports.next().await {
-                self.add_copy_report(&mut results, inode, report?);
+                let report = report?;
+                if options.accepts_discarded_writes && !report.discarded_copies.is_empty() {
+                    let objects = ObjectClient::new(client);
+                    ignore_conflict(
+                        objects.accept_discarded_writes(inode, &report.discarded_copies).await,
+                    )?;
+                }
+                self.add_copy_report(&mut results, inode, report);
             }
         }
         Ok(results)
@@ -200,8 +214,11 @@ impl Checker<'_> {
         if let Some(server) = report.awaited_servers.first() {
             results.counts.unchecked_file_count += 1;
             results.counts.unchecked_cause = self.statuses[server.to_index()].clone().err();
-        } else if report.is_degraded && report.losing_servers.is_empty() {
+        } else if report.is_degraded && !report.is_unreadable() {
             results.counts.degraded_file_count += 1;
+        }
+        if !report.discarded_copies.is_empty() {
+            self.add_fault(results, Fault::DiscardedWrites { inode, entry: None });
         }
         for server in report.losing_servers {
             self.add_fault(results, Fault::LostData { inode, server, entry: None });
@@ -343,7 +360,9 @@ async fn locate_files(
     faults: Vec<Fault>,
 ) -> Result<Vec<Finding>> {
     let get_inode = |fault: &Fault| match fault {
-        Fault::LostData { inode, .. } | Fault::DifferentCopies { inode, .. } => Some(*inode),
+        Fault::LostData { inode, .. }
+        | Fault::DiscardedWrites { inode, .. }
+        | Fault::DifferentCopies { inode, .. } => Some(*inode),
         _ => None,
     };
     let inodes = BTreeSet::from_iter(faults.iter().filter_map(get_inode));
@@ -380,7 +399,9 @@ async fn locate_files(
         };
         let add_entry = |name: &StoredEntry| {
             let mut fault = fault.clone();
-            if let Fault::LostData { entry, .. } | Fault::DifferentCopies { entry, .. } = &mut fault
+            if let Fault::LostData { entry, .. }
+            | Fault::DiscardedWrites { entry, .. }
+            | Fault::DifferentCopies { entry, .. } = &mut fault
             {
                 *entry = Some(name.clone());
             }

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use varve_client::data_engine::convert_data_error;
-use varve_client::internal::{OwnerShard, get_data};
+use varve_client::internal::{OwnerShard, confirm_copy, get_data};
 use varve_client::{Client, Error};
 use varve_proto::{
-    DATA_BLOCK_BYTES, DataCopy, DataError, DataOutput, DataRequest, DataServerId, DataState, Errno,
-    InodeId, ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, Sharing, UnitSummary,
+    CopyId, DATA_BLOCK_BYTES, DataCopy, DataError, DataOutput, DataRequest, DataServerId,
+    DataState, Errno, InodeId, ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, Sharing,
+    UnitSummary,
 };
 
 use crate::repair::ServerView;
@@ -21,10 +22,18 @@ pub struct CopyReport {
     pub is_degraded: bool,
     /// The servers of stripes that have bytes on no copy.
     pub losing_servers: BTreeSet<DataServerId>,
+    /// The copies with discarded writes, in stripes that have no readable copy.
+    pub discarded_copies: BTreeSet<CopyId>,
     /// The servers that are down and have the only copies that may be intact.
     pub awaited_servers: BTreeSet<DataServerId>,
     /// Pairs of servers whose copies must be equal, and are not.
     pub differing_servers: BTreeSet<[DataServerId; 2]>,
+}
+
+impl CopyReport {
+    pub fn is_unreadable(&self) -> bool {
+        !self.losing_servers.is_empty() || !self.discarded_copies.is_empty()
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -59,7 +68,7 @@ impl CopyChecker<'_> {
             if result == Ok(CopyReport::default()) {
                 break;
             }
-            is_always_losing &= result.as_ref().is_ok_and(|it| !it.losing_servers.is_empty());
+            is_always_losing &= result.as_ref().is_ok_and(CopyReport::is_unreadable);
             let current =
                 match owner_shard.get_state().await.and_then(|it| Ok(get_data(&it)?.clone())) {
                     Err(Error::Errno(Errno::ENOENT | Errno::ESTALE)) => break,
@@ -136,11 +145,15 @@ impl CopyChecker<'_> {
                 is_readable = is_readable
                     && can_combine_unit(owner_shard, &listed_copies, unit_index).await?;
             }
-            if !is_readable {
+            if !is_readable && !down_copies.is_empty() {
                 report.awaited_servers.extend(down_copies.iter().map(|copy| copy.server));
-                report
-                    .losing_servers
-                    .extend(copies.iter().filter(|_| down_copies.is_empty()).map(|it| it.server));
+            } else if !is_readable {
+                let discarded_copies =
+                    list_discarded_copies(owner_shard, data, stripe_index).await?;
+                if discarded_copies.is_empty() {
+                    report.losing_servers.extend(copies.iter().map(|copy| copy.server));
+                }
+                report.discarded_copies.extend(discarded_copies);
             }
             if data.sharing == Sharing::None && !data.may_differ {
                 let get_stamp = |unit: &UnitSummary| (unit.index, unit.stamp);
@@ -154,6 +167,20 @@ impl CopyChecker<'_> {
         }
         Ok(report)
     }
+}
+
+async fn list_discarded_copies(
+    owner_shard: OwnerShard<'_>,
+    data: &DataState,
+    stripe_index: usize,
+) -> Result<Vec<CopyId>, Error> {
+    let mut ids = Vec::new();
+    for copy in data.layout.stripes[stripe_index].list_in_sync_copies() {
+        let deadline = owner_shard.client.compute_deadline();
+        let reply = confirm_copy(owner_shard, data, (stripe_index, copy), deadline).await?;
+        ids.extend((reply == Err(DataError::DiscardedWrites)).then(|| copy.get_id()));
+    }
+    Ok(ids)
 }
 
 /// Returns whether each block of a unit that is damaged in all `copies` is intact in one of them.

@@ -1,11 +1,13 @@
 //! Direct access to data servers' objects, for checking and repair.
 
+use std::collections::BTreeSet;
+
 use varve_client::data_engine::convert_data_error;
-use varve_client::internal::fetch_statuses;
+use varve_client::internal::{OwnerShard, fetch_statuses, get_data};
 use varve_client::{Client, Error};
 use varve_proto::{
-    DataEpoch, DataOutput, DataRequest, DataServerId, DataSettings, DiskVersion, ObjectId,
-    ObjectReference, ObjectSummary,
+    CopyChange, CopyId, DataChange, DataEpoch, DataError, DataOutput, DataRequest, DataServerId,
+    DataSettings, DiskVersion, Errno, InodeId, ObjectId, ObjectReference, ObjectSummary,
 };
 
 use crate::repair::fetch_settings;
@@ -69,6 +71,40 @@ impl<'a> ObjectClient<'a> {
             version: None,
         };
         self.send_object_request(server, DataRequest::DeleteCopy { object }).await.map(drop)
+    }
+
+    /// Makes the bytes of `copies`, which have discarded writes, the contents of `inode`. Gives `ESTALE`
+    /// if its copies change meanwhile.
+    pub async fn accept_discarded_writes(
+        self,
+        inode: InodeId,
+        copies: &BTreeSet<CopyId>,
+    ) -> Result<(), Error> {
+        let owner_shard = OwnerShard::new(self.client, inode)?;
+        let state = owner_shard.get_state().await?;
+        let data = get_data(&state)?;
+        if copies.iter().any(|id| data.layout.find_copy(*id).is_none()) {
+            return Err(Errno::ESTALE.into());
+        }
+        // A promotion has the copies compared. Each may lack some of those writes.
+        let changes = copies.iter().copied().map(CopyChange::Promote).collect();
+        owner_shard.change_data(DataChange::ChangeCopies { epoch: data.epoch, changes }).await?;
+        let state = owner_shard.get_state().await?;
+        let data = get_data(&state)?;
+        for (stripe_index, copy) in copies.iter().filter_map(|id| data.layout.find_copy(*id)) {
+            let object = ObjectReference {
+                incarnation: None,
+                ..data.locate_copy(inode, stripe_index, copy)
+            };
+            let request = DataRequest::AcceptDiscardedWrites { object };
+            let deadline = self.client.compute_deadline();
+            match owner_shard.get_engine().send_request(copy.server, deadline, &request).await? {
+                Ok(_) => {}
+                Err(DataError::StaleEpoch { .. }) => return Err(Errno::ESTALE.into()),
+                Err(error) => return Err(convert_data_error(copy.server, error)),
+            }
+        }
+        Ok(())
     }
 
     /// Returns the next objects that `server` knows to be damaged, or none at the end.

@@ -141,7 +141,16 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
         });
         let is_atomic = self.id.is_some();
         let reservation = Some((self.holder, self.header.reserved));
-        let write = Write { payload, old_units, new_units, is_atomic, write_ids, reservation };
+        let changes_committed_bytes = self.header.is_overwrite;
+        let write = Write {
+            payload,
+            old_units,
+            new_units,
+            is_atomic,
+            changes_committed_bytes,
+            write_ids,
+            reservation,
+        };
         let modify_time = update_time(object.row.status.modify_time);
         let send_stamps = || {
             if let Some(send_stamps) = self.send_stamps {
@@ -253,6 +262,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
             old_units,
             new_units: [(index, new_row)].into(),
             is_atomic: true,
+            changes_committed_bytes: true,
             write_ids: Some(WriteIdUpdate { unit_index: index, is_replacement: true, ids }),
             reservation,
         };
@@ -331,6 +341,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
                 old_units: [(index, old_row)].into(),
                 new_units: [(index, UnitRow { has_bad_blocks, ..row })].into(),
                 is_atomic: true,
+                changes_committed_bytes: false,
                 write_ids: None,
                 reservation: None,
             };

@@ -15,7 +15,7 @@ use crate::failure::Failure;
 use crate::range_lock::{ALL_UNITS, Access, RangeGuard};
 use crate::read::{read_blocks, read_unit};
 use crate::record::FileOperation;
-use crate::row::{Damage, ObjectRow, UnitRow, UnitRows};
+use crate::row::{Damage, ObjectHistory, ObjectRow, UnitRow, UnitRows};
 
 /// The epoch and the locked units do not change. Writes to other units may change the length.
 pub(crate) struct LockedObject<'a, D: Disk> {
@@ -49,6 +49,35 @@ impl<'a, D: Disk> LockedObject<'a, D> {
 
     /// Locks the object at exactly `reference.epoch`, and applies the truncations that this requires.
     pub(crate) fn lock_at_epoch(
+        database: &'a Database<D>,
+        reference: &ObjectReference,
+        units: Range<u64>,
+        access: Access,
+    ) -> Result<Self, Failure> {
+        let object = Self::lock_with_any_history(database, reference, units, access)?;
+        match object.row.history {
+            ObjectHistory::DiscardedWrites => Err(DataError::DiscardedWrites.into()),
+            _ => Ok(object),
+        }
+    }
+
+    /// See [`varve_proto::DataRequest::AcceptDiscardedWrites`].
+    pub(crate) fn accept_discarded_writes(
+        database: &'a Database<D>,
+        reference: &ObjectReference,
+    ) -> Result<(), Failure> {
+        let object =
+            Self::lock_with_any_history(database, reference, ALL_UNITS, Access::Exclusive)?;
+        if object.row.history == ObjectHistory::DiscardedWrites {
+            // Another restore may discard the acceptance too.
+            let history = ObjectHistory::Overwritten { epoch: reference.epoch };
+            let update_row = |row, _| Some(ObjectRow { history, ..row });
+            database.append_change(object.id, Change::default(), update_row)?;
+        }
+        Ok(())
+    }
+
+    fn lock_with_any_history(
         database: &'a Database<D>,
         reference: &ObjectReference,
         units: Range<u64>,
@@ -126,7 +155,20 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         let size = get_size_after_truncations(&reference.truncations, self.row.epoch);
         let is_short = size.map_or(was_reduced, |size| self.row.status.size < size);
         // A reduction may have spared this object, and a sparse file's objects can be short.
-        (was_reduced && (was_written || is_short)) || (was_written && is_short)
+        // With discarded writes, an operator decides about the latter.
+        (was_reduced && (was_written || is_short))
+            || (was_written && is_short && !self.has_discarded_writes(reference))
+    }
+
+    /// The first overwrite of each lease, and each period of write-sharing, start an epoch. A writer
+    /// that has crashed thus leaves only epochs that the inode has had.
+    fn has_discarded_writes(&self, reference: &ObjectReference) -> bool {
+        match self.row.history {
+            ObjectHistory::Overwritten { epoch } => {
+                reference.foreign_epochs.iter().any(|epochs| epochs.contains(&epoch))
+            }
+            history => history == ObjectHistory::DiscardedWrites,
+        }
     }
 
     /// Returns false if the disk or the row is from before `version`.
@@ -163,9 +205,19 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         if size < self.row.length || size < file_length.unwrap_or(0) {
             change.deferred_operations.push(FileOperation::Shrink { length: size });
         }
+        let history = match self.row.history {
+            _ if size == 0 || self.row.is_deleted() => ObjectHistory::NoOverwrite,
+            // The repair replaces each unit that differs from the primary's.
+            _ if reference.is_joining => ObjectHistory::Overwritten { epoch: reference.epoch },
+            _ if self.has_discarded_writes(reference) => {
+                tracing::error!(object = %self.id, "an object has discarded writes");
+                ObjectHistory::DiscardedWrites
+            }
+            history => history,
+        };
         self.database.append_change(self.id, change, |row, _| {
             let damage = row.damage.filter(|damage| *damage == Damage::BadBlocks && size > 0);
-            Some(ObjectRow { epoch: reference.epoch, damage, deletion_incarnation: None, ..row })
+            Some(ObjectRow { epoch: reference.epoch, damage, history, ..row })
         })?;
         // Writes to the new holes precede their records, so the file must shrink first.
         Ok(self.database.flush_deferred_operations(self.id)?)
@@ -243,8 +295,7 @@ impl<'a, D: Disk> LockedObject<'a, D> {
     ) -> Result<Option<ObjectSummary>, Failure> {
         let id = self.id;
         let is_missing = version.is_some() && self.row.status.version.is_none();
-        if is_missing || !self.contains_version(version) || self.row.deletion_incarnation.is_some()
-        {
+        if is_missing || !self.contains_version(version) || self.row.is_deleted() {
             return Ok(None);
         }
         let file_length = self.read_file_length()?;
@@ -275,8 +326,8 @@ impl<'a, D: Disk> LockedObject<'a, D> {
     pub(crate) fn delete_copy(self, reference: &ObjectReference) -> Result<(), Failure> {
         self.check_epoch(reference)?;
         self.check_incarnation(reference)?;
-        let deletion_incarnation = Some(self.database.incarnations.current);
-        let row = ObjectRow { epoch: reference.epoch, deletion_incarnation, ..Default::default() };
+        let history = ObjectHistory::Deleted { incarnation: self.database.incarnations.current };
+        let row = ObjectRow { epoch: reference.epoch, history, ..Default::default() };
         self.delete_object(Some(row))
     }
 

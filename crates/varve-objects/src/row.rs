@@ -38,6 +38,20 @@ pub enum Damage {
     LostRecord,
 }
 
+/// What has happened to an object besides appends and truncations. Formats 3 and 4 have the first two.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectHistory {
+    #[default]
+    NoOverwrite,
+    /// The copy was deleted in this incarnation. The row only refuses earlier epochs.
+    Deleted { incarnation: u32 },
+    /// The latest write below the file's committed size had this epoch.
+    Overwritten { epoch: DataEpoch },
+    /// The inode has never had the epoch of such a write. The object applies epochs, and refuses
+    /// all else until an operator accepts its bytes.
+    DiscardedWrites,
+}
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectRow {
     pub epoch: DataEpoch,
@@ -48,13 +62,16 @@ pub struct ObjectRow {
     /// Saves an `fsync` of the directory. It may be false although the entry is durable.
     pub is_name_durable: bool,
     pub damage: Option<Damage>,
-    /// The copy was deleted in this incarnation. The row only refuses earlier epochs.
-    pub deletion_incarnation: Option<u32>,
+    pub history: ObjectHistory,
     /// A journal position inside the object's latest record.
     pub record_position: u64,
 }
 
 impl ObjectRow {
+    pub(crate) fn is_deleted(&self) -> bool {
+        matches!(self.history, ObjectHistory::Deleted { .. })
+    }
+
     /// Returns the writes that add this row to an index that lacks the object.
     pub fn encode_rows(&self, id: ObjectId) -> impl Iterator<Item = IndexWrite> + use<> {
         let row = IndexWrite::Put { key: encode_object_key(id), value: encode_value(self) };

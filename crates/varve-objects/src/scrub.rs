@@ -12,7 +12,7 @@ use crate::failure::Failure;
 use crate::object::LockedObject;
 use crate::range_lock::{ALL_UNITS, Access};
 use crate::read::read_uncached_unit;
-use crate::row::{Damage, UnitRow};
+use crate::row::{Damage, ObjectHistory, UnitRow};
 use crate::store::Store;
 
 const LISTING_OBJECT_COUNT: usize = 4096;
@@ -179,12 +179,14 @@ impl ObjectScrub {
 
     fn finish_object<D: Disk>(&self, database: &Database<D>) -> Result<(), Failure> {
         let row = database.index.read_object(&database.disk, self.id)?.unwrap_or_default();
-        if row.damage.is_none() && row.deletion_incarnation.is_none() {
+        if row.damage.is_none() && !row.is_deleted() {
             return Ok(());
         }
         let mut object = LockedObject::lock_units(database, self.id, ALL_UNITS, Access::Exclusive)?;
         // The requests that the row of a deleted copy refuses name an incarnation up to its own.
-        if object.row.deletion_incarnation.is_some_and(|it| it != database.incarnations.current) {
+        if let ObjectHistory::Deleted { incarnation } = object.row.history
+            && incarnation != database.incarnations.current
+        {
             return object.delete_object(None);
         }
         // A read may have found a bad block behind the scrub.

@@ -130,6 +130,7 @@ impl<D: Disk> Store<D> {
             | DataRequest::RestoreUnit { object, .. }
             | DataRequest::RestoreFromStaleUnit { object, .. }
             | DataRequest::ListUnits { object, .. }
+            | DataRequest::AcceptDiscardedWrites { object }
             | DataRequest::DeleteCopy { object } => {
                 self.database.index.get_object_position(object.id)
             }
@@ -363,6 +364,10 @@ impl<D: Disk> Store<D> {
             }
             DataRequest::DeleteCopy { ref object } => {
                 lock_object(object.id)?.delete_copy(object)?;
+                DataOutput::Done
+            }
+            DataRequest::AcceptDiscardedWrites { ref object } => {
+                LockedObject::accept_discarded_writes(database, object)?;
                 DataOutput::Done
             }
             DataRequest::List { bucket_index, after } => {

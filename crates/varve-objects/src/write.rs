@@ -23,7 +23,7 @@ use crate::failure::Failure;
 use crate::object::LockedObject;
 use crate::read::{copy_overlap, get_checksums, read_blocks};
 use crate::record::FileOperation;
-use crate::row::UnitRows;
+use crate::row::{ObjectHistory, UnitRows};
 use crate::write_ids::WriteIdUpdate;
 
 /// The bytes of a request.
@@ -85,6 +85,8 @@ pub(crate) struct Write {
     pub new_units: UnitRows,
     /// Excludes overwrites in place.
     pub is_atomic: bool,
+    /// See [`varve_proto::WriteHeader::is_overwrite`].
+    pub changes_committed_bytes: bool,
     pub write_ids: Option<WriteIdUpdate>,
     /// A client, and the part of its grant that the write may use.
     pub reservation: Option<(ClientId, Space)>,
@@ -157,6 +159,9 @@ impl Write {
         }
         let row = database.append_change(id, change, |mut row, version| {
             update_status(&mut row.status, version);
+            if self.changes_committed_bytes {
+                row.history = ObjectHistory::Overwritten { epoch: row.epoch };
+            }
             row.is_name_durable = is_large || (row.is_name_durable && !is_new_file);
             Some(row)
         })?;

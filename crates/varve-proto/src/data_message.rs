@@ -104,6 +104,8 @@ pub struct WriteHeader {
     pub checksum: u32,
     /// The part of the client's [`SpaceGrant`] that the write may use.
     pub reserved: Space,
+    /// The write may change bytes below the file's committed size. See [`DataError::DiscardedWrites`].
+    pub is_overwrite: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +184,8 @@ pub enum DataRequest {
     /// Stores the settings if they are later and the sender has the server credentials. Returns
     /// `Settings`: those that the server then has.
     ExchangeSettings(DataSettings),
+    /// Ends an object's [`DataError::DiscardedWrites`], and keeps its bytes. Returns `Done`.
+    AcceptDiscardedWrites { object: ObjectReference },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -236,6 +240,11 @@ pub enum DataError {
     OutdatedObject,
     #[error("the file's object is missing, truncated or has a wrong checksum at offset {offset}")]
     DamagedObject { offset: u64 },
+    /// It was overwritten in one of the [`ObjectReference::foreign_epochs`].
+    #[error(
+        "the file's object has writes that a recovery of its inode has discarded; run `varve fsck`"
+    )]
+    DiscardedWrites,
     #[error("the disk is full")]
     NoSpace,
     /// Clients hold much more than idle grants, and return that soon unless they use it.
@@ -250,7 +259,13 @@ pub enum DataError {
 impl DataError {
     /// Returns whether the server has lost committed bytes of the object.
     pub fn is_data_loss(&self) -> bool {
-        matches!(self, Self::MissingObject | Self::OutdatedObject | Self::DamagedObject { .. })
+        matches!(
+            self,
+            Self::MissingObject
+                | Self::OutdatedObject
+                | Self::DamagedObject { .. }
+                | Self::DiscardedWrites
+        )
     }
 }
 

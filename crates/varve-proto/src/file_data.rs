@@ -466,6 +466,10 @@ pub enum DataChange {
     /// Precedes the first write under the exclusive lease of `generation` that leaves a hole beyond
     /// the size. It may start an epoch: see [`DataState::skip_epochs`]. The generation stays.
     PrepareHole { holder: ClientId, generation: FileGeneration },
+    /// Like `PrepareHole`, for the first write below the size. It always starts an epoch, by which the
+    /// objects recognize that write if the inode later returns to an earlier state. Gives `EAGAIN` if
+    /// the file's copies are being repaired during a [`FileHold::DeferTruncations`].
+    PrepareOverwrite { holder: ClientId, generation: FileGeneration },
 }
 
 /// What a client is about to do with a file that has a writer.

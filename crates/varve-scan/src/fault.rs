@@ -99,6 +99,11 @@ pub enum Fault {
         server: DataServerId,
         entry: Option<StoredEntry>,
     },
+    /// A file's objects have overwrites that a recovery or a restore of its inode has discarded.
+    DiscardedWrites {
+        inode: InodeId,
+        entry: Option<StoredEntry>,
+    },
     /// Two in-sync copies of a stripe that must be equal are not.
     DifferentCopies {
         inode: InodeId,
@@ -136,6 +141,7 @@ impl Fault {
             Self::InvalidRank { .. } | Self::RankOrder { .. } => "wrong_rank",
             Self::Cycle { .. } => "cycle",
             Self::LostData { .. } => "lost_data",
+            Self::DiscardedWrites { .. } => "discarded_writes",
             Self::DifferentCopies { .. } => "different_copies",
             Self::OrphanObject { .. } => "orphan_object",
             Self::WrongObjectEpoch { .. } => "wrong_object_epoch",
@@ -149,6 +155,7 @@ impl Fault {
             Self::InvalidKey { .. }
             | Self::WrongQueueEntry { .. }
             | Self::LostData { entry: None, .. }
+            | Self::DiscardedWrites { entry: None, .. }
             | Self::DifferentCopies { entry: None, .. }
             | Self::OrphanObject { .. }
             | Self::WrongObjectEpoch { .. } => return None,
@@ -162,6 +169,7 @@ impl Fault {
             | Self::DuplicateEntry { entry }
             | Self::WrongLinkCount { entry, .. }
             | Self::LostData { entry: Some(entry), .. }
+            | Self::DiscardedWrites { entry: Some(entry), .. }
             | Self::DifferentCopies { entry: Some(entry), .. }
             | Self::WrongParent { entry, .. } => (entry.directory.inode, Some(&entry.name)),
             Self::OrphanFile { file, .. } => (file.inode, None),
@@ -229,6 +237,9 @@ impl fmt::Display for Fault {
             Self::DifferentCopies { inode, servers: [first, second], .. } => {
                 format!("the copies of inode {inode} on data servers {first} and {second} differ")
             }
+            Self::DiscardedWrites { inode, .. } => format!(
+                "the contents of inode {inode} were overwritten after the state to which it was recovered"
+            ),
             Self::LostData { inode, server, .. } => {
                 format!("data server {server} lacks the bytes of inode {inode}")
             }

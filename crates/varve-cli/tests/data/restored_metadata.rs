@@ -2,8 +2,10 @@
 
 use varve_client::OpenOptions;
 use varve_cluster::LocalCluster;
+use varve_cluster::testing::TestCluster;
 use varve_proto::{Change, DataChange, Errno, MetadataServerId};
 
+use crate::fsck::list_faults;
 use crate::support::*;
 
 /// Runs `change_files`, and then restores the metadata disks to their state before it.
@@ -100,7 +102,7 @@ async fn repair_keeps_a_file_whose_epoch_alone_was_discarded_and_lists_a_changed
         }
     })
     .await;
-    assert_eq!(crate::fsck::list_faults(&cluster, &["--repair"]), ["lost_data /shortened"]);
+    assert_eq!(list_faults(&cluster, &["--repair"]), ["lost_data /shortened"]);
     for path in ["/unchanged", "/sparse"] {
         assert!(
             read_file(&connect_client(&cluster).await, path).await.unwrap() == contents,
@@ -109,20 +111,61 @@ async fn repair_keeps_a_file_whose_epoch_alone_was_discarded_and_lists_a_changed
     }
 }
 
+async fn assert_unreadable(cluster: &TestCluster, path: &str) {
+    let result = read_file(&connect_client(cluster).await, path).await;
+    assert_eq!(result.map_err(|error| error.to_errno()).map(drop), Err(Errno::EIO), "{path}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn restored_file_has_no_discarded_overwrite() {
-    let cluster = start_cluster(1);
-    write_file(&connect_client(&cluster).await, "/file", b"saved").await.unwrap();
-    discard_changes(&cluster, async {
-        let file = connect_client(&cluster).await.open("/file", OpenOptions::WRITE).await.unwrap();
-        file.write_at(0, b"later write").await.unwrap();
+    for (data_server_count, copy_count) in [(1, "1"), (3, "2")] {
+        let cluster = start_cluster(data_server_count);
+        cluster.run_successfully(["set-data-replicas", copy_count]);
+        let client = connect_client(&cluster).await;
+        for path in ["/file", "/replaced", "/sparse", "/appended"] {
+            write_file(&client, path, b"saved").await.unwrap();
+        }
+        client.open("/sparse", OpenOptions::WRITE).await.unwrap().truncate(20).await.unwrap();
+        cluster.run_successfully(["set-data-replicas", copy_count, "--wait"]);
+        client.close().await;
+        discard_changes(&cluster, async {
+            let client = connect_client(&cluster).await;
+            for (path, offset) in [("/file", 0), ("/replaced", 0), ("/sparse", 7), ("/appended", 5)]
+            {
+                let file = client.open(path, OpenOptions::WRITE).await.unwrap();
+                file.write_at(offset, b"later write").await.unwrap();
+                file.close().await.unwrap();
+            }
+        })
+        .await;
+        assert_unreadable(&cluster, "/file").await;
+        assert!(!list_faults(&cluster, &[]).is_empty());
+
+        let paths = ["/file", "/replaced", "/sparse"];
+        assert_eq!(
+            list_faults(&cluster, &["--repair"]),
+            paths.map(|it| format!("discarded_writes {it}"))
+        );
+        cluster.kill_servers(&cluster.list_servers().unwrap()).unwrap();
+        cluster.start_all().unwrap();
+        for path in paths {
+            assert_unreadable(&cluster, path).await;
+        }
+        let client = connect_client(&cluster).await;
+        let options = OpenOptions { truncate: true, ..OpenOptions::WRITE };
+        let file = client.open("/replaced", options).await.unwrap();
+        file.write_at(0, b"new").await.unwrap();
         file.close().await.unwrap();
-    })
-    .await;
-    let result = read_file(&connect_client(&cluster).await, "/file").await;
-    // A retry on a loaded machine can raise the object's epoch, which gives `EIO`.
-    varve_cluster::testing::expect_intermittent_failure("data-16", || {
-        anyhow::ensure!(!result.is_ok_and(|bytes| bytes != b"saved"), "the file has later bytes");
-        Ok(())
-    });
+
+        assert_eq!(list_faults(&cluster, &["--repair", "--accept-discarded-writes"]), [""; 0]);
+        assert_eq!(list_faults(&cluster, &["--compare-contents"]), [""; 0]);
+        for (path, expected) in [
+            ("/file", &b"later"[..]),
+            ("/replaced", b"new"),
+            ("/sparse", b"saved\0\0later write\0\0"),
+            ("/appended", b"saved"),
+        ] {
+            assert_eq!(read_file(&client, path).await.unwrap(), expected, "{path}");
+        }
+    }
 }

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use varve_proto::{
-    DATA_BLOCK_BYTES, MAX_DATA_PAYLOAD_BYTES, MAX_WRITE_RANGE_COUNT, ObjectRange, STRIPE_UNIT_BYTES,
+    DATA_BLOCK_BYTES, MAX_DATA_PAYLOAD_BYTES, MAX_WRITE_RANGE_COUNT, ObjectRange,
+    STRIPE_UNIT_BYTES, Space, WriteHeader,
 };
 
 /// A shorter request continues past a boundary, so that scattered writes share it.
@@ -13,12 +14,28 @@ const MIN_SPLIT_BYTES: usize = 256 << 10;
 pub(crate) struct ObjectWrite {
     pub(crate) ranges: Vec<ObjectRange>,
     pub(crate) payload: Vec<Bytes>,
+    /// See [`WriteHeader::is_overwrite`].
+    pub(crate) is_overwrite: bool,
     byte_count: usize,
 }
 
 impl ObjectWrite {
     pub(crate) fn from_range(range: ObjectRange, data: Bytes) -> Self {
-        Self { ranges: vec![range], byte_count: data.len(), payload: vec![data] }
+        Self {
+            ranges: vec![range],
+            byte_count: data.len(),
+            payload: vec![data],
+            is_overwrite: false,
+        }
+    }
+
+    pub(super) fn create_header(&self, checksum: u32, reserved: Space) -> WriteHeader {
+        WriteHeader {
+            ranges: self.ranges.clone(),
+            checksum,
+            reserved,
+            is_overwrite: self.is_overwrite,
+        }
     }
 
     /// Returns the bytes of all blocks that the write touches.

@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use varve_proto::{
     DataError, DataOutput, DataRequest, DataState, InodeId, MonotonicTime, ObjectRange,
     ObjectReference, ObjectStatus, STRIPE_UNIT_BYTES, StampChange, Timestamp, UnitImage, UnitStamp,
-    UnitSummary, WriteHeader, WriteId, WriteSummary, list_unit_indexes,
+    UnitSummary, WriteId, WriteSummary, list_unit_indexes,
 };
 
 use super::exchange::StampReceiver;
@@ -116,7 +116,7 @@ impl<'a> StripeAccess<'a> {
         if reserved == compute_first_cost(data, copy, bytes) {
             return Ok(());
         }
-        let header = WriteHeader { ranges: write.ranges.clone(), checksum: 0, reserved };
+        let header = write.create_header(0, reserved);
         let request = DataRequest::CheckSpace { object: self.0.locate_copy(index), header };
         Box::pin(self.0.execute_request(index, &request, &[])).await.map(drop)
     }
@@ -136,7 +136,7 @@ impl<'a> StripeAccess<'a> {
                 self.0.get_id(index),
                 write.get_block_bytes(),
             );
-            (WriteHeader { ranges: write.ranges.clone(), checksum, reserved }, own_reservation)
+            (write.create_header(checksum, reserved), own_reservation)
         };
         let unit_indexes = list_unit_indexes(&write.ranges);
         let other_indexes = PRIMARY + 1..self.0.list_copies().len();

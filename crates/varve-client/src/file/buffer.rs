@@ -54,6 +54,11 @@ impl WriteBuffer {
         self.extents.last_key_value().map_or(0, |(start, extent)| start + extent.len() as u64)
     }
 
+    /// Returns whether these writes change a byte below the offset `end`.
+    pub(super) fn starts_below(&self, end: u64) -> bool {
+        self.extents.first_key_value().is_some_and(|(start, _)| *start < end)
+    }
+
     /// Returns whether these writes leave a hole beyond the end of a file of `size`.
     pub(super) fn has_hole_beyond(&self, size: u64) -> bool {
         let end = self.get_end_offset().max(size);
@@ -109,9 +114,14 @@ impl WriteBuffer {
 
     /// Returns the requests for each stripe of the non-empty layout of `data`. They include the
     /// contents of an inline file.
-    pub(super) fn plan_writes(&self, data: &DataState) -> Vec<Vec<ObjectWrite>> {
+    pub(super) fn plan_writes(
+        &self,
+        data: &DataState,
+        committed_size: u64,
+    ) -> Vec<Vec<ObjectWrite>> {
         let (layout, inline_end) = (&data.layout, data.contents.bytes.len() as u64);
         let inline_extent = (0, self.overlay_contents(&data.contents.bytes, inline_end));
+        let object_end = data.get_object_end(committed_size);
         let mut stripes = vec![Vec::<ObjectWrite>::new(); layout.stripes.len()];
         for (start, extent) in once(inline_extent).chain(self.find_extents(inline_end, u64::MAX)) {
             for (offset, length) in split_into_units(start, start + extent.len() as u64) {
@@ -121,7 +131,9 @@ impl WriteBuffer {
                 if !writes.last().is_some_and(|write| write.has_space(object_offset, length)) {
                     writes.push(ObjectWrite::default());
                 }
-                writes.last_mut().expect("one was pushed").push_data(object_offset, data);
+                let write = writes.last_mut().expect("one was pushed");
+                write.push_data(object_offset, data);
+                write.is_overwrite |= offset < object_end;
             }
         }
         stripes

@@ -254,16 +254,8 @@ impl<'a> Batch<'a> {
                 }
                 (buffer, data, state.cache.get_size())
             };
-            if self.contents.is_none()
-                && file.state.lock().get_lease().is_some_and(|lease| !lease.permits_holes)
-                && buffer.has_hole_beyond(committed_size)
+            if self.contents.is_none() && self.prepare_epoch(&buffer, &data, committed_size).await?
             {
-                let (holder, generation) = (file.service.holder, data.generation);
-                let change = DataChange::PrepareHole { holder, generation };
-                file.change_layout(&self.writer, change).await?;
-                if let Some(lease) = file.state.lock().get_lease_mut() {
-                    lease.permits_holes = true;
-                }
                 continue;
             }
             let size = buffer.get_end_offset();
@@ -278,6 +270,41 @@ impl<'a> Batch<'a> {
                 return Ok(Some(WriteSummary { size, time: self.write_time, copy_versions }));
             }
         }
+    }
+
+    /// Tells the owner shard of the lease's first overwrite or hole, which may start an epoch. Returns
+    /// false if `buffer` has neither.
+    async fn prepare_epoch(
+        &self,
+        buffer: &WriteBuffer,
+        data: &DataState,
+        committed_size: u64,
+    ) -> Result<bool, Error> {
+        let file = self.file;
+        let (holder, generation) = (file.service.holder, data.generation);
+        let permissions =
+            file.state.lock().get_lease().map(|it| (it.permits_overwrites, it.permits_holes));
+        let (permits_overwrites, permits_holes) = permissions.unwrap_or((true, true));
+        let is_overwrite = buffer.starts_below(data.get_object_end(committed_size));
+        let change = if is_overwrite && !permits_overwrites {
+            DataChange::PrepareOverwrite { holder, generation }
+        } else if !permits_holes && buffer.has_hole_beyond(committed_size) {
+            DataChange::PrepareHole { holder, generation }
+        } else {
+            return Ok(false);
+        };
+        match file.change_layout(&self.writer, change).await {
+            Err(error) if error == Errno::EAGAIN => {
+                file.service.engine.sleep(RETRY_DELAY).await;
+                return Ok(true);
+            }
+            result => result?,
+        }
+        if let Some(lease) = file.state.lock().get_lease_mut() {
+            lease.permits_overwrites |= is_overwrite;
+            lease.permits_holes = true;
+        }
+        Ok(true)
     }
 
     /// Writes `buffer`. Returns false if that must be repeated: in a newer state, or after a layout
@@ -298,7 +325,7 @@ impl<'a> Batch<'a> {
             // The buffered bytes have their space in this layout, so the next write changes it.
             self.require_write_through();
         }
-        let result = self.write_stripes(buffer, data).await;
+        let result = self.write_stripes(buffer, data, committed_size).await;
         if result == Ok(false) {
             self.file.refresh_state(&self.writer).await?;
         } else if result == Err(Errno::ENOSPC.into()) {
@@ -313,12 +340,13 @@ impl<'a> Batch<'a> {
         &mut self,
         buffer: &WriteBuffer,
         data: &DataState,
+        committed_size: u64,
     ) -> Result<bool, Error> {
         if std::mem::replace(&mut self.epoch, data.epoch) != data.epoch {
             self.copy_versions = CopyVersions::default();
         }
         let io = StripeIo::new(self.file.get_owner_shard(&self.writer), data, MonotonicTime::NEVER);
-        let stripes = buffer.plan_writes(data).into_iter().enumerate();
+        let stripes = buffer.plan_writes(data, committed_size).into_iter().enumerate();
         let stripes = stripes.filter(|(index, writes)| {
             let primary = data.layout.stripes[*index].get_primary().get_id();
             !writes.is_empty() && self.copy_versions.get_version(primary).is_none()

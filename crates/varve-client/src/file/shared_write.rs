@@ -33,6 +33,7 @@ pub(super) struct SharedWrite<'a> {
     unit_writes: Vec<PendingWrite<'a>>,
     /// What the flush must do if the call fails or is cancelled now.
     abandonment: Abandonment,
+    is_append: bool,
     /// The write is counted in `OpenFile::repeated_write_count`.
     is_repeated: bool,
     starvation_guard: StarvationGuard,
@@ -60,6 +61,7 @@ impl<'a> SharedWrite<'a> {
             written_bytes: 0,
             unit_writes: Vec::new(),
             abandonment: Abandonment::default(),
+            is_append: false,
             is_repeated: false,
             starvation_guard: StarvationGuard::default(),
         }
@@ -155,6 +157,7 @@ impl<'a> SharedWrite<'a> {
             return Ok(None);
         };
         let sequence = file.service.allocate_sequence();
+        write.is_append = true;
         write.abandonment.append_sequence = sequence;
         let (holder, length) = (file.service.holder, bytes.len() as u64);
         let change = DataChange::ReserveAppend { holder, epoch: data.epoch, sequence, length };
@@ -280,7 +283,9 @@ impl<'a> SharedWrite<'a> {
             let (stripe_index, object_offset) = data.layout.locate_offset(offset);
             let range = ObjectRange { offset: object_offset, length: length as u32 };
             let payload = self.bytes.slice((offset - start) as usize..).slice(..length);
-            let write = ObjectWrite::from_range(range, payload);
+            let mut write = ObjectWrite::from_range(range, payload);
+            write.is_overwrite =
+                !self.is_append && offset < self.file.state.lock().cache.get_size();
             let id = self.unit_writes[position].id;
             match io.write_shared(stripe_index, &write, id, time).await? {
                 Some(unit_writes) => writes.merge_summary(&unit_writes),

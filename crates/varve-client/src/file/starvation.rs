@@ -1,6 +1,6 @@
 //! Keeps other clients' truncations from restarting one call without end.
 
-use varve_proto::{DataEpoch, DataState, FileHold, MonotonicTime};
+use varve_proto::{DataEpoch, DataState, FileGeneration, FileHold, MonotonicTime};
 
 use super::owner_shard::OwnerShard;
 
@@ -12,6 +12,9 @@ pub struct StarvationGuard {
     /// The time of the first attempt, and the epoch of the latest truncation in the previous one.
     history: Option<(MonotonicTime, DataEpoch)>,
     was_interrupted: bool,
+    /// The loop is a repair, which also needs one epoch while leases start theirs.
+    is_repair: bool,
+    previous_state: Option<(FileGeneration, DataEpoch)>,
 }
 
 impl StarvationGuard {
@@ -19,13 +22,23 @@ impl StarvationGuard {
         Self { is_truncation: true, ..Self::default() }
     }
 
+    pub fn for_repair() -> Self {
+        Self { is_repair: true, ..Self::default() }
+    }
+
     /// Records an attempt on `data`, and returns whether a truncation has followed the previous one.
+    /// For a repair, a new lease with a new epoch counts as one.
     /// From the second such attempt on, the owner shard defers truncations for twice the loop's age.
     pub async fn record_attempt(&mut self, owner_shard: OwnerShard<'_>, data: &DataState) -> bool {
         let epoch = data.truncations.last().map(|it| it.epoch).unwrap_or_default();
         let get_time = || owner_shard.get_engine().get_time();
         let (start_time, known_epoch) = self.history.get_or_insert_with(|| (get_time(), epoch));
-        if std::mem::replace(known_epoch, epoch) == epoch {
+        let previous_state = self.previous_state.replace((data.generation, data.epoch));
+        let has_new_lease = self.is_repair
+            && previous_state.is_some_and(|(generation, epoch)| {
+                generation != data.generation && epoch != data.epoch
+            });
+        if std::mem::replace(known_epoch, epoch) == epoch && !has_new_lease {
             return false;
         }
         if std::mem::replace(&mut self.was_interrupted, true) {

@@ -71,7 +71,7 @@ impl<'a> FileRepair<'a> {
             promoted_copies: Vec::new(),
             used_copies: Vec::new(),
             intact_copies: Vec::new(),
-            starvation_guard: StarvationGuard::default(),
+            starvation_guard: StarvationGuard::for_repair(),
             interrupted_step_count: 0,
         }
     }

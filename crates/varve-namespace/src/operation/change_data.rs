@@ -6,7 +6,7 @@ use varve_proto::{
     Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataEpoch, DataLayout, DataState,
     Errno, FileGeneration, FileHandle, FileHold, FileIntent, FileKind, FileState, FileUse, InodeId,
     LayoutProposal, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, Node,
-    PendingAppend, Sharing, Timestamp, WriteSummary,
+    PendingAppend, QueueReason, Sharing, Timestamp, WriteSummary,
 };
 use varve_txn::coverage::record_mark;
 
@@ -329,6 +329,16 @@ impl FileUpdate<'_> {
             DataChange::PrepareHole { holder, generation } => {
                 self.check_lease(holder, generation)?
             }
+            DataChange::PrepareOverwrite { holder, generation } => {
+                self.check_lease(holder, generation)?;
+                let needs_repair =
+                    self.data.get_queue_reason().is_some_and(|it| it != QueueReason::Truncation);
+                let now = self.open_leases.get_time();
+                if needs_repair && !self.deferrals.admit_truncation(self.id, holder, now) {
+                    return Err(Errno::EAGAIN);
+                }
+                self.data.epoch = self.data.epoch.get_next();
+            }
             DataChange::RaiseEpoch => {
                 // The end of sharing has raised it otherwise.
                 if self.data.sharing.is_shared() {
@@ -452,6 +462,10 @@ impl FileUpdate<'_> {
         }
         self.usage.record_use(self.id, holder, FileIntent::Write, self.open_leases.get_time());
         self.data.reserved_size = 0;
+        if self.inode.size > 0 {
+            // Shared writes send no `PrepareOverwrite`.
+            self.data.epoch = self.data.epoch.get_next();
+        }
         self.data.set_sharing(if is_append { Sharing::SharedAppend } else { Sharing::Shared });
         Ok(ChangeOutput::Done)
     }

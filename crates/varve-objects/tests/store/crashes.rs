@@ -38,7 +38,7 @@ fn generate_write(
     (
         DataRequest::Write {
             object: object.clone(),
-            header: WriteHeader { ranges, checksum, reserved: Space::ZERO },
+            header: WriteHeader { ranges, checksum, reserved: Space::ZERO, is_overwrite: false },
             shared: id.map(|id| (id, Timestamp(1))),
             stamps_tag: None,
         },

@@ -108,5 +108,10 @@ pub(crate) fn create_reference() -> ObjectReference {
 
 pub(crate) fn create_header(offset: u64, data: &[u8]) -> WriteHeader {
     let ranges = vec![ObjectRange { offset, length: data.len() as u32 }];
-    WriteHeader { ranges, checksum: compute_payload_checksum(&[data]), reserved: Space::ZERO }
+    WriteHeader {
+        ranges,
+        checksum: compute_payload_checksum(&[data]),
+        reserved: Space::ZERO,
+        is_overwrite: false,
+    }
 }

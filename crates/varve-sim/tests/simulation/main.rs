@@ -5,6 +5,7 @@ mod contention;
 mod crash_points;
 mod direct_ack;
 mod directory_times;
+mod discarded_writes;
 mod disks;
 mod exchange;
 mod file_attributes;

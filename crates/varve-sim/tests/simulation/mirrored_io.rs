@@ -656,7 +656,8 @@ fn slow_writer_that_alone_is_cut_off_from_a_server_completes_its_sync() {
     scenario.cluster.finish_task(&write);
     scenario.cluster.run_for(10 * SECOND);
     let data = read_data_state(&mut scenario.cluster, &scenario.files[0]);
-    let change_count = (data.epoch.0 - data.first_epoch.0) / varve_proto::DataEpoch::STEP;
+    // One epoch is that of the lease's first overwrite.
+    let change_count = (data.epoch.0 - data.first_epoch.0) / varve_proto::DataEpoch::STEP - 1;
     assert!(change_count <= 6, "the copies were changed {change_count} times");
     assert_eq!(scenario.list_in_sync_servers(), [scenario.primary, scenario.get_third_server()]);
 }

@@ -1,8 +1,9 @@
 //! Truncations that are dropped, delayed, or repeated without a pause.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
-use varve_client::File;
+use varve_client::{File, OpenOptions};
 use varve_maintenance::run_repair_worker;
 use varve_proto::{AttributeChanges, CopyChange, DataChange, STRIPE_UNIT_BYTES, TimeChange};
 use varve_sim::{Cluster, Fault, Machine, SimulatedShardAccess};
@@ -128,9 +129,10 @@ fn append_succeeds_after_any_number_of_extending_truncations() {
     }
 }
 
-#[test]
-fn file_regains_its_copy_beside_a_loop_of_truncations() {
-    const FILE_BYTES: u64 = 24 * STRIPE_UNIT_BYTES;
+const FILE_BYTES: u64 = 24 * STRIPE_UNIT_BYTES;
+
+/// Checks that `/file` regains its second copy while the task of `start_load` runs.
+fn repair_file_under_load(start_load: impl FnOnce(&mut Cluster, Rc<File>)) -> Cluster {
     let mut cluster = Cluster::start_cluster(create_config(1, 2, 2));
     let file = cluster
         .run_task(0, async |client| Rc::new(client.create_and_open("/file", 0o666).await.unwrap()));
@@ -143,7 +145,9 @@ fn file_regains_its_copy_beside_a_loop_of_truncations() {
         writer.write_at(0, &vec![1; FILE_BYTES as usize]).await.unwrap();
         writer.sync().await.unwrap();
     });
-    start_truncations(&mut cluster, file.clone(), FILE_BYTES);
+    start_load(&mut cluster, file);
+    let file =
+        cluster.run_task(1, async |client| client.open("/file", OpenOptions::READ).await.unwrap());
     let shard = Rc::new(SimulatedShardAccess::new(file.get_handle().inode.get_owner_shard()));
     let worker_shard = shard.clone();
     cluster.spawn_task(1, async move |client| {
@@ -152,6 +156,41 @@ fn file_regains_its_copy_beside_a_loop_of_truncations() {
     run_with_workers(&mut cluster, &shard, 10 * SECOND);
     let data = read_data_state(&mut cluster, &file);
     assert!(data.layout.stripes.iter().all(|stripe| stripe.list_in_sync_copies().count() == 2));
+    cluster
+}
+
+#[test]
+fn file_regains_its_copy_beside_a_loop_of_leases_that_overwrite() {
+    let write_count = Rc::new(Cell::new(0));
+    repair_file_under_load(|cluster, file| {
+        // Each step of the worker takes longer than a lease.
+        let (source, destination) = (Machine::Client(1), get_owner_shard(&file));
+        cluster.apply_fault(Fault::SetAddedLatency {
+            source,
+            destination,
+            latency: 20 * MILLISECOND,
+        });
+        let counter = write_count.clone();
+        cluster.spawn_task(0, async move |client| {
+            Rc::into_inner(file).unwrap().close().await.unwrap();
+            loop {
+                let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+                file.write_at(0, b"later").await.unwrap();
+                file.close().await.unwrap();
+                counter.set(counter.get() + 1);
+            }
+        });
+        // The first writes after a shard's start wait for subscribers.
+        cluster.run_for(2 * SECOND);
+        write_count.set(0);
+    });
+    assert!(write_count.get() > 100, "the writes have stopped after {}", write_count.get());
+}
+
+#[test]
+fn file_regains_its_copy_beside_a_loop_of_truncations() {
+    let mut cluster =
+        repair_file_under_load(|cluster, file| start_truncations(cluster, file, FILE_BYTES));
     let size = cluster.run_task(1, async |client| client.stat("/file").await.unwrap().size);
     assert!(size > FILE_BYTES + 100, "the truncations have stopped at {size}");
 }

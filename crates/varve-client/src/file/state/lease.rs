@@ -37,6 +37,8 @@ pub(crate) struct ExclusiveLease {
     pub(crate) may_have_set_id_bits: bool,
     /// The objects have no bytes beyond the size from before this lease.
     pub(crate) permits_holes: bool,
+    /// No state of the inode from before this lease has the present epoch.
+    pub(crate) permits_overwrites: bool,
     /// The lease serves only to move inline contents to the data servers.
     is_for_move: bool,
 }
@@ -54,6 +56,7 @@ impl ExclusiveLease {
             may_have_set_id_bits: false,
             // Only a create grants the first generation.
             permits_holes: generation == FileGeneration(0),
+            permits_overwrites: generation == FileGeneration(0),
             is_for_move: false,
         }
     }
