@@ -15,6 +15,9 @@ fails, so does that call.
 **Still open.** The kernel computes an append's offset before its request, and the reply has only a count. No error makes it repeat the call. So the offset
 is wrong if another node's write overlaps the append. Refusing such appends would break shared logs, whose bytes are right.
 
+Three more ideas fail by the source of Linux 6.12. A count above the request's gives `EIO`. The kernel rejects `ERESTARTSYS` in a reply. An `lseek` by the mount on a copy of the
+descriptor races with the caller's own, because `SEEK_CUR` sends no request.
+
 **Tests.** `kernel_size::append_under_a_lock_gives_the_offset_of_its_record`,
 `kernel_size::asynchronous_reads_and_locks_from_the_end_follow_another_mount`. `kernel_size::append_offset_and_lock_range_follow_another_mounts_write_at_once`.
 Expected to fail: `fuse_limits::concurrent_appends_leave_the_offsets_of_their_records`.

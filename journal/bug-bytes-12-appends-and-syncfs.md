@@ -30,8 +30,9 @@ mount's fault tests use it, so that they keep their workloads. These alternative
 **Still open.** Stores to a mapping are in the kernel alone, and `fuse_sync_fs` returns 0 without a request, so the mount can neither delay nor fail that call.
 
 The flags of `io_uring` are not in `/proc`, and `fuse_write_flags` adds only `O_DSYNC` and `O_SYNC` to those of the descriptor. So the WRITE of an `RWF_APPEND` equals
-that of a `pwrite` at the kernel's size. Refusing both while other nodes extend the file would fail parallel writers of one file. Before the mount read the
-flags of `io_submit`, a tester lost 492 of 1,000 such records.
+that of a `pwrite` at the kernel's size. Before the mount read the flags of `io_submit`, a tester lost 492 of 1,000 such records.
+
+**Fourth fix.** Such a write is [refused if the file has another size](kernel-facts.md#writes-with-unknown-flags).
 
 **Tests.** `direct_io::appends_after_f_setfl_and_unaligned_overwrites_are_atomic_between_mounts`, `appends` and `durable_writes`. Expected to fail, in `fuse_limits`:
-`syncfs_makes_stores_to_a_mapping_durable`, `io_uring_appends_keep_another_mounts_appends`.
+`syncfs_makes_stores_to_a_mapping_durable`. For the fourth fix: `unknown_flags`.

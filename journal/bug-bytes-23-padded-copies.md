@@ -8,6 +8,10 @@
 
 **Fix.** A short READ is answered only once the kernel's size is at most its end. A reply with a larger size is discarded until the padded page is dropped.
 
-**Still open.** A mount that cannot reach itself has no way to lower the kernel's size. There, a second tester found zeros in 37 of 1,314 copies.
+**Second fix.** A mount that cannot reach itself has no way to lower the kernel's size. There, a second tester found zeros in 37 of 1,314 copies. Such a READ now gives
+`EIO` unless the upper bound of the kernel's size is at most its end. Two other guesses had to go too: `try_raise_size` took an unreadable size for the one that it had announced, and
+an open took the latest reply for the one that the kernel had applied ([kernel facts](kernel-facts.md#the-size-at-an-open)). A new read-only handle of such a file is direct, so `read` works.
 
-**Test.** `mappings::copies_of_a_file_that_another_mount_rewrites_have_no_zeros`. Expected to fail: `fuse_limits::copies_on_a_detached_mount_have_no_zeros`.
+**Not tried.** `NOTIFY_RETRIEVE` of the locked page would report the kernel's size without a path, but could not lower it.
+
+**Tests.** `mappings::copies_of_a_file_that_another_mount_rewrites_have_no_zeros` and `kernel_size::copies_on_a_detached_mount_have_no_zeros`.

@@ -20,5 +20,7 @@ can read neither.
 write or truncation, unless `/proc` shows that the caller has no AIO context and no `io_uring`. The first version forgot the earlier sizes even while it did not
 know the kernel's current one, and lost 36 of 100 appends.
 
+**Fourth fix.** The stack and the search for an AIO context are gone: see [bytes-45](kernel-facts.md#rollbacks-bytes-45).
+
 **Tests.** `unprivileged_mounts::failed_asynchronous_write_of_an_untraceable_caller_keeps_concurrent_appends`. In `direct_io`: `failed_asynchronous_write_keeps_another_mounts_bytes`, `asynchronous_write_from_a_bad_address_keeps_another_mounts_bytes`,
 `asynchronous_writes_from_a_bad_address_keep_concurrent_appends`. `FailedWrite` in `byte_model`.

@@ -8,7 +8,9 @@
 
 **Fix.** It recognizes a 32-bit caller by its stack pointer and auxiliary vector, and converts the numbers, offsets and pointers of i386.
 
-**Still open.** The calls of other 32-bit programs count as unknown. So their reads are refused [beside a mapping](bug-bytes-6-last-page-and-pinned-pages.md), and
-their [write flags](bug-bytes-12-appends-and-syncfs.md) are not seen. A 64-bit program's `int 0x80` is taken for a native call.
+**Second fix.** A 64-bit program's `int 0x80` has an i386 number, which matched no `pwritev2` and so passed for a write without flags: 102 of 200 records remained. A number now counts
+only if that call can send the request, and no i386 write has the number of a native one. So these calls are unknown, like those of other 32-bit programs: their reads are refused
+[beside a mapping](bug-bytes-6-last-page-and-pinned-pages.md), and their writes [where the flags matter](kernel-facts.md#writes-with-unknown-flags). Reading the instruction before the
+program counter would also work, but costs a read of the caller's memory for each call.
 
-**Test.** `compat_calls::i386_program_reads_into_a_mapping_and_keeps_its_write_flags`.
+**Tests.** `compat_calls`.

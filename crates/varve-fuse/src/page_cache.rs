@@ -18,6 +18,7 @@ mod failed_write;
 mod inode_directory;
 mod kernel_size;
 mod leased_pages;
+mod lock_probe;
 mod mapped_buffer;
 mod mapping_mode;
 mod notifier;

@@ -113,6 +113,22 @@ assert read_file("file") == contents
     );
 }
 
+/// Replies with an earlier size reach the kernel after the write that has replaced it.
+#[test]
+fn io_uring_writes_are_not_refused_beside_readers() {
+    run_ring_script(
+        r#"
+local, remote = [os.open(f"{root}/file", os.O_WRONLY | os.O_CREAT) for root in (FIRST, SECOND)]
+calls = [lambda: os.stat("file"), lambda: read_file("file")]
+with repeat_calls(*calls, *calls, lambda: read_file(f"{SECOND}/file")):
+    for index in range(400):
+        assert write_with_ring(local if index < 200 else remote, b"y" * 10, index * 10) == 10, index
+        assert write_with_ring(local, b"x", index * 10) == 1, index
+assert read_file("file") == b"xyyyyyyyyy" * 400
+"#,
+    );
+}
+
 #[test]
 fn io_uring_writes_with_o_append_are_never_refused_between_mounts() {
     let function = r#"

@@ -420,6 +420,7 @@ impl CachedFile {
     pub(crate) fn record_new_size(&self, size: u64, thread_id: u32) {
         let mut state = self.state.lock();
         state.size.record_change(Some(size), thread_id);
+        state.size.history.discard_replies(Instant::now());
         self.record_change_reply(&mut state, thread_id);
     }
 }

@@ -61,7 +61,7 @@ impl CachedFile {
     ) -> Result<TruncationEffect, Error> {
         let is_kernel_size = {
             let kernel_size = &mut self.state.lock().size;
-            let is_kernel_size = kernel_size.may_have_had(size);
+            let is_kernel_size = kernel_size.history.may_contain(size);
             kernel_size.forget_earlier_sizes();
             is_kernel_size
         };

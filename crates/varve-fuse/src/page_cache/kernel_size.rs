@@ -1,5 +1,7 @@
 //! What the mount knows of the size that the kernel has cached for a file.
 
+use std::time::Instant;
+
 use super::size_history::SizeHistory;
 
 #[derive(Default)]
@@ -14,7 +16,7 @@ pub(super) struct KernelSize {
     change_count: u64,
     /// From the latest reply to that `statx`.
     own_reply_size: Option<u64>,
-    history: SizeHistory,
+    pub(super) history: SizeHistory,
 }
 
 impl KernelSize {
@@ -48,16 +50,6 @@ impl KernelSize {
         self.own_reply_size
     }
 
-    /// Returns whether the kernel may have had `size` since the running request's call took the file's lock.
-    pub(super) fn may_have_had(&self, size: u64) -> bool {
-        self.history.may_contain(size)
-    }
-
-    /// Returns whether [`Self::forget_earlier_sizes`] would have an effect.
-    pub(super) fn has_earlier_sizes(&self) -> bool {
-        self.expected.is_some() && !self.history.has_one_size()
-    }
-
     /// Call this only while no call can use an earlier size, as during a request under the file's lock.
     pub(super) fn forget_earlier_sizes(&mut self) {
         self.expected.inspect(|size| self.history.keep_size(*size));
@@ -67,9 +59,9 @@ impl KernelSize {
         self.upper_bound = self.upper_bound.map(|bound| bound.max(size));
     }
 
-    fn log_size(&mut self, size: u64) {
+    fn log_size(&mut self, size: u64, request_time: Instant) {
         self.raise_upper_bound(size);
-        self.history.insert_size(size);
+        self.history.insert_size(size, request_time);
     }
 
     /// A thread has applied its previous reply before its next request. The ID 0 is no thread.
@@ -77,17 +69,22 @@ impl KernelSize {
         self.pending_thread_id.take_if(|pending| *pending == thread_id && thread_id != 0);
     }
 
-    /// Notes a reply with `size`, which the kernel may apply or discard.
+    /// Notes a reply or notification with `size`, which the kernel may apply or discard.
     pub(super) fn record_reply(&mut self, size: u64) {
-        self.log_size(size);
+        self.record_attribute_reply(size, Instant::now());
+    }
+
+    /// Like [`Self::record_reply`], for a GETATTR or LOOKUP that had been read by `request_time`.
+    pub(super) fn record_attribute_reply(&mut self, size: u64, request_time: Instant) {
+        self.log_size(size, request_time);
         if self.expected != Some(size) {
             self.expected = None;
             self.change_count += 1;
         }
     }
 
-    pub(super) fn record_own_reply(&mut self, size: u64) {
-        self.log_size(size);
+    pub(super) fn record_own_reply(&mut self, size: u64, request_time: Instant) {
+        self.log_size(size, request_time);
         self.own_reply_size = Some(size);
         self.expected.take_if(|expected| *expected != size);
     }
@@ -98,13 +95,13 @@ impl KernelSize {
         if self.expected.is_none_or(|expected| end > expected) {
             self.record_change(self.expected.map(|_| end), thread_id);
         }
-        self.history.raise_sizes(end);
+        self.history.record_write(end);
         self.forget_earlier_sizes();
     }
 
     /// Notes a write that gives an error, whether or not [`Self::record_write`] has been called.
     pub(super) fn record_failed_write(&mut self, thread_id: u32) {
-        self.history = SizeHistory::default();
+        self.history.record_gap();
         self.record_change(None, thread_id);
     }
 
@@ -123,7 +120,7 @@ impl KernelSize {
         if self.change_count != change_count {
             return self.get_applied() == Some(size);
         }
-        self.history.insert_size(size);
+        self.history.insert_size(size, Instant::now());
         self.change_count += u64::from(self.expected != Some(size));
         (self.expected, self.upper_bound, self.pending_thread_id) = (Some(size), Some(size), None);
         true

@@ -100,7 +100,7 @@ impl CachedFile {
             {
                 return Ok(false);
             }
-            state.size.record_own_reply(size);
+            state.size.record_own_reply(size, Instant::now().into_std());
             state.size.get_change_count()
         };
         let kernel_size = self.raise_size(size).await?;
@@ -141,8 +141,9 @@ impl CachedFile {
         _ = timeout(size_timeout, directory.read_size(self.number, true)).await;
         let reply_count = self.state.lock().change_reply_count;
         self.wait_for_change_reply().await;
-        // From here on, replies with a larger size are discarded. `read_size` discards the earlier ones.
+        // From here on, replies with a larger size are discarded, and so are the earlier ones.
         self.state.lock().short_read_ends.push(end);
+        self.discard_pending_attributes(&mut self.state.lock());
         let _removal = DropGuard(|| {
             let ends = &mut self.state.lock().short_read_ends;
             ends.swap_remove(ends.iter().position(|it| *it == end).expect("`end` was added"));

@@ -2,104 +2,103 @@
 //!
 //! The offset of an append and the size of a rollback are the kernel's size at some time under that
 //! lock. Any other value proves that a request is neither, whatever `/proc` shows.
+//!
+//! Times only order this process's own events. The kernel discards a reply if it has changed the
+//! inode's attributes since the request, so each size has the time at which its request was read.
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use rustix::fs::{OFlags, SeekFrom};
-use tokio::time::{sleep, timeout};
-
-use super::OPTIONAL_REFRESH_TIMEOUT;
-use super::cached_file::CachedFile;
+use std::time::Instant;
 
 const MAX_SIZE_COUNT: usize = 256;
-const CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-/// `None` stands for any size.
-#[derive(Default)]
-pub(super) struct SizeHistory(Option<Vec<u64>>);
+pub(super) struct SizeHistory {
+    /// Each size once, with its latest time.
+    entries: Vec<(u64, Instant)>,
+    /// Present if a size from before this time may be missing.
+    gap_time: Option<Instant>,
+    /// The kernel applies no reply to a request from before this time.
+    discard_time: Option<Instant>,
+    /// The end and time of a write. It raises the sizes of earlier requests, or makes them void.
+    extension: Option<(u64, Instant)>,
+}
 
-impl SizeHistory {
-    pub(super) fn new(size: Option<u64>) -> Self {
-        Self(size.map(|size| vec![size]))
-    }
-
-    pub(super) fn may_contain(&self, size: u64) -> bool {
-        self.0.as_ref().is_none_or(|sizes| sizes.contains(&size))
-    }
-
-    pub(super) fn has_one_size(&self) -> bool {
-        self.0.as_ref().is_some_and(|sizes| sizes.len() == 1)
-    }
-
-    pub(super) fn insert_size(&mut self, size: u64) {
-        self.0.iter_mut().filter(|sizes| !sizes.contains(&size)).for_each(|sizes| sizes.push(size));
-        self.0.take_if(|sizes| sizes.len() > MAX_SIZE_COUNT);
-    }
-
-    /// Replaces the sizes that are less than `end` with it, as a write up to `end` does.
-    pub(super) fn raise_sizes(&mut self, end: u64) {
-        let Some(sizes) = self.0.as_mut().filter(|it| it.iter().any(|size| *size < end)) else {
-            return;
-        };
-        sizes.retain(|size| *size > end);
-        sizes.push(end);
-    }
-
-    pub(super) fn keep_size(&mut self, size: u64) {
-        let sizes = self.0.get_or_insert_default();
-        sizes.clear();
-        sizes.push(size);
+impl Default for SizeHistory {
+    fn default() -> Self {
+        Self::new(None)
     }
 }
 
-impl CachedFile {
-    /// Precedes the reply to an open for writing. No write or rollback runs before the first.
-    pub(crate) fn record_writable_open(&self) {
-        let mut state = self.state.lock();
-        if !std::mem::replace(&mut state.has_had_writable_open, true) {
-            state.size.forget_earlier_sizes();
+impl SizeHistory {
+    pub(super) fn new(size: Option<u64>) -> Self {
+        let time = Instant::now();
+        let entries = size.map(|size| (size, time)).into_iter().collect();
+        Self {
+            entries,
+            gap_time: size.is_none().then_some(time),
+            discard_time: None,
+            extension: None,
         }
     }
 
-    /// Makes an `lseek` from the end, which sends its GETATTR under the file's lock, and so between two
-    /// writes. That request calls [`Self::record_idle_lock`]. A detached mount returns at once.
-    pub(super) async fn probe_file_lock(&self) {
-        let seek = |file: &_| rustix::fs::seek(file, SeekFrom::End(0));
-        let flags = OFlags::RDONLY | OFlags::NONBLOCK;
-        _ = self.context.inode_directory.use_file(self.number, "", flags, seek).await;
+    pub(super) fn may_contain(&self, size: u64) -> bool {
+        self.gap_time.is_some() || self.entries.iter().any(|entry| entry.0 == size)
     }
 
-    /// Notes that no write or truncation is running in the kernel.
-    pub(crate) fn record_idle_lock(&self) {
-        let mut state = self.state.lock();
-        state.append.end_call();
-        state.size.forget_earlier_sizes();
+    pub(super) fn has_one_size(&self) -> bool {
+        self.gap_time.is_none() && self.entries.len() == 1
     }
 
-    /// Follows a refresh of the kernel's size, so that later calls are not refused for an earlier size.
-    /// It does not wait for a request that holds the file's lock, which may wait for this in turn.
-    pub(super) async fn retire_earlier_sizes(self: &Arc<Self>) {
-        let needs_probe = || {
-            let state = self.state.lock();
-            state.has_had_writable_open && state.size.has_earlier_sizes()
-        };
-        let run_probe = async {
-            let order = self.lock_probe_order.clone().lock_owned().await;
-            if needs_probe() {
-                let file = self.clone();
-                _ = tokio::spawn(async move { (file.probe_file_lock().await, drop(order)) }).await;
-            }
-        };
-        let wait_for_change = async {
-            while needs_probe() && self.get_change_start_time().is_none() {
-                sleep(CHANGE_POLL_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = wait_for_change => {}
-            _ = timeout(OPTIONAL_REFRESH_TIMEOUT, run_probe) => {}
+    pub(super) fn insert_size(&mut self, size: u64, request_time: Instant) {
+        if Some(request_time) < self.discard_time {
+            return;
+        }
+        let extension = self.extension.filter(|(_, time)| request_time < *time);
+        let size = extension.map_or(size, |(end, _)| end.max(size));
+        if let Some((_, time)) = self.entries.iter_mut().find(|entry| entry.0 == size) {
+            *time = request_time.max(*time);
+            return;
+        } else if self.entries.len() == MAX_SIZE_COUNT {
+            self.entries.remove(0);
+            self.record_gap();
+        }
+        self.entries.push((size, request_time));
+    }
+
+    /// Notes that the kernel may have any size.
+    pub(super) fn record_gap(&mut self) {
+        (self.gap_time, self.extension) = (Some(Instant::now()), None);
+    }
+
+    /// Notes a write that raises the kernel's size to at least `end`.
+    pub(super) fn record_write(&mut self, end: u64) {
+        let time = Instant::now();
+        if self.entries.iter().all(|(size, _)| *size <= end) {
+            self.extension = Some((end, time));
+        }
+        if self.gap_time.is_some() || self.entries.iter().any(|(size, _)| *size <= end) {
+            self.entries.retain(|(size, _)| *size > end);
+            self.entries.push((end, time));
+        }
+    }
+
+    /// Notes that the kernel applies no further reply to a request from before `time`.
+    pub(super) fn discard_replies(&mut self, time: Instant) {
+        self.discard_time = self.discard_time.max(Some(time));
+    }
+
+    /// Notes that the kernel has had no other size since the running call took the lock.
+    pub(super) fn keep_size(&mut self, size: u64) {
+        self.gap_time = None;
+        self.entries.clear();
+        self.entries.push((size, Instant::now()));
+    }
+
+    /// Notes that the kernel had `kernel_size` after it had discarded the replies to requests from before
+    /// `start_time`, and that the lock has been free since. A notification may still raise that size.
+    pub(super) fn record_probe(&mut self, kernel_size: u64, start_time: Instant) {
+        self.discard_replies(start_time);
+        self.entries.retain(|(size, time)| *size >= kernel_size || *time >= start_time);
+        if self.gap_time.take_if(|time| *time < start_time).is_some() {
+            self.insert_size(kernel_size, Instant::now());
         }
     }
 }

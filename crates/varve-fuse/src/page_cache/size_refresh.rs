@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::FileAttr;
 use futures::future::OptionFuture;
@@ -28,6 +28,7 @@ const SIZE_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct AttributeRequest {
     pub(super) thread_id: u32,
     kind: RequestType,
+    start_time: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +41,7 @@ pub(crate) enum RequestType {
 
 impl AttributeRequest {
     pub(crate) fn new(request: &fuser::Request, kind: RequestType) -> Self {
-        Self { thread_id: request.pid(), kind }
+        Self { thread_id: request.pid(), kind, start_time: Instant::now() }
     }
 }
 
@@ -97,6 +98,7 @@ impl CachedFile {
         self: &Arc<Self>,
         is_discarded: bool,
     ) -> Result<FileAttr, Error> {
+        let start_time = Instant::now();
         let mut attributes = convert_attributes(&self.read_attributes().await?);
         if !is_discarded {
             self.drop_padded_pages(attributes.size).await?;
@@ -112,7 +114,7 @@ impl CachedFile {
         {
             self.discard_pending_attributes(state);
         } else {
-            state.size.record_own_reply(attributes.size);
+            state.size.record_own_reply(attributes.size, start_time);
             state.record_attributes(&mut attributes, false);
         }
         Ok(attributes)
@@ -238,6 +240,7 @@ impl CachedFile {
         self: &Arc<Self>,
         thread_id: u32,
     ) -> Result<FileAttr, Error> {
+        let start_time = Instant::now();
         self.state.lock().record_request(thread_id);
         let mut attributes = convert_attributes(&self.refresh_attributes().await?.0);
         // Another node may have read the bytes of a write whose caller has not applied its size.
@@ -248,7 +251,7 @@ impl CachedFile {
         if state.would_show_padding(attributes.size) {
             self.discard_pending_attributes(state);
         } else {
-            state.size.record_reply(attributes.size);
+            state.size.record_attribute_reply(attributes.size, start_time);
             state.record_attributes(&mut attributes, false);
         }
         Ok(attributes)
@@ -321,7 +324,7 @@ impl CachedFile {
         if is_unsafe {
             self.discard_pending_attributes(&mut state);
         } else if result != Some(Some(true)) {
-            state.size.record_reply(attributes.size);
+            state.size.record_attribute_reply(attributes.size, request.start_time);
         }
         attributes
     }

@@ -69,7 +69,7 @@ impl CachedFile {
             let continuation = state.append.continuation.take();
             let continuation =
                 continuation.filter(|it| it.thread_id == thread_id && it.offset == offset);
-            (continuation, continuation.is_some() || state.size.may_have_had(offset))
+            (continuation, continuation.is_some() || state.size.history.may_contain(offset))
         };
         let call = SystemCall::read_call(thread_id).await;
         let flag = match &call {
