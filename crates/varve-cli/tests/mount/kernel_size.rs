@@ -200,6 +200,26 @@ assert Call(truncate_file).wait_for_result() == "ok"
 }
 
 #[test]
+fn detached_mount_copies_files_that_no_other_mount_has_shortened() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+MNT_DETACH = 2
+assert LIBC.umount2(FIRST.encode(), MNT_DETACH) == 0
+descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
+def check_copy(contents):
+    copy = os.memfd_create("copy")
+    os.sendfile(copy, descriptor, 0, PAGE_BYTES)
+    assert os.pread(copy, PAGE_BYTES, 0) == read_file("file") == contents
+write_durably(f"{SECOND}/file", b"remote", 0), check_copy(b"remote")
+os.pwrite(descriptor, b" local", 6), check_copy(b"remote local")
+join_process(start_process(os.ftruncate, descriptor, 2)), join_process(start_process(read_file, "file"))
+check_copy(b"re")
+"#,
+    );
+}
+
+#[test]
 fn copies_on_a_detached_mount_have_no_zeros() {
     let Some(mounts) = MountedCluster::start_with_defaults() else { return };
     let output = mounts.run_contents_script(

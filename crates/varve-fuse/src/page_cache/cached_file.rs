@@ -421,6 +421,9 @@ impl CachedFile {
         let mut state = self.state.lock();
         state.size.record_change(Some(size), thread_id);
         state.size.history.discard_replies(Instant::now());
+        if !state.is_truncating && state.size.get_upper_bound().is_none() {
+            state.size.lower_upper_bound();
+        }
         self.record_change_reply(&mut state, thread_id);
     }
 }

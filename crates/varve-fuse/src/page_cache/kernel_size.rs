@@ -55,6 +55,11 @@ impl KernelSize {
         self.expected.inspect(|size| self.history.keep_size(*size));
     }
 
+    /// Call this only if the kernel has applied the replies to all truncations.
+    pub(super) fn lower_upper_bound(&mut self) {
+        self.upper_bound = self.expected.or(self.upper_bound);
+    }
+
     fn raise_upper_bound(&mut self, size: u64) {
         self.upper_bound = self.upper_bound.map(|bound| bound.max(size));
     }
@@ -66,7 +71,9 @@ impl KernelSize {
 
     /// A thread has applied its previous reply before its next request. The ID 0 is no thread.
     pub(super) fn record_request(&mut self, thread_id: u32) {
-        self.pending_thread_id.take_if(|pending| *pending == thread_id && thread_id != 0);
+        if self.pending_thread_id.take_if(|it| *it == thread_id && thread_id != 0).is_some() {
+            self.lower_upper_bound();
+        }
     }
 
     /// Notes a reply or notification with `size`, which the kernel may apply or discard.
@@ -91,6 +98,7 @@ impl KernelSize {
 
     /// Notes a write for which the kernel chose a range up to `end`.
     pub(super) fn record_write(&mut self, end: u64, thread_id: u32) {
+        self.lower_upper_bound();
         self.raise_upper_bound(end);
         if self.expected.is_none_or(|expected| end > expected) {
             self.record_change(self.expected.map(|_| end), thread_id);

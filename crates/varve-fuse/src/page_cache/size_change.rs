@@ -100,6 +100,7 @@ impl CachedFile {
             {
                 return Ok(false);
             }
+            state.size.lower_upper_bound();
             state.size.record_own_reply(size, Instant::now().into_std());
             state.size.get_change_count()
         };
