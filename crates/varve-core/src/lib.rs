@@ -45,6 +45,7 @@ mod store;
 mod stripe_read;
 mod subscription;
 mod task;
+mod time_fold;
 mod watch;
 
 pub use admission::AdmissionSettings;

@@ -50,7 +50,9 @@ impl Replay {
             settings: config.settings,
         });
         let mut replay = Self { context, sessions, checkpoint_position: position };
-        replay.context.database.namespace.load_file_locks(store)?;
+        let Context { database, settings, .. } = &mut *replay.context;
+        database.namespace.time_folds.change_count = settings.time_fold_change_count;
+        database.namespace.load_file_locks(store)?;
         let mut records = records.as_slice();
         while !records.is_empty() {
             replay.apply_record(decode_next(&mut records)?, store)?;

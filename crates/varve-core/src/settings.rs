@@ -37,6 +37,8 @@ pub struct Settings {
     pub freeze_timeout: Duration,
     /// How long records that no reply waits for may stay unwritten.
     pub lazy_flush_delay: Duration,
+    /// The changes of a stripe after which its time offsets are folded into its directory's times.
+    pub time_fold_change_count: u32,
     /// Log bytes between checkpoints. Restart replays at most about twice this.
     pub checkpoint_log_bytes: u64,
     /// Applied updates between checkpoints. Each costs replay up to 1 µs, however small its record.
@@ -93,6 +95,7 @@ impl Settings {
             prepare_timeout: lease_term / 2,
             freeze_timeout: Duration::from_millis(20),
             lazy_flush_delay: Duration::from_millis(5),
+            time_fold_change_count: 1 << 16,
             checkpoint_log_bytes: 48 << 20,
             checkpoint_update_count: 500_000,
             checkpoint_cache_bytes: 160 << 20,

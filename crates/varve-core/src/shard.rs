@@ -179,6 +179,7 @@ impl ShardStateMachine {
         self.clients.activity.advance_window(now);
         self.context.database.engine.handle_tick(&mut self.context.outbox);
         self.context.tasks.wake_expired(now);
+        crate::time_fold::start_due_folds(&mut self.context);
         self.run_ready_work();
         self.run_queued_requests();
         crate::recall::request_contact(&mut self.context);

@@ -19,6 +19,7 @@ use crate::permission_fetch::{PermissionFetch, PermissionGrant};
 use crate::query::{QueryTask, RemoteStat};
 use crate::rank_update::{RankCall, RankUpdateTask};
 use crate::stripe_read::StripeTask;
+use crate::time_fold::TimeFoldTask;
 
 pub(crate) enum Task {
     Change(Box<ChangeTask>),
@@ -34,6 +35,7 @@ pub(crate) enum Task {
     /// The current round or pause of this directory's `DirectoryRead`.
     DirectoryRead(DirectoryHandle),
     Thaw(InodeId),
+    TimeFold(TimeFoldTask),
     /// The timeout of a notice to this holder of an exclusive lease.
     Recall(ClientId),
     /// The timer of the `Query::PublishChange` of this file with this tag.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use varve_proto::{
     AttributeFilter, DataPolicy, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node,
-    PathEntry, Permissions, QueueReason, ShardSet, Timestamp,
+    PathEntry, Permissions, QueueReason, ShardSet, TimeOffsets, Timestamp,
 };
 use varve_txn::{LockKey, LockMode, LockSet};
 
@@ -116,6 +116,13 @@ pub enum Action {
         file: FileHandle,
         filter: Box<AttributeFilter>,
     },
+    /// Adds `offsets` to the times of each stripe. The stripe that has counted them, the source,
+    /// subtracts them from its own, so the directory's times stay the same.
+    FoldTimeOffsets {
+        directory: InodeId,
+        offsets: TimeOffsets,
+        is_source: bool,
+    },
 }
 
 /// An action, and the shards that each perform it on their own state.
@@ -214,6 +221,7 @@ impl Action {
             )
             | Self::RemoveDirectory { directory: DirectoryHandle { inode, .. } }
             | Self::SetDirectoryAttributes { directory: inode, .. }
+            | Self::FoldTimeOffsets { directory: inode, .. }
             | Self::SetDirectoryXattrs { directory: inode, .. } => {
                 locks.insert(get_inode_lock(*inode), Exclusive)
             }
@@ -262,6 +270,7 @@ impl Action {
             }
             Self::LowerRank { directory, .. }
             | Self::SetDirectoryAttributes { directory, .. }
+            | Self::FoldTimeOffsets { directory, .. }
             | Self::SetDirectoryXattrs { directory, .. } => Some(StoreKey::Stripe(*directory)),
             Self::RaiseChangeTime { inode, is_directory: false } => Some(StoreKey::Inode(*inode)),
             Self::RaiseChangeTime { inode, is_directory: true } => Some(StoreKey::Stripe(*inode)),

@@ -40,10 +40,15 @@ impl Stripe {
     /// Records a change that stat or readdir can see. These effects commute.
     #[inline]
     pub(crate) fn record_change(&mut self, id: TransactionId, time: Timestamp) {
+        self.advance_version(id, time);
+        advance_time(&self.handle, &mut self.times.change, &mut self.time_offsets.change, time);
+    }
+
+    #[inline]
+    pub(crate) fn advance_version(&mut self, id: TransactionId, time: Timestamp) {
         // The ID of a record that a crash has lost is used again, but not with the same time.
         let hash = mix_bits(mix_bits(InodeId::new(id, id.coordinator).0) ^ time.0 as u64);
         self.version = self.version.wrapping_add(hash);
-        advance_time(&self.handle, &mut self.times.change, &mut self.time_offsets.change, time);
     }
 
     /// Updates everything but the entries for a change of one entry from `old` to `new`.
@@ -78,13 +83,13 @@ impl Stripe {
 fn advance_time(
     directory: &DirectoryHandle,
     stored_time: &mut Timestamp,
-    offset: &mut u16,
+    offset: &mut u32,
     time: Timestamp,
 ) {
     if directory.shards.len() == 1 {
         *stored_time = stored_time.add_nanoseconds(1);
     } else {
-        *offset = offset.wrapping_add(1);
+        *offset = offset.saturating_add(1);
     }
     *stored_time = time.max(*stored_time);
 }
@@ -153,6 +158,11 @@ impl Namespace {
             Action::RequireOwner { .. }
             | Action::RequirePath { .. }
             | Action::RequireAttributes { .. } => {}
+            Action::FoldTimeOffsets { directory, offsets, is_source } => {
+                let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(*directory)));
+                stripe.fold_time_offsets(*offsets, *is_source);
+                stripe.advance_version(id, time);
+            }
             Action::Repair(repair) => self.apply_repair(repair, id, time),
             // An entry that may exist counts as present, which costs at most a needless deletion.
             Action::SetQueueEntry { id, reason } => {
@@ -193,6 +203,7 @@ impl Namespace {
     ) -> &mut Stripe {
         let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
         stripe.record_change(id, time);
+        self.time_folds.check_stripe(stripe);
         stripe
     }
 
@@ -207,6 +218,7 @@ impl Namespace {
     ) {
         let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
         stripe.record_entry_change(old, new, id, time);
+        self.time_folds.check_stripe(stripe);
         let Some(entries) = &mut stripe.inline_entries else {
             if stripe.entry_count == 0 {
                 stripe.inline_entries = Some(Vec::new());

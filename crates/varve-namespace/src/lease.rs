@@ -26,6 +26,7 @@ impl Action {
             | Self::RaiseChangeTime { .. }
             | Self::RequireAttributes { .. }
             | Self::AddLink { .. }
+            | Self::FoldTimeOffsets { .. }
             | Self::DropLink { .. } => false,
             _ => true,
         }
@@ -55,6 +56,7 @@ impl Action {
             Self::RaiseChangeTime { inode, is_directory: true } => {
                 [None, Some(LeaseKey::Stripe(*inode))]
             }
+            Self::FoldTimeOffsets { directory, .. } => [None, Some(LeaseKey::Stripe(*directory))],
             Self::RemoveDirectory { directory } => get_directory_keys(directory.inode),
             Self::SetDirectoryAttributes { directory, changes }
                 if !changes.are_permissions_changed =>

@@ -23,6 +23,7 @@ mod repair;
 mod schema;
 mod serving_clock;
 mod store;
+mod time_fold;
 mod truncation_deferral;
 mod validate;
 

@@ -22,10 +22,7 @@ impl Stripe {
             default_stripe_count: self.default_stripe_count,
             access_time: self.times.access,
             modify_time: self.times.modify.add_nanoseconds(self.time_offsets.modify.into()),
-            change_time: self
-                .times
-                .change
-                .add_nanoseconds(self.time_offsets.get_change_nanoseconds()),
+            change_time: self.times.change.add_nanoseconds(self.time_offsets.change.into()),
             contents: Default::default(),
         }
     }

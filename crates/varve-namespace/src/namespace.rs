@@ -12,6 +12,7 @@ use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
 use crate::file_locks::{FileLockTable, LockWaits};
 use crate::file_usage::FileUsage;
 use crate::name_filter::NameFilters;
+use crate::time_fold::TimeFolds;
 use crate::truncation_deferral::TruncationDeferrals;
 use crate::{
     Action, CacheLimits, Generation, Inode, LoadedValue, OpenFileLeases, ParentLink, StoreKey,
@@ -68,6 +69,7 @@ pub struct Namespace {
     /// Those that the repair worker cannot use.
     pub down_data_servers: Vec<DataServerId>,
     pub(crate) lock_waits: LockWaits,
+    pub time_folds: TimeFolds,
 }
 
 impl Namespace {
@@ -87,6 +89,7 @@ impl Namespace {
             min_domain_count: None,
             down_data_servers: Vec::new(),
             lock_waits: LockWaits::default(),
+            time_folds: TimeFolds::default(),
         }
     }
 

@@ -169,6 +169,7 @@ impl Namespace {
             // The coordinator has checked these against its own stripe, under the same lock.
             // Another stripe is missing only in a damaged cluster.
             Action::SetDirectoryAttributes { directory, .. }
+            | Action::FoldTimeOffsets { directory, .. }
             | Action::SetDirectoryXattrs { directory, .. } => {
                 self.cache.get_value(StripeKey(*directory))?.ok_or(Errno::EIO)?;
             }

@@ -53,22 +53,16 @@ pub struct StripeHeader {
     pub time_offsets: TimeOffsets,
 }
 
-/// Wrapping counts of a stripe's changes, which add as many nanoseconds to its directory's times.
+/// Counts of a stripe's changes, which add as many nanoseconds to its directory's times.
 ///
 /// Those are the maximum over the stripes, which a change with an earlier time does not raise. The
-/// sum of the counts makes each change visible, in any order, and adds at most 132 µs.
+/// sum of the counts makes each change visible, in any order. A transaction on all stripes moves
+/// a large count into their times, so that the sum stays small.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeOffsets {
-    pub modify: u16,
-    pub change: u16,
-}
-
-impl TimeOffsets {
-    /// Counts the changes of entries and the others separately, so that the change time never wraps
-    /// to before the modification time.
-    pub fn get_change_nanoseconds(self) -> i64 {
-        i64::from(self.modify) + i64::from(self.change.wrapping_sub(self.modify))
-    }
+    pub modify: u32,
+    /// At least `modify`.
+    pub change: u32,
 }
 
 /// Returns the attributes of the directory that consists of `stripes`, which must not be empty.
@@ -76,22 +70,21 @@ pub fn merge_stripes(stripes: &[StripeHeader]) -> Attributes {
     let mut merged = Attributes { size: 0, link_count: 2, ..stripes[0].attributes };
     let mut latest_modification = (false, Timestamp(i64::MIN));
     let mut latest_change = Timestamp(i64::MIN);
-    let mut offsets = TimeOffsets::default();
+    let (mut modify_offset, mut change_offset) = (0, 0);
     for StripeHeader { attributes, is_modify_time_explicit, time_offsets, .. } in stripes {
         merged.size = merged.size.saturating_add(attributes.size);
         merged.link_count =
             merged.link_count.saturating_add(attributes.link_count.saturating_sub(2));
         let modify_time = attributes.modify_time.add_nanoseconds(-i64::from(time_offsets.modify));
-        let change_time =
-            attributes.change_time.add_nanoseconds(-time_offsets.get_change_nanoseconds());
+        let change_time = attributes.change_time.add_nanoseconds(-i64::from(time_offsets.change));
         // An entry change overrides an earlier utimens, even one that set a later time.
         latest_modification = latest_modification.max((!is_modify_time_explicit, modify_time));
         latest_change = latest_change.max(change_time);
-        offsets.modify = offsets.modify.wrapping_add(time_offsets.modify);
-        offsets.change = offsets.change.wrapping_add(time_offsets.change);
+        modify_offset += i64::from(time_offsets.modify);
+        change_offset += i64::from(time_offsets.change);
     }
-    merged.modify_time = latest_modification.1.add_nanoseconds(offsets.modify.into());
-    merged.change_time = latest_change.add_nanoseconds(offsets.get_change_nanoseconds());
+    merged.modify_time = latest_modification.1.add_nanoseconds(modify_offset);
+    merged.change_time = latest_change.add_nanoseconds(change_offset);
     merged
 }
 
@@ -250,16 +243,5 @@ mod fixed_width_incarnation {
         deserializer: D,
     ) -> Result<ShardIncarnation, D::Error> {
         postcard::fixint::le::deserialize(deserializer).map(ShardIncarnation)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn change_offset_stays_ahead_of_the_modify_offset_when_it_wraps() {
-        let offsets = TimeOffsets { modify: u16::MAX, change: 1 };
-        assert_eq!(offsets.get_change_nanoseconds(), i64::from(offsets.modify) + 2);
     }
 }

@@ -200,6 +200,9 @@ fn draw_bounds(settings: &mut Settings, random: &mut Rng) {
     settings.checkpoint_interval = random.draw_duration(MILLISECOND * 100, MILLISECOND * 20_000);
     settings.frame_bytes = random.draw_from(&[1, 200, 1 << 18]);
     settings.page_entry_count = random.draw_from(&[3, 16, 1024]);
+    if settings.frame_bytes == 200 {
+        settings.time_fold_change_count = 3;
+    }
     // Only one seed in 8, because a limit of 1 leaves few concurrent changes on a shard.
     if settings.page_entry_count < 1024 && settings.cache.frozen_bytes == 10_000 {
         settings.admission = AdmissionSettings {

@@ -53,6 +53,7 @@ impl Executor {
             Task::RemoteStat(task) => reads.finish_remote_stat(context, *task, None),
             Task::RankUpdate(task) => task.cancel_update(context, coordinator),
             Task::RankCall(call) => call.run_call(context),
+            Task::TimeFold(task) => task.attempt_fold(context),
             Task::Stripe(task) => {
                 reads.stripes.run_stripe_task(context, &mut reads.listings, *task)
             }

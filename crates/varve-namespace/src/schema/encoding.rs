@@ -14,7 +14,7 @@ use serde_bytes::Bytes;
 use varve_proto::{DirectoryEntry, DirectoryHandle, Permissions, TimeOffsets};
 
 use super::data_encoding::{DataField, build_data_state, list_data_fields};
-use super::migration::{Format1Extension, Format2DataState, OptionalStripeFields};
+use super::migration::{Format1Extension, Format2DataState, OptionalStripeFields, unwrap_offsets};
 use crate::{InodeExtension, ParentLink, Stripe, Times, Xattrs};
 
 #[derive(Serialize, Deserialize)]
@@ -153,7 +153,7 @@ impl<'de> Deserialize<'de> for Stripe {
         for field in encoded.optional_fields.into_fields() {
             match field {
                 StripeField::ExplicitModifyTime => stripe.is_modify_time_explicit = true,
-                StripeField::TimeOffsets(offsets) => stripe.time_offsets = offsets,
+                StripeField::TimeOffsets(offsets) => stripe.time_offsets = unwrap_offsets(offsets),
                 StripeField::ParentLink(position) => stripe.position = Some(position),
                 StripeField::Xattrs(xattrs) => stripe.xattrs = xattrs.into_owned(),
             }

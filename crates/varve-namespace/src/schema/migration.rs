@@ -161,3 +161,9 @@ impl<'a> OptionalStripeFields<'a> {
             .collect()
     }
 }
+
+/// In format 4 the counts wrapped at 16 bits, so `change` could be the smaller one.
+pub(super) fn unwrap_offsets(offsets: varve_proto::TimeOffsets) -> varve_proto::TimeOffsets {
+    let wrapped_count = u32::from(offsets.change < offsets.modify) << u16::BITS;
+    varve_proto::TimeOffsets { change: offsets.change.saturating_add(wrapped_count), ..offsets }
+}
