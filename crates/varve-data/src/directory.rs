@@ -19,7 +19,7 @@ use crate::index_store::IndexStore;
 use crate::object_files::ObjectFiles;
 
 /// Version of the directory's layout, the journal's records and the index's rows.
-pub(crate) const FORMAT_VERSION: u32 = 4;
+pub(crate) const FORMAT_VERSION: u32 = 5;
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 const STAGED_IDENTITY_FILE_NAME: &str = "identity.toml.new";
 pub(crate) const INCARNATIONS_FILE_NAME: &str = "incarnations";

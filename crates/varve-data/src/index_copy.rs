@@ -34,6 +34,8 @@ pub(crate) struct IndexCopy {
 /// Copies that use the same options share a cache.
 pub(crate) fn create_options() -> io::Result<Options> {
     let mut table = BlockBasedOptions::default();
+    // Part of the disk format. RocksDB's default rises with its releases.
+    table.set_format_version(7);
     table.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
     table.set_bloom_filter(10.0, false);
     table.set_cache_index_and_filter_blocks(true);

@@ -19,7 +19,7 @@ use futures::{FutureExt, TryFutureExt};
 use varve_client::engine::Clock;
 use varve_client::proxy::ConnectionRequest;
 use varve_client::{BootClock, Error, SOCKET_XATTR_NAME};
-use varve_proto::{Errno, InodeId, LockClass, LockRequest, NewFile, WIRE_VERSION, XattrChange};
+use varve_proto::{Errno, InodeId, LockClass, LockRequest, NewFile, WIRE_VERSIONS, XattrChange};
 
 use crate::attributes::ReplyAttributes;
 use crate::call_stack::{KernelLock, observe_request};
@@ -353,7 +353,7 @@ impl Filesystem for Adapter {
         let name = name.as_bytes().to_vec();
         let operation = async move {
             if name == SOCKET_XATTR_NAME.as_bytes() {
-                return Ok(WIRE_VERSION.to_string().into());
+                return Ok(WIRE_VERSIONS.to_string().into());
             } else if let Some(connection) = ConnectionRequest::from_xattr_name(&name) {
                 let directory = namespace.get_directory(number)?;
                 connect_caller(proxy_server, caller, connection, directory, false).await?;

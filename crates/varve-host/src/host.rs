@@ -98,6 +98,7 @@ impl Host {
             replica_count: config.replica_count,
             settings: config.settings.replication.clone(),
         };
+        varve_replica::check_stored_version(&restored.states)?;
         let replicator = Replicator::new(replication, restored.states, now)?;
         let mut host = Self {
             start_time: now,

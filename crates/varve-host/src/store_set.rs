@@ -59,6 +59,15 @@ impl StoreSet {
             context.logs.orphaned.insert(shard, batches);
         }
         match error {
+            // A later program has written the store, so it must not be replaced.
+            Some(
+                error @ RestoreError::Checkpoint {
+                    cause: varve_core::StartError::UnknownVersion(_),
+                    ..
+                },
+            ) => {
+                return Err(error);
+            }
             Some(error) if !context.logs.replicator.is_active() => return Err(error),
             // Its other tables may have keys that no other copy can read.
             Some(error) if is_repairable => {

@@ -1,17 +1,21 @@
 //! The hello exchange: the first frame in each direction.
 //!
-//! Each payload starts with the sender's wire version as 4 little-endian bytes. That prefix is the
-//! same in every version, so both ends can name a mismatch.
+//! Each payload starts with the sender's highest wire version as 4 little-endian bytes, and from
+//! version 5 on with its lowest. Both ends then use the highest version that they share. The rest
+//! of these two frames has the encoding of version 5, to which later versions may only append.
 
 use std::fmt;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use varve_proto::codec::{append_encoded, decode_value};
-use varve_proto::{MetadataServerId, PeerTraffic, WIRE_VERSION};
+use varve_proto::codec::{append_encoded, decode_next};
+use varve_proto::{MetadataServerId, PeerTraffic, VersionRange, WIRE_VERSIONS};
 
 use crate::{ClusterConfig, ClusterId, Role, append_frame_with};
+
+/// The first wire version whose hello has a range.
+const FIRST_RANGE_VERSION: u32 = 5;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ServerKind {
@@ -88,7 +92,7 @@ pub struct Hello {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum HandshakeError {
     #[error("the server has wire version {server}, but the connecting side has {connector}")]
-    WireVersion { server: u32, connector: u32 },
+    WireVersion { server: VersionRange, connector: VersionRange },
     #[error("the hello frame is malformed")]
     Malformed,
     #[error("the server belongs to cluster {actual}, but the connecting side expected {expected}")]
@@ -112,12 +116,13 @@ impl Hello {
     }
 }
 
-/// Interprets the payload of the first frame from a server, and returns that server's open lease term.
-pub fn parse_hello_reply(payload: &[u8]) -> Result<Duration, HandshakeError> {
-    parse_versioned(payload, |server| HandshakeError::WireVersion {
-        server,
-        connector: WIRE_VERSION,
-    })?
+/// Interprets the payload of the first frame from a server. Returns the connection's wire version
+/// and that server's open lease term.
+pub fn parse_hello_reply(payload: &[u8]) -> Result<(u32, Duration), HandshakeError> {
+    let (version, reply): (_, Result<_, _>) = parse_versioned(payload, |server| {
+        HandshakeError::WireVersion { server, connector: WIRE_VERSIONS }
+    })?;
+    Ok((version, reply?))
 }
 
 impl ServerIdentity {
@@ -134,21 +139,21 @@ impl ServerIdentity {
 
     /// Checks the `payload` of a connection's first frame, and appends the reply frame, with its
     /// header, to `output`. `role` is from [`crate::get_peer_role`]. After a refusal, send the
-    /// reply and close the connection.
+    /// reply and close the connection. Also returns the wire version.
     pub fn answer_hello(
         &self,
         payload: &[u8],
         role: Role,
         output: &mut Vec<u8>,
-    ) -> Result<Purpose, HandshakeError> {
+    ) -> Result<(u32, Purpose), HandshakeError> {
         let result = self.check_hello(payload, role);
         append_versioned_frame(&result.map(|_| self.open_lease_term), output);
         result
     }
 
-    fn check_hello(&self, payload: &[u8], role: Role) -> Result<Purpose, HandshakeError> {
-        let Hello { expected, purpose } = parse_versioned(payload, |connector| {
-            HandshakeError::WireVersion { server: WIRE_VERSION, connector }
+    fn check_hello(&self, payload: &[u8], role: Role) -> Result<(u32, Purpose), HandshakeError> {
+        let (version, Hello { expected, purpose }) = parse_versioned(payload, |connector| {
+            HandshakeError::WireVersion { server: WIRE_VERSIONS, connector }
         })?;
         let server = self.server;
         if expected.cluster_id != self.cluster_id {
@@ -184,25 +189,30 @@ impl ServerIdentity {
             Purpose::Data => server.kind == ServerKind::Data,
         };
         is_supported
-            .then_some(purpose)
+            .then_some((version, purpose))
             .ok_or(HandshakeError::UnsupportedPurpose { server, purpose })
     }
 }
 
 fn append_versioned_frame(value: &impl Serialize, output: &mut Vec<u8>) {
     append_frame_with(output, |output| {
-        output.extend_from_slice(&WIRE_VERSION.to_le_bytes());
+        output.extend([WIRE_VERSIONS.max, WIRE_VERSIONS.min].map(u32::to_le_bytes).as_flattened());
         append_encoded(value, output);
     });
 }
 
+/// Returns the negotiated version, and the rest of `payload`.
 fn parse_versioned<T: DeserializeOwned>(
-    payload: &[u8],
-    create_version_refusal: impl FnOnce(u32) -> HandshakeError,
-) -> Result<T, HandshakeError> {
-    let (version, body) = payload.split_first_chunk().ok_or(HandshakeError::Malformed)?;
-    match u32::from_le_bytes(*version) {
-        WIRE_VERSION => decode_value(body).map_err(|_| HandshakeError::Malformed),
-        version => Err(create_version_refusal(version)),
-    }
+    mut payload: &[u8],
+    create_version_refusal: impl FnOnce(VersionRange) -> HandshakeError,
+) -> Result<(u32, T), HandshakeError> {
+    let mut read_version =
+        || decode_next(&mut payload).map(u32::from_le_bytes).map_err(|_| HandshakeError::Malformed);
+    let max = read_version()?;
+    let min = if max < FIRST_RANGE_VERSION { max } else { read_version()? };
+    let versions = VersionRange { min, max };
+    let version = WIRE_VERSIONS
+        .negotiate_version(versions)
+        .ok_or_else(|| create_version_refusal(versions))?;
+    Ok((version, decode_next(&mut payload).map_err(|_| HandshakeError::Malformed)?))
 }

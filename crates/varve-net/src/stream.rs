@@ -60,6 +60,8 @@ pub struct Connection {
     pub decoder: FrameDecoder,
     /// That of the accepting side.
     pub open_lease_term: Duration,
+    /// The version that the hello exchange has chosen for all later frames.
+    pub wire_version: u32,
 }
 
 impl Connection {
@@ -107,11 +109,13 @@ impl Connection {
             stream,
             decoder: FrameDecoder::default(),
             open_lease_term: hello.expected.open_lease_term,
+            wire_version: 0,
         };
         let mut output = Vec::new();
         hello.append_frame(&mut output);
         write_bytes(&mut connection.stream, &output).await?;
-        connection.open_lease_term = parse_hello_reply(connection.read_required_frame().await?)?;
+        (connection.wire_version, connection.open_lease_term) =
+            parse_hello_reply(connection.read_required_frame().await?)?;
         Ok(connection)
     }
 
@@ -184,12 +188,15 @@ impl StartedHandshake {
                 stream: stream.into(),
                 decoder: FrameDecoder::default(),
                 open_lease_term: identity.open_lease_term,
+                wire_version: 0,
             };
             let mut reply = Vec::new();
             let result =
                 identity.answer_hello(connection.read_required_frame().await?, role, &mut reply);
             write_bytes(&mut connection.stream, &reply).await?;
-            Ok((connection, result?))
+            let purpose;
+            (connection.wire_version, purpose) = result?;
+            Ok((connection, purpose))
         })
         .await
     }

@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use varve_net::*;
 use varve_proto::limits::MAX_FRAME_BYTES;
-use varve_proto::{MetadataServerId, WIRE_VERSION};
+use varve_proto::{MetadataServerId, VersionRange, WIRE_VERSIONS};
 
 const CLUSTER_FILE: &str = r#"cluster_id = "00000000000000ff"
 initial_server_count = 2
@@ -73,15 +73,37 @@ fn oversized_frame_is_refused_from_its_header() {
 #[test]
 fn other_wire_version_is_named_at_both_ends() {
     let identity = ServerIdentity::new(&parse_example(), MetadataServerId(0));
-    let other = WIRE_VERSION + 1;
+    let later = VersionRange { min: WIRE_VERSIONS.max + 1, max: WIRE_VERSIONS.max + 2 };
+    for (other, payload) in [
+        (VersionRange::from_version(4), 4u32.to_le_bytes().to_vec()),
+        (later, [later.max, later.min].map(u32::to_le_bytes).concat()),
+    ] {
+        assert_eq!(
+            identity.answer_hello(&payload, Role::Client, &mut Vec::new()),
+            Err(HandshakeError::WireVersion { server: WIRE_VERSIONS, connector: other })
+        );
+        assert_eq!(
+            parse_hello_reply(&payload),
+            Err(HandshakeError::WireVersion { server: other, connector: WIRE_VERSIONS })
+        );
+    }
+}
+
+#[test]
+fn later_program_that_also_speaks_this_version_is_accepted_at_both_ends() {
+    let identity = ServerIdentity::new(&parse_example(), MetadataServerId(0));
+    let convert_frame = |frame: &[u8]| {
+        let max_version = (WIRE_VERSIONS.max + 1).to_le_bytes();
+        [&max_version, &frame[FRAME_HEADER_BYTES + max_version.len()..], b"new field"].concat()
+    };
+    let (mut hello, mut reply) = (Vec::new(), Vec::new());
+    Hello { expected: identity, purpose: Purpose::Client }.append_frame(&mut hello);
     assert_eq!(
-        identity.answer_hello(&other.to_le_bytes(), Role::Client, &mut Vec::new()),
-        Err(HandshakeError::WireVersion { server: WIRE_VERSION, connector: other })
+        identity.answer_hello(&convert_frame(&hello), Role::Client, &mut reply),
+        Ok((WIRE_VERSIONS.max, Purpose::Client))
     );
-    assert_eq!(
-        parse_hello_reply(&other.to_le_bytes()),
-        Err(HandshakeError::WireVersion { server: other, connector: WIRE_VERSION })
-    );
+    let expected = (WIRE_VERSIONS.max, identity.open_lease_term);
+    assert_eq!(parse_hello_reply(&convert_frame(&reply)), Ok(expected));
 }
 
 fn mutate_bytes(bytes: &mut [u8], mutations: &[(prop::sample::Index, u8)]) {
@@ -131,8 +153,8 @@ proptest! {
         let payload = &mut frame[FRAME_HEADER_BYTES..];
         mutate_bytes(payload, &mutations);
         let result = expected.answer_hello(payload, Role::Client, &mut reply);
-        prop_assert!(matches!(result, Ok(Purpose::Client | Purpose::ServerList) | Err(_)));
-        prop_assert_eq!(parse_hello_reply(&reply[FRAME_HEADER_BYTES..]), result.map(|_| expected.open_lease_term));
+        prop_assert!(matches!(result, Ok((_, Purpose::Client | Purpose::ServerList)) | Err(_)));
+        prop_assert_eq!(parse_hello_reply(&reply[FRAME_HEADER_BYTES..]), result.map(|(version, _)| (version, expected.open_lease_term)));
     }
 
     #[test]

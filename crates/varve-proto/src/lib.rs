@@ -1,7 +1,7 @@
 //! Identifiers, messages and records of Varve, and their encoding.
 //!
 //! Every type is encoded with `postcard`, so the order of fields and variants is part of the
-//! format: add variants at the end, and change [`WIRE_VERSION`] or [`DISK_VERSION`] otherwise.
+//! format. A released format never changes, not even by an appended variant: see [`WIRE_VERSIONS`].
 
 mod activity;
 mod attributes;
@@ -35,6 +35,7 @@ pub mod saved_change;
 mod section;
 mod status;
 mod time;
+mod version;
 mod xattr;
 
 pub use activity::*;
@@ -66,10 +67,5 @@ pub use query::*;
 pub use section::*;
 pub use status::*;
 pub use time::*;
+pub use version::*;
 pub use xattr::*;
-
-/// Version of all messages. Both ends of a connection must have the same one.
-pub const WIRE_VERSION: u32 = 5;
-
-/// Version of a metadata server's directory.
-pub const DISK_VERSION: u32 = 5;

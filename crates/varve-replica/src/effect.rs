@@ -63,10 +63,10 @@ impl StateKey {
 
     pub(crate) fn to_number(self) -> u32 {
         match self {
-            // `migration` reads the keys 0 and 1.
+            // `migration` reads the keys 0, 1, 3 and 4.
             Self::Probe => 2,
-            Self::Acceptor => 3,
-            Self::Map => 4,
+            Self::Acceptor => 5,
+            Self::Map => 6,
             Self::Replica(group) => Self::FIRST_REPLICA_KEY + u32::from(group.0),
             Self::Watermark(group) => Self::FIRST_WATERMARK_KEY + u32::from(group.0),
             Self::Removal(group) => Self::FIRST_REMOVAL_KEY + u32::from(group.0),

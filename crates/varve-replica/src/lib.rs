@@ -36,6 +36,7 @@ pub use effect::{Effect, Write};
 pub use log::{Batch, LogPoint};
 pub use map::{ClusterMap, GroupEntry, GroupId, Member, ServerState};
 pub use message::{Message, SyncReport};
+pub use migration::check_stored_version;
 pub use recovery::RecoverySource;
 pub use replicator::{Replicator, decode_stored_map};
 pub use settings::*;

@@ -116,6 +116,8 @@ pub enum ServerState {
 /// The value of the register. Servers' copies may be old, but each was chosen at some time.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
+    /// The format version that servers write. It is first, so that every version can read it.
+    pub active_version: u32,
     /// Raised by each change, so it orders all chosen values.
     pub sequence: u64,
     pub voters: Vec<MetadataServerId>,
@@ -191,6 +193,7 @@ impl ClusterMap {
     /// Returns what a server assumes while its disk has no map. It is not a chosen value.
     pub(crate) fn create_initial(config: &Config) -> Self {
         Self {
+            active_version: varve_proto::DISK_VERSION,
             sequence: 0,
             voters: list_first_voters(config.server_count),
             next_voters: None,

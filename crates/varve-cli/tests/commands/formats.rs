@@ -11,7 +11,7 @@ use varve_net::{
     AdminRequest, ClusterConfig, Connection, Faults, HandshakeError, Role, ServerAddress,
     ServerEntry, generate_credentials,
 };
-use varve_proto::{DISK_VERSION, MetadataServerId, WIRE_VERSION};
+use varve_proto::{DISK_VERSION, MetadataServerId, VersionRange, WIRE_VERSIONS};
 
 use crate::support::{
     BackgroundCommand, PROGRAM, block_on, create_root_command, run_line, run_lines,
@@ -89,13 +89,17 @@ fn an_unknown_wire_version_is_refused_with_both_versions() {
                 stream: stream.into(),
                 decoder: Default::default(),
                 open_lease_term: Default::default(),
+                wire_version: Default::default(),
             };
-            connection.write_frame(&999u32.to_le_bytes()).await.unwrap();
+            connection.write_frame(&[999u32.to_le_bytes(); 2].concat()).await.unwrap();
             varve_net::parse_hello_reply(connection.read_required_frame().await.unwrap())
         });
         assert_eq!(
             refusal,
-            Err(HandshakeError::WireVersion { server: WIRE_VERSION, connector: 999 })
+            Err(HandshakeError::WireVersion {
+                server: WIRE_VERSIONS,
+                connector: VersionRange::from_version(999)
+            })
         );
     }
 }
@@ -167,7 +171,7 @@ fn create_image(image_path: &Path, specification: ClusterSpecification) {
 }
 
 /// Unpacks an image, and gives it this test's ports and new credentials.
-fn unpack_image(image_path: &Path, metadata_server_count: usize) -> TestCluster {
+pub(crate) fn unpack_image(image_path: &Path, metadata_server_count: usize) -> TestCluster {
     let specification =
         ClusterSpecification { metadata_server_count, data_server_count: 2, ..Default::default() };
     let cluster = TestCluster::reserve(PROGRAM, specification);
@@ -269,7 +273,7 @@ fn an_image_of_this_version_opens_with_replicas() {
 
 const LAST_RELEASED_DISK_VERSION: u32 = 4;
 
-fn get_fixture_path(disk_version: u32, suffix: &str) -> PathBuf {
+pub(crate) fn get_fixture_path(disk_version: u32, suffix: &str) -> PathBuf {
     format!("{FIXTURE_DIRECTORY}/disk-version-{disk_version}{suffix}.tar.gz").into()
 }
 

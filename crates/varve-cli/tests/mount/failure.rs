@@ -51,9 +51,11 @@ fn check_isolation(signal: Signal) {
         assert_eq!(get_errno(blocked_rename.join().unwrap()), libc::EAGAIN);
     });
     assert_eq!(get_errno(File::create(get_path("faulty/new"))), libc::EAGAIN);
-    // The inode of this file stayed on the faulty server, and a rename does not need it.
+    // The inode of this file stayed on the faulty server, and a rename changes its ctime.
     assert_eq!(get_errno(fs::metadata(get_path("source/moved"))), libc::EAGAIN);
-    fs::rename(get_path("source/moved"), get_path("target/moved")).unwrap();
+    let rename_moved_file = || fs::rename(get_path("source/moved"), get_path("target/moved"));
+    assert_eq!(get_errno(rename_moved_file()), libc::EAGAIN);
+    assert_eq!(list_names(&get_path("source")), ["file", "moved"]);
     mounts.run_script("mkdir new-job; ln source/file target/link; echo data > target/link; df .");
 
     if signal == Signal::STOP {
@@ -62,6 +64,8 @@ fn check_isolation(signal: Signal) {
     mounts.cluster.start_all().unwrap();
     wait_until("the mount reconnects", || get_path("faulty/file").exists());
     assert_eq!(list_names(&get_path("faulty")), ["file"]);
+    assert_eq!(list_names(&get_path("target")), ["link"]);
+    rename_moved_file().unwrap();
     mounts.check_consistency();
 }
 

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use ring::rand::SystemRandom;
 use rustix::fs::{AtFlags, CWD, StatxFlags, XattrFlags};
 use varve_net::FrameDecoder;
-use varve_proto::WIRE_VERSION;
 use varve_proto::codec::decode_value;
+use varve_proto::{VersionRange, WIRE_VERSIONS};
 
 use super::backend::Proxied;
 use super::connection::ProxyConnection;
@@ -41,12 +41,17 @@ impl MountConnector {
         }
         let mut buffer = [0; 128];
         match rustix::fs::getxattr(&mount_point, SOCKET_XATTR_NAME, &mut buffer) {
-            Ok(length) if buffer[..length] == *WIRE_VERSION.to_string().as_bytes() => {
-                Ok(Self { mount_point })
+            Ok(length) => {
+                let text = String::from_utf8_lossy(&buffer[..length]);
+                match VersionRange::parse_text(&text)
+                    .and_then(|it| it.negotiate_version(WIRE_VERSIONS))
+                {
+                    Some(_) => Ok(Self { mount_point }),
+                    None => Err(io::Error::other(format!(
+                        "the mount {mount_point:?} has wire version {text}, but this program has {WIRE_VERSIONS}"
+                    ))),
+                }
             }
-            Ok(_) => Err(io::Error::other(format!(
-                "the mount {mount_point:?} does not use wire version {WIRE_VERSION}"
-            ))),
             Err(errno) => Err(io::Error::new(
                 io::ErrorKind::NotFound,
                 format!("{path:?} is not in a running Varve mount: {errno}"),

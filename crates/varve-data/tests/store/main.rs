@@ -279,7 +279,7 @@ fn convert_format_1() -> Fixture {
     drop(store);
     let path = directory.path();
     let identity = fs::read_to_string(path.join("identity.toml")).unwrap();
-    fs::write(path.join("identity.toml"), identity.replace("version = 4", "version = 1")).unwrap();
+    fs::write(path.join("identity.toml"), identity.replace("version = 5", "version = 1")).unwrap();
     fs::write(path.join("checkpoint"), [[0; 8], [255; 8]].concat()).unwrap();
     let storage = DirectoryStorage::new(path.join("journal"));
     let mut journal = LogWriter::open(storage, LogPosition(0), |_| Ok::<_, LogError>(())).unwrap();

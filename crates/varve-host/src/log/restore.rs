@@ -16,6 +16,8 @@ use crate::{LostRanges, StoreId};
 pub enum RestoreError {
     #[error("the update log is damaged: {0}")]
     Malformed(#[from] DecodeError),
+    #[error("cannot use the cluster map: {0}")]
+    UnknownVersion(#[from] varve_proto::UnknownVersion),
     #[error("the update log names {0}, which does not exist")]
     MissingStore(StoreId),
     #[error("the log is damaged at position {}", .0.0)]

@@ -10,12 +10,16 @@ pub(super) const SYNC_BYTES: u64 = 1 << 20;
 /// RocksDB's default for the size of these table files.
 pub(super) const MAX_COMPACTION_BYTES: u64 = 25 * TABLE_BYTES;
 const TABLE_BYTES: u64 = 32 << 20;
+/// Part of the disk format, and of the wire format, because replicas exchange tables. RocksDB's
+/// default rises with its releases.
+const TABLE_FORMAT_VERSION: i32 = 7;
 const COMPACTION_THREAD_COUNT: i32 = 2;
 /// Compaction yields to request processing, but keeps a share of a saturated CPU.
 const COMPACTION_NICE_VALUE: i32 = 5;
 
 pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     let mut table = BlockBasedOptions::default();
+    table.set_format_version(TABLE_FORMAT_VERSION);
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
     // It is as selective as a Bloom filter of 10 bits per key, with 7.
     table.set_ribbon_filter(10.0);

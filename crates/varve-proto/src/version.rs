@@ -1,0 +1,76 @@
+//! The versions of the wire format and of the disk format. `docs/storage.md` has the rules.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The versions of messages that this program speaks.
+pub const WIRE_VERSIONS: VersionRange = VersionRange { min: 5, max: 5 };
+
+/// The latest version of a metadata server's directory, and the highest active version.
+pub const DISK_VERSION: u32 = 5;
+
+/// The versions from `min` to `max`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRange {
+    pub min: u32,
+    pub max: u32,
+}
+
+impl VersionRange {
+    pub const fn from_version(version: u32) -> Self {
+        Self { min: version, max: version }
+    }
+
+    /// Returns the highest version in both ranges.
+    pub fn negotiate_version(self, other: Self) -> Option<u32> {
+        let version = self.max.min(other.max);
+        (version >= self.min.max(other.min)).then_some(version)
+    }
+
+    /// The inverse of `to_string`.
+    pub fn parse_text(text: &str) -> Option<Self> {
+        let (min, max) = text.split_once(" to ").unwrap_or((text, text));
+        Some(Self { min: min.parse().ok()?, max: max.parse().ok()? })
+    }
+}
+
+impl fmt::Display for VersionRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.min == self.max {
+            true => write!(formatter, "{}", self.max),
+            false => write!(formatter, "{} to {}", self.min, self.max),
+        }
+    }
+}
+
+/// Stored data that a later program wrote. It is not damaged, so nothing may repair or replace it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("it has format version {0}, but this program supports versions 1 to {DISK_VERSION}")]
+pub struct UnknownVersion(pub u32);
+
+/// Returns `version` if this program can read data of it.
+pub fn check_active_version(version: u32) -> Result<u32, UnknownVersion> {
+    (1..=DISK_VERSION).contains(&version).then_some(version).ok_or(UnknownVersion(version))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn highest_common_version_is_chosen() {
+        let own = VersionRange { min: 5, max: 6 };
+        for (text, expected) in [
+            ("4", None),
+            ("4 to 5", Some(5)),
+            ("5 to 7", Some(6)),
+            ("6", Some(6)),
+            ("7 to 8", None),
+        ] {
+            let other = VersionRange::parse_text(text).unwrap();
+            assert_eq!(other.to_string(), text);
+            assert_eq!([own.negotiate_version(other), other.negotiate_version(own)], [expected; 2]);
+        }
+    }
+}
