@@ -45,7 +45,8 @@ print(sum(len(set(data[offset:][:RECORD_BYTES])) > 1 for offset in range(0, len(
 #[test]
 fn concurrent_appends_by_flag_and_from_many_buffers_are_atomic() {
     let Some(mounts) = MountedCluster::start() else { return };
-    mounts.run_contents_script(
+    check_atomic_appends(
+        &mounts,
         r#"
 BUFFER_COUNT, RECORD_COUNT = 1000, 40
 def append_records(root, byte):
@@ -53,14 +54,21 @@ def append_records(root, byte):
     for index in range(RECORD_COUNT):
         os.pwritev(descriptor, [byte] * BUFFER_COUNT if index % 2 else [byte * BUFFER_COUNT], 0, os.RWF_APPEND)
         time.sleep(0.002)
+"#,
+    );
+}
+
+/// `definitions` has `append_records(root, byte)`, which appends `RECORD_COUNT` records of `BUFFER_COUNT` bytes.
+pub(crate) fn check_atomic_appends(mounts: &MountedCluster, definitions: &str) {
+    let script = r#"
 write_file("log", b"")
 for call in [start_process(append_records, FIRST, b"A"), start_process(append_records, SECOND, b"B")]:
     join_process(call)
 data = read_file("log")
 records = sorted(data[offset:][:BUFFER_COUNT] for offset in range(0, len(data), BUFFER_COUNT))
 assert records == [b"A" * BUFFER_COUNT] * RECORD_COUNT + [b"B" * BUFFER_COUNT] * RECORD_COUNT
-"#,
-    );
+"#;
+    mounts.run_contents_script(&[definitions, script].concat());
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse};
 
+use crate::appends::check_atomic_appends;
 use crate::fixture::{MountedCluster, start_cluster};
 
 /// The variables of `kernel_filter.c`.
@@ -155,19 +156,14 @@ assert os.fstat(remote).st_mtime > 0
 #[test]
 fn appends_are_atomic_with_a_low_limit_of_pages_per_request() {
     let Some(mounts) = start_with_filter(&[("MAX_PAGES", "8")]) else { return };
-    mounts.run_contents_script(
+    check_atomic_appends(
+        &mounts,
         r#"
 BUFFER_COUNT, RECORD_COUNT = 100, 40
 def append_records(root, byte):
     descriptor = os.open(f"{root}/log", os.O_WRONLY | os.O_APPEND)
     for _ in range(RECORD_COUNT):
         assert os.writev(descriptor, [byte] * BUFFER_COUNT) == BUFFER_COUNT
-write_file("log", b"")
-for call in [start_process(append_records, FIRST, b"A"), start_process(append_records, SECOND, b"B")]:
-    join_process(call)
-data = read_file("log")
-records = sorted(data[offset:][:BUFFER_COUNT] for offset in range(0, len(data), BUFFER_COUNT))
-assert records == [b"A" * BUFFER_COUNT] * RECORD_COUNT + [b"B" * BUFFER_COUNT] * RECORD_COUNT
 "#,
     );
 }
