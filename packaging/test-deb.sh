@@ -46,7 +46,7 @@ start_unit varve-data 0
 varve bench climate --processes 128 --clients 8 --duration 2
 
 mkdir /run/varve
-echo "/etc/varve/cluster.toml /run/varve varve _netdev,timeout=60 0 0" >/etc/fstab
+echo "/etc/varve/cluster.toml /run/varve varve _netdev,timeout=60,buffer_writes 0 0" >/etc/fstab
 if [[ -c /dev/fuse ]] && true 2>/dev/null </dev/fuse; then
     mount /run/varve
     echo result >/run/varve/output

@@ -48,6 +48,10 @@ pub(crate) trait FileBackend: Send + Sync {
 
     fn record_unprivileged_write(&self, _writer: &Arc<Credentials>) {}
 
+    fn check_discarded_writes(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     fn get_content_state(&self) -> ContentState {
         ContentState::Volatile
     }
@@ -236,6 +240,11 @@ impl File {
     /// ignored. It is like [`Self::sync`], but discarded writes remain to be reported.
     pub async fn flush(&self) -> Result<(), Error> {
         self.0.flush().await
+    }
+
+    /// Fails if writes were discarded since the open or the latest [`Self::sync`], which reports that too.
+    pub fn check_discarded_writes(&self) -> Result<(), Error> {
+        self.0.check_discarded_writes()
     }
 
     /// Syncs, and releases the locks that were taken through this `File`.

@@ -106,6 +106,13 @@ impl Client {
         self.get_data_service()?.sync_all_files(self).await
     }
 
+    /// Fails if buffered writes to any file were discarded since the last call with `clears_error`.
+    pub fn check_discarded_writes(&self, clears_error: bool) -> Result<(), Error> {
+        let mut loss = self.get_data_service()?.unreported_loss.lock();
+        let error = if clears_error { loss.take() } else { loss.clone() };
+        error.map_or(Ok(()), Err)
+    }
+
     /// Adds the uncommitted writes of all clients to `attributes` that are
     /// [`ContentState::Provisional`]. Every stat call does this; [`Self::query`] does not.
     #[inline]

@@ -88,8 +88,10 @@ fn parse_mount_line(line: &[u8]) -> Option<MountTableEntry> {
     let mount_options = fields.next()?;
     fields.find(|field| field == b"-")?;
     let file_system_type = fields.next()?;
-    let (is_varve, is_automount) =
-        (file_system_type == b"fuse.varve", file_system_type == b"autofs");
+    let (is_varve, is_automount) = (
+        matches!(file_system_type, b"fuse.varve" | b"fuseblk.varve"),
+        file_system_type == b"autofs",
+    );
     let config_path = fields.next().filter(|_| is_varve).map(unescape_field);
     let is_read_only = [mount_options, fields.next()?].iter().any(|it| it.starts_with(b"ro"));
     Some(MountTableEntry {

@@ -169,13 +169,18 @@ impl Filesystem for Adapter {
         // With it, the caller of a READ or WRITE may have left its system call, which the mount reads.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         if capabilities.contains(InitFlags::FUSE_HAS_SYNCFS) {
-            self.file_system.files.enable_write_buffering();
+            self.file_system.files.durability.record_syncfs_capability();
         }
+        mapping_mode.check_durability(self.file_system.files.durability.receives_sync())?;
         if config.kernel_abi() < FIRST_ABI_THAT_KEEPS_DENTRIES {
             self.file_system.namespace.protect_dentries();
         }
         config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).expect("the count is not 0");
         Ok(())
+    }
+
+    fn destroy(&self) {
+        self.dispatcher.block_on(self.file_system.flush_before_unmount());
     }
 
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), fuser::Errno> {
@@ -519,7 +524,7 @@ impl Filesystem for Adapter {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        let operation = self.file_system.files.sync_all_files();
+        let operation = self.file_system.sync_all_files(request.pid());
         self.dispatcher.run_operation(request, DataRead, reply, operation);
     }
 

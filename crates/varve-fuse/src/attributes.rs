@@ -7,7 +7,7 @@
 use std::ops::Deref;
 use std::time::{Duration, SystemTime};
 
-use fuser::{FileAttr, INodeNo};
+use fuser::{FileAttr, FileType, INodeNo};
 use varve_client::{Client, Error};
 use varve_proto::{
     Attributes, ContentState, DirectoryHandle, LayoutKind, Node, Permissions, Query, QueryOutput,
@@ -25,6 +25,27 @@ pub struct ReplyAttributes {
     pub(crate) attributes: FileAttr,
     /// False if the size may lack writes that returned before the request.
     pub(crate) is_exact: bool,
+}
+
+/// Returns the attributes of an empty inode that belongs to the mount's process.
+pub(crate) fn create_internal_attributes(number: INodeNo, kind: FileType, mode: u16) -> FileAttr {
+    FileAttr {
+        ino: number,
+        size: 0,
+        blocks: 0,
+        atime: SystemTime::UNIX_EPOCH,
+        mtime: SystemTime::UNIX_EPOCH,
+        ctime: SystemTime::UNIX_EPOCH,
+        crtime: SystemTime::UNIX_EPOCH,
+        kind,
+        perm: mode,
+        nlink: if kind == FileType::Directory { 2 } else { 1 },
+        uid: rustix::process::geteuid().as_raw(),
+        gid: rustix::process::getegid().as_raw(),
+        rdev: 0,
+        blksize: 0,
+        flags: 0,
+    }
 }
 
 impl ReplyAttributes {

@@ -41,9 +41,12 @@ pub struct MountArgs {
     /// except in calls that would block the use of other servers]
     #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
     timeout: Option<Timeout>,
-    /// Return from writes before they are durable, even if the kernel does not forward `sync` and
-    /// `syncfs`. Only `fsync` and `close` then confirm a write
+    /// Make each write durable before it returns [default: only where `sync` and `syncfs` cannot
+    /// reach the mount]
     #[arg(long)]
+    sync: bool,
+    /// Has no effect: writes are buffered wherever that is safe
+    #[arg(long, hide = true, conflicts_with = "sync")]
     buffer_writes: bool,
     /// Permit `MAP_SHARED` mappings of `O_RDWR` descriptors (needs Linux 6.16). A direct read from
     /// another file system into such a mapping can lose its bytes
@@ -137,14 +140,17 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         SessionOptions {
             is_shared,
             has_explicit_timeout: args.timeout.is_some(),
-            buffers_writes: args.buffer_writes,
-            mapping_mode: match args.writable_mappings {
+            has_sync_option: args.sync,
+            mapping_mode: match args.writable_mappings && !args.read_only {
                 true => MappingMode::Writable,
                 false => MappingMode::ReadOnly,
             },
             flags: flags.into_iter().flatten().collect(),
         },
     )?;
+    if args.buffer_writes && !session.file_system.files.durability.buffers_writes() {
+        tracing::warn!("ignoring --buffer-writes, because `syncfs` does not reach this mount");
+    }
     if !args.foreground {
         detach_process(&log_file)?;
     }

@@ -177,6 +177,11 @@ impl Dispatcher {
         }
     }
 
+    /// Blocks this session thread until `task` has ended.
+    pub(crate) fn block_on(&self, task: impl Future<Output = ()>) {
+        self.runtime.block_on(task);
+    }
+
     /// Polls `operation` once on this thread.
     pub(crate) fn poll_once<F: Future + ?Sized>(&self, operation: Pin<&mut F>) -> Poll<F::Output> {
         let _runtime_context = self.runtime.enter();

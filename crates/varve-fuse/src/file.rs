@@ -1,7 +1,7 @@
 //! Open files and their data.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use varve_proto::{
 use crate::attributes::read_attributes;
 use crate::caller::Caller;
 use crate::convert::convert_inode;
+use crate::durability::Durability;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
 use crate::lock::{ReleaseDelay, track_close};
@@ -123,23 +124,18 @@ pub(crate) struct OpenFiles {
     pub(crate) page_cache: Arc<PageCache>,
     /// Each release holds this shared, so that the end of the mount can wait for all.
     running_releases: tokio::sync::RwLock<()>,
-    /// If false, each write is durable before its reply, because `syncfs` may send no request.
-    buffers_writes: AtomicBool,
+    pub(crate) durability: Durability,
 }
 
 impl OpenFiles {
-    pub(crate) fn new(client: Client, buffers_writes: bool, mapping_mode: MappingMode) -> Self {
+    pub(crate) fn new(client: Client, durability: Durability, mapping_mode: MappingMode) -> Self {
         Self {
             handles: HandleTable::new(),
             page_cache: Arc::new(PageCache::new(client.clone(), mapping_mode)),
             client,
             running_releases: Default::default(),
-            buffers_writes: buffers_writes.into(),
+            durability,
         }
-    }
-
-    pub(crate) fn enable_write_buffering(&self) {
-        self.buffers_writes.store(true, Relaxed);
     }
 
     async fn register_file(
@@ -287,16 +283,6 @@ impl OpenFiles {
         result.map_err(report_stale_inode)
     }
 
-    /// Serves `syncfs` and `sync`. It reports discarded writes, and leaves them for `fsync` too.
-    pub(crate) async fn sync_all_files(&self) -> Result<(), Error> {
-        let handles = self.handles.list_numbers().into_iter();
-        let files = handles.filter_map(|handle| self.handles.get_handle(handle).ok());
-        let flushes = files.map(|open_file| async move { open_file.file.flush().await });
-        let results = futures::future::join_all(flushes).await;
-        self.client.sync_all_files().await?;
-        results.into_iter().collect()
-    }
-
     pub(crate) async fn read_file(
         &self,
         handle: HandleNumber,
@@ -315,7 +301,11 @@ impl OpenFiles {
         match fills_pages {
             true => {
                 let _read = open_file.release_delay.begin_page_read();
-                reference.file.read_pages(file, offset, length, thread_id).await
+                let data = reference.file.read_pages(file, offset, length, thread_id).await?;
+                if self.page_cache.context.has_mapped_file() {
+                    self.durability.require_sync()?;
+                }
+                Ok(data)
             }
             false => {
                 let data = file.read_at(offset, length).await?;
@@ -334,7 +324,7 @@ impl OpenFiles {
         data: &[u8],
         mode: WriteMode,
     ) -> Result<bool, Error> {
-        if !self.buffers_writes.load(Relaxed) {
+        if !self.durability.buffers_writes() {
             return Ok(false);
         }
         let open_file = self.handles.get_handle(handle)?;
@@ -352,7 +342,11 @@ impl OpenFiles {
         // The slow path repeats a write that has failed, and records the failure.
         let result =
             open_file.reference.file.try_write(offset + data.len() as u64, mode.thread_id, write);
-        Ok(result.unwrap_or(false))
+        let is_written = result.unwrap_or(false);
+        if is_written {
+            self.durability.require_sync()?;
+        }
+        Ok(is_written)
     }
 
     /// Follows [`Self::try_write_file`]. Returns the file, if its change has to be published.
@@ -370,7 +364,7 @@ impl OpenFiles {
     ) -> Result<u32, Error> {
         let open_file = self.handles.get_handle(handle)?;
         let (file, cached_file) = (&open_file.file, &open_file.reference.file);
-        mode.is_synchronous |= !self.buffers_writes.load(Relaxed);
+        mode.is_synchronous |= !self.durability.buffers_writes();
         if mode.is_writeback {
             return cached_file
                 .write_back_pages(file, offset, &data)
@@ -392,6 +386,9 @@ impl OpenFiles {
                 .run_write((range, mode.is_append), thread_id, try_buffer, write)
                 .await?;
             position.finish_write(file, byte_count);
+            if !mode.is_synchronous {
+                self.durability.require_sync()?;
+            }
             if mode.is_append {
                 cached_file.correct_size_after_append(file).await;
             }

@@ -9,6 +9,7 @@
 
 mod adapter;
 mod attributes;
+mod block_mount;
 mod call_stack;
 mod caller;
 mod caller_memory;
@@ -17,6 +18,7 @@ mod convert;
 mod dentry_table;
 mod directory;
 mod dispatch;
+mod durability;
 mod errno;
 mod exit_watchdog;
 mod file;

@@ -61,7 +61,9 @@ impl MountPoint {
     /// INIT can only lower the default of 128 KiB. This has no effect unless the mount runs as root.
     pub(crate) fn raise_read_ahead(&self) {
         let (major, minor) = self.device;
-        _ = std::fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READ_AHEAD_KIB);
+        let suffix = if major == 0 { "" } else { "-fuseblk" };
+        let path = format!("/sys/class/bdi/{major}:{minor}{suffix}/read_ahead_kb");
+        _ = std::fs::write(path, READ_AHEAD_KIB);
     }
 
     /// Returns a second mount of the file system that is attached nowhere, so that it does not make

@@ -4,12 +4,68 @@
 //! that wait ends only when `/dev/fuse` is closed, so the waiting thread must not keep it open.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
-use std::os::fd::RawFd;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::sync::{Arc, Barrier, OnceLock};
+use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 
 static THREAD_IDS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
+
+static MOUNT_NAMESPACE: OnceLock<File> = OnceLock::new();
+
+/// Keeps the mount namespace alive until `/dev/fuse` has been closed. The last process of a namespace
+/// unmounts it before it closes its files, and the unmount of `fuseblk` would wait for that process.
+pub(crate) fn hold_mount_namespace() -> io::Result<()> {
+    let namespace = File::open("/proc/self/ns/mnt")?;
+    MOUNT_NAMESPACE.get_or_init(|| namespace);
+    Ok(())
+}
+
+/// Gives this thread a descriptor table with only the standard streams, the mount namespace and
+/// `descriptor`.
+fn unshare_descriptors(descriptor: Option<RawFd>) -> io::Result<()> {
+    let namespace = MOUNT_NAMESPACE.get().map(AsRawFd::as_raw_fd);
+    let mut kept = [descriptor, namespace].map(|it| it.map_or(2, RawFd::cast_unsigned));
+    kept.sort_unstable();
+    let ranges = [(kept[1] + 1, u32::MAX), (kept[0] + 1, kept[1] - 1), (3, kept[0] - 1)];
+    for (first, last) in ranges.into_iter().filter(|(first, last)| first <= last) {
+        let flags = libc::CLOSE_RANGE_UNSHARE;
+        // SAFETY: this closes descriptors only in the thread's own copy of the table.
+        if unsafe { libc::syscall(libc::SYS_close_range, first, last, flags) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}
+
+/// Starts `call` on a thread whose table is the only one that has `descriptor`. It has no standard
+/// streams, which the process may replace while the thread runs.
+pub(crate) fn move_to_own_thread<T: Send + 'static>(
+    descriptor: OwnedFd,
+    call: impl FnOnce(OwnedFd) -> T + Send + 'static,
+) -> io::Result<JoinHandle<io::Result<T>>> {
+    let (number, rendezvous) = (descriptor.as_raw_fd(), Arc::new(Barrier::new(2)));
+    let thread_rendezvous = rendezvous.clone();
+    let thread = std::thread::Builder::new().spawn(move || {
+        let result = unshare_descriptors(Some(number));
+        // The caller closes its descriptor between these two.
+        thread_rendezvous.wait();
+        thread_rendezvous.wait();
+        result?;
+        let null_device = File::options().write(true).open("/dev/null")?;
+        rustix::stdio::dup2_stdout(&null_device)?;
+        rustix::stdio::dup2_stderr(null_device)?;
+        // SAFETY: this thread's table has a copy of the descriptor, which nothing else owns.
+        Ok(call(unsafe { OwnedFd::from_raw_fd(number) }))
+    })?;
+    rendezvous.wait();
+    drop(descriptor);
+    rendezvous.wait();
+    Ok(thread)
+}
 
 /// Runs `call` with its thread's ID, and blocks until it returns. The thread has a descriptor table
 /// of its own, so `call` must neither capture nor return a descriptor.
@@ -23,15 +79,7 @@ pub(crate) fn run_with_descriptor<T: Send>(
     call: impl FnOnce(u32) -> T + Send,
 ) -> io::Result<T> {
     let run_call = || {
-        let last_kept = descriptor.map_or(2, RawFd::cast_unsigned);
-        let ranges = [(last_kept + 1, u32::MAX), (3, last_kept.saturating_sub(1))];
-        for (first, last) in ranges.into_iter().filter(|(first, last)| first <= last) {
-            let flags = libc::CLOSE_RANGE_UNSHARE;
-            // SAFETY: this closes descriptors only in the thread's own copy of the table.
-            if unsafe { libc::syscall(libc::SYS_close_range, first, last, flags) } != 0 {
-                return Err(io::Error::last_os_error());
-            }
-        }
+        unshare_descriptors(descriptor)?;
         let thread_id = rustix::thread::gettid().as_raw_pid().cast_unsigned();
         THREAD_IDS.lock().insert(thread_id);
         let output = call(thread_id);

@@ -84,7 +84,7 @@ pub(crate) struct MountContext {
 }
 
 impl MountContext {
-    fn has_mapped_file(&self) -> bool {
+    pub(crate) fn has_mapped_file(&self) -> bool {
         Arc::strong_count(&self.mapping_token) > 1
     }
 }
@@ -151,6 +151,10 @@ impl PageCache {
         file.add_handle(&access);
         self.open_signal.notify_one();
         FileReference { cache: self.clone(), file: file.clone(), access }
+    }
+
+    pub(crate) fn list_open_files(&self) -> Vec<Arc<CachedFile>> {
+        self.table.lock().open_files.values().map(|(file, _)| file.clone()).collect()
     }
 
     pub(crate) fn find_open_file(&self, number: INodeNo) -> Option<Arc<CachedFile>> {

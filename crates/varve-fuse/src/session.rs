@@ -1,37 +1,45 @@
 //! The life cycle of a mount: its threads, its options and its end.
 
+use std::io;
 use std::os::fd::{AsFd, AsRawFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::{Context, anyhow};
-use fuser::{MountOption, SessionACL, SessionUnmounter};
+use fuser::{MountOption, SessionACL};
+use rustix::mount::{MountAttrFlags, UnmountFlags};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use varve_client::{Client, Connector};
 use varve_proxy::{ProxyServer, WriteListener};
 
 use crate::adapter::Adapter;
+use crate::block_mount::BlockMount;
 use crate::call_stack::{StackClassifier, verify_symbols};
 use crate::caller::verify_procfs;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
+use crate::durability::Durability;
 use crate::exit_watchdog::ExitWatchdog;
 use crate::file::OpenFiles;
 use crate::file_system::FileSystem;
 use crate::mount_point::MountPoint;
 use crate::namespace::Namespace;
 use crate::outage::OutageMonitor;
+use crate::own_thread::run_on_own_thread;
 use crate::page_cache::MappingMode;
 use crate::reader_pool::{ReaderPool, SESSION_THREAD_COUNT};
+
+type Unmounter = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
 pub(crate) struct SessionOptions {
     /// The mount serves all users.
     pub(crate) is_shared: bool,
     pub(crate) has_explicit_timeout: bool,
-    pub(crate) buffers_writes: bool,
+    /// Each write is durable before it returns.
+    pub(crate) has_sync_option: bool,
     pub(crate) mapping_mode: MappingMode,
     pub(crate) flags: Vec<MountOption>,
 }
@@ -39,7 +47,7 @@ pub(crate) struct SessionOptions {
 /// A file system that is mounted and served.
 pub(crate) struct Session {
     pub(crate) file_system: &'static FileSystem,
-    thread: JoinHandle<std::io::Result<()>>,
+    thread: JoinHandle<io::Result<()>>,
     _exit_watchdog: Option<ExitWatchdog>,
 }
 
@@ -53,12 +61,20 @@ impl Session {
         mount_point: &Path,
         options: SessionOptions,
     ) -> anyhow::Result<Self> {
-        let SessionOptions { is_shared, has_explicit_timeout, buffers_writes, mapping_mode, flags } =
-            options;
+        let SessionOptions {
+            is_shared,
+            has_explicit_timeout,
+            has_sync_option,
+            mapping_mode,
+            flags,
+        } = options;
         verify_procfs()?;
         mapping_mode.check_privileges(is_shared)?;
         let classifier = Arc::new(StackClassifier);
-        let files = OpenFiles::new(client.clone(), buffers_writes, mapping_mode);
+        let source = config_path.canonicalize()?;
+        let block_mount = create_block_mount(&source, &flags);
+        let durability = Durability::new(block_mount.as_ref(), has_sync_option);
+        let files = OpenFiles::new(client.clone(), durability, mapping_mode);
         let page_cache = files.page_cache.clone();
         let write_listener: WriteListener = Box::new(move |inode, action| {
             Box::pin(page_cache.clone().begin_socket_call(convert_inode(inode), action))
@@ -80,15 +96,15 @@ impl Session {
             client,
             proxy_server,
         }));
+        file_system.attach_barrier();
         let readers = Arc::new(ReaderPool::default());
         let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);
         let adapter = Adapter { file_system, dispatcher };
-        let mut config = create_config(config_path, is_shared)?;
+        let mut config = create_config(source, is_shared)?;
         config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-        let mut session = fuser::Session::new(adapter, mount_point, &config)?;
+        let (session, unmounter) = open_session(adapter, block_mount, mount_point, config)?;
         readers.set_device(session.as_fd().try_clone_to_owned()?);
-        let unmounter = session.unmount_callable();
         let mount_point = MountPoint::new(mount_point)?;
         let page_cache = &file_system.files.page_cache;
         page_cache.context.notifier.attach_mount(session.notifier(), session.as_fd().as_raw_fd());
@@ -118,8 +134,47 @@ impl Session {
     }
 }
 
-fn create_config(config_path: &Path, is_shared: bool) -> anyhow::Result<fuser::Config> {
-    let config_path = config_path.canonicalize()?.into_os_string().into_string();
+/// Returns `None` for a mount that cannot be of type `fuseblk`, or has no writes.
+fn create_block_mount(source: &Path, flags: &[MountOption]) -> Option<BlockMount> {
+    if !rustix::process::geteuid().is_root() || flags.contains(&MountOption::RO) {
+        return None;
+    }
+    let mut attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
+        | MountAttrFlags::MOUNT_ATTR_NODEV
+        | MountAttrFlags::MOUNT_ATTR_NOATIME;
+    attributes.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, flags.contains(&MountOption::NoExec));
+    let report_error = |error: &anyhow::Error| {
+        tracing::warn!(
+            "cannot mount as fuseblk, so each write may have to wait for its disks: {error:#}"
+        );
+    };
+    BlockMount::create(source, attributes).inspect_err(report_error).ok()
+}
+
+/// Mounts on `path`, and answers the kernel's INIT. Also returns the function that unmounts.
+fn open_session(
+    adapter: Adapter,
+    block_mount: Option<BlockMount>,
+    path: &Path,
+    config: fuser::Config,
+) -> io::Result<(fuser::Session<Adapter>, Unmounter)> {
+    let Some(block_mount) = block_mount else {
+        let mut session = fuser::Session::new(adapter, path, &config)?;
+        let mut unmounter = session.unmount_callable();
+        return Ok((session, Box::new(move || unmounter.unmount())));
+    };
+    let connection = block_mount.attach(path)?;
+    let path = path.to_owned();
+    let unmount =
+        move || Ok(run_on_own_thread(|_| rustix::mount::unmount(&path, UnmountFlags::DETACH))??);
+    match fuser::Session::from_fd(adapter, connection, config.acl, config) {
+        Ok(session) => Ok((session, Box::new(unmount))),
+        Err(error) => unmount().and(Err(error)),
+    }
+}
+
+fn create_config(config_path: PathBuf, is_shared: bool) -> anyhow::Result<fuser::Config> {
+    let config_path = config_path.into_os_string().into_string();
     let config_path = config_path.map_err(|path| anyhow!("the path {path:?} is not UTF-8"))?;
     let mut config = fuser::Config::default();
     // `varve cluster stop` finds its mounts by this source and type.
@@ -139,7 +194,7 @@ fn create_config(config_path: &Path, is_shared: bool) -> anyhow::Result<fuser::C
 /// Detaches the mount at either signal. It is served until its last file is closed.
 async fn unmount_on_signal(
     mount_point: MountPoint,
-    mut unmounter: SessionUnmounter,
+    unmounter: Unmounter,
     [mut terminate, mut interrupt]: [Signal; 2],
 ) {
     loop {
@@ -155,7 +210,7 @@ async fn unmount_on_signal(
     }
     // On a thread of its own, because unmounting can send requests to this process.
     std::thread::spawn(move || {
-        if let Err(error) = unmounter.unmount() {
+        if let Err(error) = unmounter() {
             tracing::error!(%error, "cannot unmount");
         }
     });

@@ -110,6 +110,10 @@ impl SystemCall {
         Some(if is_exchange { RenameKind::Exchange } else { RenameKind::Move })
     }
 
+    pub(crate) fn is_global_sync(&self) -> bool {
+        self.number == libc::SYS_sync
+    }
+
     /// Returns whether this call is certainly a `stat` of a path, not of a descriptor.
     pub(crate) fn is_path_stat(&self) -> bool {
         let flags = match self.number {

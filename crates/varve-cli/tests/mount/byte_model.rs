@@ -382,9 +382,7 @@ fn check_histories(kinds: &[CallKind], refreshes_sizes: bool) -> anyhow::Result<
     let Some(mounts) = MountedCluster::start_with_options(options) else { return Ok(()) };
     let third = mounts.cluster.get_scratch_path("third");
     std::fs::create_dir(&third).unwrap();
-    mounts.cluster.run_successfully(
-        [&["mount", "--buffer-writes", third.to_str().unwrap()], options].concat(),
-    );
+    mounts.cluster.run_successfully([&["mount", third.to_str().unwrap()], options].concat());
     check_mounts(&mounts, &third, kinds, refreshes_sizes, false)
 }
 

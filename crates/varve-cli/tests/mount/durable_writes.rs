@@ -1,19 +1,126 @@
-//! `syncfs` on a mount with the default options, whether or not the kernel forwards it.
+//! `syncfs` confirms only durable writes, however it reaches the mount, and no loop device leaks.
+//!
+//! No test here calls `sync`, which would wait for the paused mounts of other tests.
 
-use crate::fixture::MountedCluster;
+use varve_cluster::testing::require_root;
+
+use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS, require_writable_mappings};
+
+/// Under this command, a mount takes any kernel for one that sends no SYNCFS.
+const BARRIER_LAUNCHER: &str = "setarch --uname-2.6";
+const LAUNCHERS: [&str; 2] = ["", BARRIER_LAUNCHER];
+
+/// Runs `script` in a third mount that `launcher` starts, and asserts that its loop device is freed.
+fn run_on_mount(launcher: &str, options: &str, script: &str) -> Option<String> {
+    let mounts = require_root().then(|| MountedCluster::start_without_inline_files(&[]))??;
+    let program = env!("CARGO_BIN_EXE_varve");
+    Some(mounts.run_contents_script(&format!(
+        "{}\nwith use_mount({program:?}, {launcher:?}, {options:?}) as mount:\n{}",
+        include_str!("durable_writes.py"),
+        script.replace('\n', "\n    "),
+    )))
+}
 
 #[test]
 fn syncfs_makes_writes_durable() {
-    let Some(mounts) = MountedCluster::start_with_defaults() else { return };
     let script = r#"
-process_id, large_data = find_mount_process(FIRST), os.urandom(3 << 20)
+large_data = os.urandom(3 << 20)
 cases = [(flags, data) for flags in (os.O_WRONLY, os.O_RDWR | os.O_APPEND) for data in (large_data, b"results")]
 for index, (flags, data) in enumerate(cases):
     descriptor = os.open(str(index), flags | os.O_CREAT)
-    assert os.write(descriptor, data) == len(data) and os.write(descriptor, b"end") == 3
-assert LIBC.syncfs(descriptor) == 0
-os.kill(process_id, signal.SIGKILL)
-print([read_file(f"{SECOND}/{index}") == data + b"end" for index, (_, data) in enumerate(cases)])
+    assert os.write(descriptor, data) == len(data)
+    assert call_syncfs(descriptor) == "ok" and os.write(descriptor, b"end") == 3
+assert call_syncfs(descriptor) == "ok"
+mount.kill()
+assert all(read_file(f"{SECOND}/{index}") == data + b"end" for index, (_, data) in enumerate(cases))
+print(mount.file_system_type)
 "#;
-    assert_eq!(mounts.run_contents_script(script), "[True, True, True, True]\n");
+    let without_loop_devices = "setpriv --bounding-set -sys_chroot";
+    for (launcher, options, expected_output) in [
+        ("", "", "fuseblk.varve\n"),
+        (BARRIER_LAUNCHER, "", "fuseblk.varve\n"),
+        ("", "--sync", "fuseblk.varve\n"),
+        (without_loop_devices, "--buffer-writes", "fuse.varve\n"),
+    ] {
+        let Some(output) = run_on_mount(launcher, options, script) else { return };
+        assert_eq!(output, expected_output, "{launcher:?} {options:?}");
+    }
+}
+
+#[test]
+fn syncfs_makes_stores_to_a_mapping_durable() {
+    if !require_writable_mappings() {
+        return;
+    }
+    let script = r#"
+write_file("file", b"initial")
+descriptor = os.open("file", os.O_RDWR)
+mapping = mmap.mmap(descriptor, 0)
+for data in b"earlier", b"results":
+    mapping[:] = data
+    assert call_syncfs(descriptor) == "ok"
+mount.kill()
+print(read_file(f"{SECOND}/file"))
+"#;
+    for launcher in LAUNCHERS {
+        let Some(output) = run_on_mount(launcher, WRITABLE_MAPPINGS, script) else { return };
+        assert_eq!(output, "b'results'\n", "{launcher:?}");
+    }
+}
+
+#[test]
+fn no_concurrent_syncfs_succeeds_while_the_flush_fails() {
+    let script = r#"
+descriptor = open_buffering_file("file")
+with ThreadPoolExecutor() as pool, pause_servers("data-0", "data-1"):
+    os.pwrite(descriptor, b"new", 0)
+    calls = [pool.submit(call_syncfs, os.open("file", os.O_RDONLY)) for _ in range(3)]
+    time.sleep(12)
+    assert not any(call.done() and call.result() == "ok" for call in calls)
+    # Neither the device nor the namespace waits behind that flush.
+    subprocess.run(["losetup", mount.device_path], check=True, timeout=10, stdout=subprocess.DEVNULL)
+    subprocess.run(["blkid", "--probe", mount.device_path], timeout=10)
+    os.mkdir("directory")
+wait_until(lambda: call_syncfs(descriptor) == "ok")
+mount.kill()
+print(read_file(f"{SECOND}/file"))
+"#;
+    for launcher in LAUNCHERS {
+        let Some(output) = run_on_mount(launcher, "--timeout 3", script) else { return };
+        assert_eq!(output, "b'new'\n", "{launcher:?}");
+    }
+}
+
+#[test]
+fn kill_during_a_flush_fails_the_waiting_syncfs() {
+    let script = r#"
+descriptor = open_buffering_file("file")
+with ThreadPoolExecutor() as pool, pause_servers("data-0", "data-1"):
+    os.pwrite(descriptor, b"new", 0)
+    call = pool.submit(call_syncfs, descriptor)
+    time.sleep(1)
+    assert not call.done()
+    mount.kill()
+    assert call.result(30) != "ok"
+"#;
+    for launcher in LAUNCHERS {
+        run_on_mount(launcher, "", script);
+    }
+}
+
+/// The kernel unmounts the namespace during the exit of the mount's process.
+#[test]
+fn mount_that_is_killed_with_its_namespaces_exits() {
+    let script = r#"
+with pause_processes([mount.process_id]):
+    subprocess.run(["losetup", mount.device_path], check=True, timeout=10, stdout=subprocess.DEVNULL)
+    # The watchdog is in the namespaces too, and must not be their last process.
+    for child_id in list_children(mount.process_id):
+        os.kill(child_id, signal.SIGKILL)
+    time.sleep(1)
+    mount.kill()
+"#;
+    for launcher in LAUNCHERS {
+        run_on_mount(&format!("unshare --mount {launcher}"), "", script);
+    }
 }

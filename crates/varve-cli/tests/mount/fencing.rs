@@ -62,7 +62,7 @@ fn start_mounts(options: &[&str]) -> (TestCluster, MountProcess, [PathBuf; 2]) {
     for root in [&paused_root, &running_root] {
         fs::create_dir(root).unwrap();
     }
-    let arguments = [&["mount", "--buffer-writes", "--timeout", "120"], options].concat();
+    let arguments = [&["mount", "--timeout", "120"], options].concat();
     cluster.run_successfully(arguments.iter().copied().chain(running_root.to_str()));
     let paused_mount = MountProcess::start(
         cluster.create_command().args(arguments).arg("--foreground").arg(&paused_root),

@@ -29,7 +29,7 @@ pub(crate) enum WriteMode {
 impl WriteMode {
     /// Returns `options` and those that select this mode.
     pub(crate) fn extend_options<'a>(self, options: &[&'a str]) -> Vec<&'a str> {
-        let mode_option = (self == Self::Buffered).then_some("--buffer-writes");
+        let mode_option = (self == Self::Durable).then_some("--sync");
         options.iter().copied().chain(mode_option).collect()
     }
 }
@@ -96,17 +96,7 @@ impl MountedCluster {
         })
     }
 
-    /// Unlike the other constructors, this does not add `--buffer-writes`.
-    pub(crate) fn start_with_defaults() -> Option<Self> {
-        require_fuse().then(|| Self::mount_with_exact_options(start_cluster(), &[]))
-    }
-
-    /// The mounts buffer writes on any kernel, as they do by default from FUSE 7.47.
     pub(crate) fn mount_cluster(cluster: TestCluster, options: &[&str]) -> Self {
-        Self::mount_with_exact_options(cluster, &[options, &["--buffer-writes"]].concat())
-    }
-
-    pub(crate) fn mount_with_exact_options(cluster: TestCluster, options: &[&str]) -> Self {
         let [first, second] = ["first", "second"].map(|name| {
             let path = cluster.get_scratch_path(name);
             std::fs::create_dir(&path).unwrap();

@@ -7,7 +7,7 @@ use varve_cluster::testing::expect_intermittent_failure;
 use crate::fixture::MountedCluster;
 
 fn check_open_bug(bug_id: &str, script: &str, expected_output: &str) {
-    let Some(mounts) = MountedCluster::start_with_defaults() else { return };
+    let Some(mounts) = MountedCluster::start() else { return };
     let output = mounts.run_contents_script(script);
     expect_intermittent_failure(bug_id, || {
         ensure!(output.trim() == expected_output, "expected {expected_output}, got {output}");
@@ -41,29 +41,10 @@ def count_distinct_offsets():
     return len(offsets)
 print(all(count_distinct_offsets() == 100 for _ in range(100)))
 "#;
-    let Some(mounts) = MountedCluster::start_with_defaults() else { return };
+    let Some(mounts) = MountedCluster::start() else { return };
     let output = mounts.run_contents_script(script);
     varve_cluster::testing::expect_failure("bytes-11", || {
         ensure!(output == "True\n", "two appends left the same offset");
-        Ok(())
-    });
-}
-
-#[test]
-fn syncfs_makes_stores_to_a_mapping_durable() {
-    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
-    let script = r#"
-write_file("file", b"initial")
-descriptor, process_id = os.open("file", os.O_RDWR), find_mount_process(FIRST)
-mapping = mmap.mmap(descriptor, 0)
-mapping[:] = b"results"
-assert LIBC.syncfs(descriptor) == 0
-os.kill(process_id, signal.SIGKILL)
-print(read_file(f"{SECOND}/file"))
-"#;
-    let output = mounts.run_contents_script(script);
-    varve_cluster::testing::expect_failure("bytes-12", || {
-        ensure!(output == "b'results'\n", "expected the stores, got {output}");
         Ok(())
     });
 }

@@ -221,7 +221,7 @@ check_copy(b"re")
 
 #[test]
 fn copies_on_a_detached_mount_have_no_zeros() {
-    let Some(mounts) = MountedCluster::start_with_defaults() else { return };
+    let Some(mounts) = MountedCluster::start() else { return };
     let output = mounts.run_contents_script(
         r#"
 MNT_DETACH, has_zeros = 2, mmap.mmap(-1, 1)

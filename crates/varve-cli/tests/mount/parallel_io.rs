@@ -18,7 +18,7 @@ fn check_workloads(workloads: &[&str]) {
     if !probe.is_ok_and(|status| status.success()) {
         return report_skip("parallel NetCDF is missing; run scripts/install-mount-clients.sh");
     }
-    let Some(mounts) = MountedCluster::start_with_defaults() else { return };
+    let Some(mounts) = MountedCluster::start() else { return };
     mounts.run_script(&format!(
         r#"mpicc.openmpi -O -o "$LOCAL/parallel_io" '{PROGRAM_SOURCE}' \
             -I "/usr/lib/$(cc -print-multiarch)/netcdf/mpi/include" \

@@ -50,7 +50,7 @@ def start_observer(program):
         file.write(config)
     os.mkdir(root)
     with run_in_background(lambda: asyncio.run(forward_connections(listeners))) as proxy_id:
-        mount = subprocess.Popen([program, "mount", "--config", config_path, "--foreground", "--buffer-writes", root])
+        mount = subprocess.Popen([program, "mount", "--config", config_path, "--foreground", root])
         try:
             wait_until(lambda: os.path.ismount(root))
             yield root, mount.pid, proxy_id

@@ -33,7 +33,7 @@ const CREATE_TREE: &str = r#"
 
 /// Runs `script` on new mounts if the command `probe` succeeds, then runs fsck. Returns stdout.
 fn run_client(probe: &str, script: &str) -> Option<String> {
-    run_client_on(MountedCluster::start_with_defaults, probe, script)
+    run_client_on(MountedCluster::start, probe, script)
 }
 
 fn run_client_on(
@@ -89,7 +89,7 @@ fn check_fsx(start_mounts: fn() -> Option<MountedCluster>, weights: &str) {
 
 #[test]
 fn fsx_passes_100000_operations() {
-    check_fsx(MountedCluster::start_with_defaults, "mapread = 0, mapwrite = 0");
+    check_fsx(MountedCluster::start, "mapread = 0, mapwrite = 0");
 }
 
 #[test]

@@ -56,5 +56,5 @@ pub(crate) fn start_on_small_disks(
     }
     cluster.start_all().unwrap();
     let options = write_mode.extend_options(&[options, &["--timeout", "120"]].concat());
-    Some((MountedCluster::mount_with_exact_options(cluster, &options), disks))
+    Some((MountedCluster::mount_cluster(cluster, &options), disks))
 }

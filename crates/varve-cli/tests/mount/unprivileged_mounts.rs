@@ -93,22 +93,18 @@ fn run_contents_script(mounts: &MountedCluster, script: &str) -> String {
     run_in_user_mount(mounts, &["\n", include_str!("contents.py"), script].concat())
 }
 
+/// `syncfs` would confirm their stores without a request.
 #[test]
-fn read_into_a_mapping_is_refused_for_an_untraceable_caller() {
+fn writable_mappings_are_refused_on_a_mount_that_syncfs_does_not_reach() {
     let mounts = crate::fixture::require_writable_mappings().then(start_accessible_mounts);
     let Some(mounts) = mounts.flatten() else { return };
     let script = r#"
 os.mkdir(MOUNT := f"{LOCAL}/writable")
-subprocess.run([f"{LOCAL}/varve", "mount", "--config", f"{CLUSTER}/cluster.toml", "--writable-mappings", MOUNT], check=True)
-atexit.register(subprocess.run, ["fusermount3", "-u", "-z", MOUNT], check=True)
-os.chdir(MOUNT)
-write_file("input", b"input"), write_file("output", bytes(5))
-source, mapping = os.open("input", os.O_RDONLY), mmap.mmap(os.open("output", os.O_RDWR), 0)
-for is_traceable in (False, True):
-    set_traceable(is_traceable)
-    print(get_errno_name(os.preadv, source, [mapping], 0), mapping[:] == b"input")
+command = [f"{LOCAL}/varve", "mount", "--config", f"{CLUSTER}/cluster.toml", "--writable-mappings", MOUNT]
+result = subprocess.run(command, capture_output=True, text=True)
+print(result.returncode, "`syncfs` reaches" in result.stderr, os.path.ismount(MOUNT))
 "#;
-    assert_eq!(run_contents_script(&mounts, script), "ENOTSUP False\nok True\n");
+    assert_eq!(run_contents_script(&mounts, script), "1 True False\n");
 }
 
 #[test]

@@ -165,6 +165,10 @@ impl FileBackend for InProcessFile {
         self.shared.state.lock().get_size()
     }
 
+    fn check_discarded_writes(&self) -> Result<(), Error> {
+        if self.options.write { self.check_writable() } else { Ok(()) }
+    }
+
     fn get_content_state(&self) -> ContentState {
         attributes::get_content_state(
             &self.shared.get_data(),

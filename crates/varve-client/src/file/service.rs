@@ -41,6 +41,8 @@ pub struct DataService {
     pub(crate) pause_detector: PauseDetector,
     /// The shards that a task reconnects to, and whether it has to start another attempt.
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
+    /// See [`Client::check_discarded_writes`].
+    pub(crate) unreported_loss: Arc<Mutex<Option<Error>>>,
     last_sequence: AtomicU64,
     files: Mutex<FxHashMap<InodeId, Weak<OpenFile>>>,
     maintenance_start: Once,
@@ -61,6 +63,7 @@ impl DataService {
             subscriptions: Subscriptions::default(),
             pause_detector: PauseDetector::new(client.get_config().lease_term),
             reconnections: Mutex::default(),
+            unreported_loss: Arc::default(),
             last_sequence: AtomicU64::new(0),
             files: Mutex::default(),
             maintenance_start: Once::new(),
@@ -153,13 +156,14 @@ impl DataService {
             file.state.lock().merge_file_state(file_state, QueryStart::default());
             return file.clone();
         }
-        let state = State::new(
+        let mut state = State::new(
             self.holder,
             file_state,
             self.engine.get_time(),
             link_time + self.get_open_lease_term(),
             self.lease_term,
         );
+        state.losses.client_loss = self.unreported_loss.clone();
         let file = Arc::new(OpenFile {
             inode,
             service: self.clone(),

@@ -7,7 +7,6 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::UNIX_EPOCH;
 
 use fuser::{FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
@@ -15,8 +14,11 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno as SystemErrno;
 use varve_proto::{Errno, MODE_MASK, Permissions};
 
+use crate::attributes::create_internal_attributes;
 use crate::mount_point::MountPoint;
-use crate::own_thread::{is_own_thread, run_on_own_thread, run_with_descriptor};
+use crate::own_thread::{
+    is_own_thread, move_to_own_thread, run_on_own_thread, run_with_descriptor,
+};
 
 /// The lookup of a name with this suffix does not change the kernel's attributes.
 const CACHED_SUFFIX: &str = ".cached";
@@ -85,7 +87,8 @@ impl InodeDirectory {
 
     /// The close of the last mount shuts the file system down, which blocks.
     fn close_mount(mount: Option<Arc<OwnedFd>>) {
-        mount.map(|mount| tokio::task::spawn_blocking(|| drop(mount)));
+        let mount = mount.and_then(Arc::into_inner);
+        mount.map(|mount| tokio::task::spawn_blocking(|| move_to_own_thread(mount, drop)));
     }
 
     pub(super) fn get_mount_point(&self) -> &MountPoint {
@@ -94,23 +97,7 @@ impl InodeDirectory {
 
     /// Only the mount's user may search the directory.
     pub(crate) fn get_attributes() -> FileAttr {
-        FileAttr {
-            ino: Self::NUMBER,
-            size: 0,
-            blocks: 0,
-            atime: UNIX_EPOCH,
-            mtime: UNIX_EPOCH,
-            ctime: UNIX_EPOCH,
-            crtime: UNIX_EPOCH,
-            kind: FileType::Directory,
-            perm: 0o100,
-            nlink: 2,
-            uid: rustix::process::geteuid().as_raw(),
-            gid: rustix::process::getegid().as_raw(),
-            rdev: 0,
-            blksize: 0,
-            flags: 0,
-        }
+        create_internal_attributes(Self::NUMBER, FileType::Directory, 0o100)
     }
 
     /// Returns `None` unless a thread of the mount looks up this directory or one of its entries.
@@ -196,7 +183,10 @@ impl InodeDirectory {
         };
         let task = tokio::task::spawn_blocking(move || {
             let mount = cloned_mount.as_deref();
-            run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |_| open_and_call(mount))
+            let result =
+                run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |_| open_and_call(mount));
+            Self::close_mount(cloned_mount);
+            result
         });
         match task.await {
             Ok(Ok(Ok(output))) => Ok(Some(output)),

@@ -36,6 +36,17 @@ impl MappingMode {
         Ok(())
     }
 
+    /// Fails if `syncfs` would confirm stores that are only in the kernel's pages.
+    pub(crate) fn check_durability(self, receives_sync: bool) -> io::Result<()> {
+        if self == Self::Writable && !receives_sync {
+            return Err(io::Error::other(
+                "--writable-mappings needs a mount that `syncfs` reaches: mount as root, with access \
+                 to loop devices",
+            ));
+        }
+        Ok(())
+    }
+
     /// Returns what INIT must request from a kernel with the protocol version `abi`.
     pub(crate) fn get_capabilities(self, abi: Version) -> io::Result<InitFlags> {
         match self {

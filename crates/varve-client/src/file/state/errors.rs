@@ -1,5 +1,9 @@
 //! Errors of background work, which later calls report.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
 use crate::Error;
 
 /// An error, and how many have occurred, so that each caller can tell a new one.
@@ -33,6 +37,8 @@ impl ErrorSequence {
 pub(crate) struct LossLog {
     errors: ErrorSequence,
     reported_count: u64,
+    /// The latest loss of any of the client's files, until it is reported.
+    pub(crate) client_loss: Arc<Mutex<Option<Error>>>,
 }
 
 impl LossLog {
@@ -51,6 +57,7 @@ impl LossLog {
     }
 
     pub(super) fn record_loss(&mut self, error: Error) {
+        *self.client_loss.lock() = Some(error.clone());
         self.errors.record_error(error);
     }
 }

@@ -1,0 +1,104 @@
+//! FUSE mounts that no path leads to.
+
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
+
+use anyhow::Context;
+use rustix::fs::{CWD, Dev, FileType, Mode, OFlags};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
+use rustix::thread::UnshareFlags;
+
+/// Returns the root of a new file system. An option without a value is a flag.
+fn create_mount(
+    file_system_type: &str,
+    options: &[(&str, &str)],
+    attributes: MountAttrFlags,
+) -> anyhow::Result<OwnedFd> {
+    let create_root = || {
+        let context = rustix::mount::fsopen(file_system_type, FsOpenFlags::FSOPEN_CLOEXEC)?;
+        for &(name, value) in options {
+            match value {
+                "" => rustix::mount::fsconfig_set_flag(&context, name)?,
+                _ => rustix::mount::fsconfig_set_string(&context, name, value)?,
+            }
+        }
+        rustix::mount::fsconfig_create(&context)?;
+        rustix::mount::fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)
+    };
+    create_root().with_context(|| format!("cannot mount {file_system_type} with {options:?}"))
+}
+
+/// Gives this thread a root directory of its own, in which `path` is the block device `device`.
+fn enter_device_root(device: Dev, path: &Path) -> anyhow::Result<()> {
+    // SAFETY: the thread keeps the process's descriptor table.
+    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }?;
+    rustix::process::fchdir(create_mount("tmpfs", &[], MountAttrFlags::empty())?)?;
+    rustix::process::chroot(".").context("cannot change the thread's root directory")?;
+    path.parent().map(std::fs::create_dir_all).transpose()?;
+    rustix::fs::mknodat(CWD, path, FileType::BlockDevice, Mode::RUSR | Mode::WUSR, device)
+        .context("cannot create a device node")
+}
+
+/// Opens the root of a mount, given its `O_PATH` descriptor in this thread's table.
+pub(super) fn open_root(root: &OwnedFd, flags: OFlags) -> rustix::io::Result<OwnedFd> {
+    let path = format!("/proc/thread-self/fd/{}", root.as_raw_fd());
+    rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty())
+}
+
+pub(super) struct DetachedMount {
+    /// The `/dev/fuse` of the file system.
+    pub(super) connection: OwnedFd,
+    pub(super) root: OwnedFd,
+}
+
+impl DetachedMount {
+    /// `create_root` gets the options that every FUSE mount needs.
+    fn create(
+        root_type: FileType,
+        create_root: impl FnOnce(&[(&str, &str)]) -> anyhow::Result<OwnedFd>,
+    ) -> anyhow::Result<Self> {
+        let connection =
+            rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
+                .context("cannot open /dev/fuse")?;
+        let root = create_root(&[
+            ("fd", &connection.as_raw_fd().to_string()),
+            ("rootmode", &format!("{:o}", root_type.as_raw_mode())),
+            ("user_id", &rustix::process::getuid().to_string()),
+            ("group_id", &rustix::process::getgid().to_string()),
+        ])?;
+        Ok(Self { connection, root })
+    }
+
+    /// Creates a file system whose root is a regular file.
+    pub(super) fn create_file() -> anyhow::Result<Self> {
+        Self::create(FileType::RegularFile, |options| {
+            create_mount("fuse", options, MountAttrFlags::MOUNT_ATTR_NOATIME)
+        })
+    }
+
+    /// Creates a `fuseblk` file system on `device`, for all users.
+    ///
+    /// The kernel finds the device by the mount's source. `mount --all` and Varve's commands recognize
+    /// a mount by the cluster file in that field, so `source` is made a name of the device.
+    pub(super) fn create_on_device(
+        device: Dev,
+        source: &Path,
+        attributes: MountAttrFlags,
+    ) -> anyhow::Result<Self> {
+        let block_bytes = rustix::param::page_size().to_string();
+        let block_options = [
+            ("source", source.to_str().context("the source is not UTF-8")?),
+            ("subtype", "varve"),
+            ("blksize", &block_bytes),
+            ("allow_other", ""),
+            ("default_permissions", ""),
+        ];
+        Self::create(FileType::Directory, |options| {
+            let create_root = || {
+                enter_device_root(device, source)?;
+                create_mount("fuseblk", &[options, &block_options].concat(), attributes)
+            };
+            std::thread::scope(|scope| scope.spawn(create_root).join().expect("it does not panic"))
+        })
+    }
+}
