@@ -1,7 +1,7 @@
 //! The kernel checks permissions against its own inode, which must have the current ones.
 
 use crate::fixture::MountedCluster;
-use crate::permissions::start_shared_mounts;
+use crate::permissions::{start_shared_mounts, start_unreplicated_shared_mounts};
 
 /// `overtake_checks` repeats lookups of `path` under its parent's lock, which cannot wait for its shard.
 const OUTAGE_HELPERS: &str = r#"
@@ -36,7 +36,7 @@ fn run_outage_script(mounts: &MountedCluster, run_count: usize, script: &str) ->
 
 #[test]
 fn checks_that_are_queued_at_the_end_of_an_outage_use_no_placeholder() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_unreplicated_shared_mounts() else { return };
     let script = r#"
 import concurrent.futures.thread
 def open_input_in_threads(descriptor, start_reader):
@@ -71,7 +71,7 @@ print(results)
 /// The kernel cannot repeat `fchdir`, and the mount has no other way to refuse it.
 #[test]
 fn check_that_waits_for_an_outage_uses_the_mode_that_another_mount_has_set() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_unreplicated_shared_mounts() else { return };
     let script = r#"
 for index, (old_mode, new_mode) in enumerate([(0o700, 0o755), (0o755, 0o700)]):
     path = f"project/run{index}"
@@ -90,7 +90,7 @@ for index, (old_mode, new_mode) in enumerate([(0o700, 0o755), (0o755, 0o700)]):
 
 #[test]
 fn check_that_waits_for_an_outage_is_repeated_on_a_mount_that_cannot_reach_itself() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_unreplicated_shared_mounts() else { return };
     let script = r#"
 os.chmod(f"{SECOND}/project/run0", 0o700)
 descriptor = os.open("project/run0", os.O_PATH)

@@ -9,7 +9,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::mm::{MapFlags, ProtFlags};
 use varve_cluster::testing::wait_until;
 
-use crate::fixture::{MountedCluster, generate_bytes};
+use crate::fixture::{MountedCluster, WriteMode, generate_bytes, test_both_write_modes};
+use crate::small_disks::run_on_small_disks;
 
 fn open_for_update(path: &std::path::Path) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
@@ -270,9 +271,9 @@ fn read_only_open_truncates_a_program_only_after_it_has_ended() {
     assert_eq!(path.metadata().unwrap().len(), 0);
 }
 
-#[test]
-fn write_that_fills_the_disk_counts_exactly_the_bytes_that_it_has_changed() {
-    let output = crate::leased_pages::run_on_small_disk(
+fn write_that_fills_the_disk_counts_exactly_the_bytes_that_it_has_changed(write_mode: WriteMode) {
+    let output = run_on_small_disks(
+        write_mode,
         &[],
         r#"
 descriptor, filler = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ("file", "filler"))
@@ -288,3 +289,4 @@ print(byte_count == open(f"{SECOND}/file", "rb").read().count(b"b"))
     let Some(output) = output else { return };
     assert_eq!(output, "True\n");
 }
+test_both_write_modes!(write_that_fills_the_disk_counts_exactly_the_bytes_that_it_has_changed);

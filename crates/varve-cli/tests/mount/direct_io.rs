@@ -1,6 +1,6 @@
 //! `read` and `write`, which use neither the kernel's pages nor its size.
 
-use crate::fixture::MountedCluster;
+use crate::fixture::{MountedCluster, WriteMode, test_both_write_modes};
 
 #[test]
 fn read_follows_the_same_threads_write_beside_readers_and_stat() {
@@ -34,9 +34,10 @@ assert read_file(f"{SECOND}/file") == b"x" * (index + 1) * PAGE_BYTES
 }
 
 /// The write holds the inode's lock for seconds without a request, in a page fault on its buffer.
-#[test]
-fn slow_write_after_another_mounts_truncation_stores_no_zeros() {
-    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
+fn slow_write_after_another_mounts_truncation_stores_no_zeros(write_mode: WriteMode) {
+    let Some(mounts) = MountedCluster::start_without_inline_files(
+        &write_mode.extend_options(&["--timeout", "120"]),
+    ) else {
         return;
     };
     let output = mounts.run_contents_script(
@@ -59,6 +60,7 @@ print(read.result(), write.result() // PAGE_BYTES, read_file(f"{SECOND}/file").c
     );
     assert_eq!(output, "b'' 2 2.0\n");
 }
+test_both_write_modes!(slow_write_after_another_mounts_truncation_stores_no_zeros);
 
 #[test]
 fn readers_of_a_growing_log_get_no_zeros_beside_chmod() {

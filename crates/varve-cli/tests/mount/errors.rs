@@ -8,11 +8,17 @@ use libc::{EAGAIN, EIO, ENOLCK};
 use rustix::fs::{FlockOperation, XattrFlags};
 use varve_net::ServerAddress;
 
-use crate::fixture::{DATA_SERVER_COUNT, MountedCluster, get_errno, get_kernel_version};
+use crate::fixture::{
+    DATA_SERVER_COUNT, MountedCluster, WriteMode, get_errno, get_kernel_version,
+    test_both_write_modes,
+};
 
-#[test]
-fn no_call_reports_an_outage_as_permanent_or_as_missing_data() {
-    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+fn no_call_reports_an_outage_as_permanent_or_as_missing_data(write_mode: WriteMode) {
+    let Some(mounts) =
+        MountedCluster::start_with_options(&write_mode.extend_options(&["--timeout", "3"]))
+    else {
+        return;
+    };
     mounts.run_script(r#"head -c 1000000 /dev/urandom | tee "$SECOND/output" > "$SECOND/input""#);
     let path = mounts.first.join("input");
     let new_path = mounts.first.join("new");
@@ -64,6 +70,7 @@ fn no_call_reports_an_outage_as_permanent_or_as_missing_data() {
         );
     }
 }
+test_both_write_modes!(no_call_reports_an_outage_as_permanent_or_as_missing_data);
 
 #[test]
 fn statfs_does_not_report_dead_data_servers_as_a_full_disk() {
@@ -76,7 +83,7 @@ fn statfs_does_not_report_dead_data_servers_as_a_full_disk() {
 
 #[test]
 fn failed_lookup_during_an_outage_keeps_the_working_directory() {
-    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    let Some(mounts) = MountedCluster::start_unreplicated(&["--timeout", "3"]) else { return };
     mounts.cluster.run_successfully(["mkdir", "--servers", "3", "/faulty"]);
     mounts.cluster.run_successfully(["mkdir", "--servers", "2", "/faulty/run"]);
     let path = mounts.first.join("faulty/run");

@@ -10,7 +10,10 @@ use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_unti
 use varve_net::ServerAddress;
 use varve_proto::MetadataServerId;
 
-use crate::fixture::{DATA_SERVER_COUNT, MountedCluster, generate_bytes, get_errno, list_names};
+use crate::fixture::{
+    DATA_SERVER_COUNT, MountedCluster, WriteMode, generate_bytes, get_errno, list_names,
+    test_both_write_modes,
+};
 
 const FAULTY_SERVER: MetadataServerId = MetadataServerId(3);
 
@@ -71,7 +74,7 @@ fn check_isolation(signal: Signal) {
 
 #[test]
 fn rename_between_two_links_of_an_unreachable_inode_succeeds() {
-    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    let Some(mounts) = MountedCluster::start_unreplicated(&["--timeout", "3"]) else { return };
     create_directories(&mounts);
     mounts.run_script("ln source/moved source/link");
     mounts.cluster.kill_server(FAULTY_SERVER).unwrap();
@@ -81,7 +84,7 @@ fn rename_between_two_links_of_an_unreachable_inode_succeeds() {
 
 #[test]
 fn suspending_a_waiting_process_does_not_fail_its_call() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_unreplicated(&[]) else { return };
     create_directories(&mounts);
     mounts.cluster.signal_server(FAULTY_SERVER, Signal::STOP).unwrap();
     let mut process =
@@ -105,9 +108,12 @@ fn a_paused_server_fails_only_its_own_calls() {
     check_isolation(Signal::STOP);
 }
 
-#[test]
-fn a_waiting_call_can_be_killed_or_completes_after_the_restart() {
-    let Some(mounts) = MountedCluster::start_with_timeout("never") else { return };
+fn a_waiting_call_can_be_killed_or_completes_after_the_restart(write_mode: WriteMode) {
+    let Some(mounts) =
+        MountedCluster::start_unreplicated(&write_mode.extend_options(&["--timeout", "never"]))
+    else {
+        return;
+    };
     create_directories(&mounts);
     mounts.cluster.kill_server(FAULTY_SERVER).unwrap();
     let [mut killed_process, mut waiting_process] = [&mounts.first, &mounts.second]
@@ -124,6 +130,7 @@ fn a_waiting_call_can_be_killed_or_completes_after_the_restart() {
     assert!(waiting_process.wait().unwrap().success());
     assert_eq!(list_names(&mounts.first.join("faulty")), ["file", "new"]);
 }
+test_both_write_modes!(a_waiting_call_can_be_killed_or_completes_after_the_restart);
 
 #[test]
 fn system_calls_are_linearizable_under_random_faults() {
@@ -139,9 +146,12 @@ fn system_calls_are_linearizable_under_random_faults() {
     assert!(report["mount_operation_count"].as_u64().unwrap() > 50, "{report}");
 }
 
-#[test]
-fn a_dead_data_server_gives_an_error_and_never_zeros() {
-    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+fn a_dead_data_server_gives_an_error_and_never_zeros(write_mode: WriteMode) {
+    let Some(mounts) =
+        MountedCluster::start_unreplicated(&write_mode.extend_options(&["--timeout", "3"]))
+    else {
+        return;
+    };
     let (path, other_path) = mounts.get_paths("file");
     let expected_bytes = generate_bytes(4, 32 << 20);
     fs::write(&path, &expected_bytes).unwrap();
@@ -152,10 +162,12 @@ fn a_dead_data_server_gives_an_error_and_never_zeros() {
         fs::read(&other_path).inspect(|bytes| assert!(*bytes == expected_bytes)).is_ok()
     });
 }
+test_both_write_modes!(a_dead_data_server_gives_an_error_and_never_zeros);
 
-#[test]
-fn an_open_file_is_written_across_restarts_of_every_server() {
-    let Some(mounts) = MountedCluster::start() else { return };
+fn an_open_file_is_written_across_restarts_of_every_server(write_mode: WriteMode) {
+    let Some(mounts) = MountedCluster::start_with_options(&write_mode.extend_options(&[])) else {
+        return;
+    };
     let other_path = mounts.second.join("file");
     let metadata_servers = (0..4).map(|index| MetadataServerId(index).into());
     let data_servers = (0..DATA_SERVER_COUNT as u16).map(ServerAddress::from_data_index);
@@ -173,3 +185,4 @@ fn an_open_file_is_written_across_restarts_of_every_server() {
     assert!(writer.wait().unwrap().success());
     assert!(fs::read(&other_path).unwrap() == expected_bytes);
 }
+test_both_write_modes!(an_open_file_is_written_across_restarts_of_every_server);

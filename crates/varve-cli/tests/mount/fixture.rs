@@ -64,8 +64,24 @@ pub(crate) fn get_default_specification() -> ClusterSpecification {
     }
 }
 
+/// Returns a cluster in which the failure of one server is an outage of its shard or contents.
+pub(crate) fn get_unreplicated_specification() -> ClusterSpecification {
+    ClusterSpecification {
+        replica_count: 1,
+        data_replica_count: 1,
+        shard_count: None,
+        ..get_default_specification()
+    }
+}
+
+fn start_cluster_with(specification: ClusterSpecification) -> TestCluster {
+    let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
+    cluster.start_all().unwrap();
+    cluster
+}
+
 pub(crate) fn start_cluster() -> TestCluster {
-    TestCluster::start(env!("CARGO_BIN_EXE_varve"), METADATA_SERVER_COUNT, DATA_SERVER_COUNT)
+    start_cluster_with(get_default_specification())
 }
 
 impl MountedCluster {
@@ -87,10 +103,24 @@ impl MountedCluster {
         require_fuse().then(|| Self::mount_cluster(start_cluster(), options))
     }
 
+    /// For the tests that make one shard or one copy of contents unreachable.
+    pub(crate) fn start_unreplicated(options: &[&str]) -> Option<Self> {
+        let specification = get_unreplicated_specification();
+        require_fuse().then(|| Self::mount_cluster(start_cluster_with(specification), options))
+    }
+
     /// Files of all sizes use the data servers.
     pub(crate) fn start_without_inline_files(options: &[&str]) -> Option<Self> {
+        Self::start_with_object_files(get_default_specification(), options)
+    }
+
+    /// Like [`Self::start_without_inline_files`], on a cluster of `specification`.
+    pub(crate) fn start_with_object_files(
+        specification: ClusterSpecification,
+        options: &[&str],
+    ) -> Option<Self> {
         require_fuse().then(|| {
-            let cluster = start_cluster();
+            let cluster = start_cluster_with(specification);
             cluster.disable_inline_files();
             Self::mount_cluster(cluster, options)
         })

@@ -1,52 +1,16 @@
 //! Pages that may become dirty exist only under the exclusive lease.
 
-use std::path::PathBuf;
-use std::process::Command;
+use varve_cluster::testing::require_root;
 
-use varve_cluster::ClusterSpecification;
-use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, require_root};
-use varve_net::ServerAddress;
+use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS, WriteMode, test_both_write_modes};
+use crate::small_disks::run_on_small_disks;
 
-use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS};
-
-/// A small `tmpfs`, which is detached when this is dropped.
-struct SmallVolume(PathBuf);
-
-impl Drop for SmallVolume {
-    fn drop(&mut self) {
-        CommandOutput::capture(Command::new("umount").arg("-l").arg(&self.0));
-    }
-}
-
-/// Runs `script` with one small data server, and returns its output.
-pub(crate) fn run_on_small_disk(options: &[&str], script: &str) -> Option<String> {
-    if !require_fuse() || !require_root() {
-        return None;
-    }
-    let specification = ClusterSpecification {
-        metadata_server_count: 1,
-        data_server_count: 1,
-        ..Default::default()
-    };
-    let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
-    let server = ServerAddress::from_data_index(0);
-    let volume = SmallVolume(cluster.get_server_directory(server));
-    let mut command = Command::new("mount");
-    command.args(["-t", "tmpfs", "-o", "size=96m,mode=0700", "none"]).arg(&volume.0);
-    CommandOutput::capture(&mut command).expect_success();
-    cluster.format_server(server).unwrap();
-    cluster.start_all().unwrap();
-    let mounts = MountedCluster::mount_cluster(cluster, &[&["--timeout", "120"], options].concat());
-    let _volume = volume;
-    Some(mounts.run_contents_script(script))
-}
-
-#[test]
-fn stores_survive_the_refused_write_back_of_another_page() {
+fn stores_survive_the_refused_write_back_of_another_page(write_mode: WriteMode) {
     if !crate::fixture::require_writable_mappings() {
         return;
     }
-    let output = run_on_small_disk(
+    let output = run_on_small_disks(
+        write_mode,
         &[WRITABLE_MAPPINGS],
         r#"
 write_file("file", b"." * (1 << 20))
@@ -66,14 +30,15 @@ print(os.pread(os.open(f"{SECOND}/file", os.O_RDONLY), 1, 0))
     let Some(output) = output else { return };
     assert_eq!(output, "b'm'\n");
 }
+test_both_write_modes!(stores_survive_the_refused_write_back_of_another_page);
 
 /// The refusal of a write ends the exclusive lease.
-#[test]
-fn stores_survive_a_write_that_finds_the_disk_full() {
+fn stores_survive_a_write_that_finds_the_disk_full(write_mode: WriteMode) {
     if !crate::fixture::require_writable_mappings() {
         return;
     }
-    let output = run_on_small_disk(
+    let output = run_on_small_disks(
+        write_mode,
         &[WRITABLE_MAPPINGS],
         r#"
 block = b"." * (1 << 20)
@@ -90,6 +55,7 @@ print(result, os.pread(os.open(f"{SECOND}/file", os.O_RDONLY), 1, 0)[0] == value
     let Some(output) = output else { return };
     assert_eq!(output, "ENOSPC True\n");
 }
+test_both_write_modes!(stores_survive_a_write_that_finds_the_disk_full);
 
 #[test]
 fn stat_beside_a_growing_mapping_changes_no_byte() {
@@ -358,13 +324,15 @@ os._exit(0)
     assert_eq!(output, "True\n");
 }
 
-#[test]
-fn stores_survive_a_truncation_that_times_out() {
+fn stores_survive_a_truncation_that_times_out(write_mode: WriteMode) {
     if !crate::fixture::require_writable_mappings() {
         return;
     }
-    let Some(mounts) = MountedCluster::start_with_options(&["--timeout", "3", WRITABLE_MAPPINGS])
-    else {
+    let Some(mounts) = MountedCluster::start_with_options(&write_mode.extend_options(&[
+        "--timeout",
+        "3",
+        WRITABLE_MAPPINGS,
+    ])) else {
         return;
     };
     let output = mounts.run_contents_script(
@@ -381,6 +349,7 @@ print(mapping[:], read_file(f"{SECOND}/file")[:3])
     );
     assert_eq!(output, "EIO\nb'new' b'new'\n");
 }
+test_both_write_modes!(stores_survive_a_truncation_that_times_out);
 
 #[test]
 fn only_a_store_clears_the_setuid_bit() {

@@ -13,11 +13,15 @@ use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
 use crate::watches::run_as_user;
 
 pub(crate) fn start_accessible_mounts() -> Option<MountedCluster> {
-    let mounts = start_shared_mounts()?;
+    start_shared_mounts().map(permit_access)
+}
+
+/// Lets all users reach the mounts and the cluster file.
+pub(crate) fn permit_access(mounts: MountedCluster) -> MountedCluster {
     for directory in [mounts.first.parent().unwrap(), mounts.cluster.get_directory()] {
         std::fs::set_permissions(directory, PermissionsExt::from_mode(0o755)).unwrap();
     }
-    Some(mounts)
+    mounts
 }
 
 pub(crate) fn run_with_client(mount_point: &Path, test: impl AsyncFnOnce(Client)) {
@@ -107,7 +111,7 @@ fn saved_request_belongs_to_its_user_and_applies_once_through_any_mount() {
 #[test]
 fn calls_that_wait_for_a_dead_server_block_no_others() {
     const CALL_COUNT: usize = 3000;
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_unreplicated(&[]) else { return };
     mounts.cluster.run_successfully(["mkdir", "--servers", "3", "/dead"]);
     mounts.cluster.run_successfully(["mkdir", "--servers", "2", "/healthy"]);
     run_with_client(&mounts.first, async |client| {

@@ -4,7 +4,10 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS};
+use crate::fixture::{
+    MountedCluster, WRITABLE_MAPPINGS, WriteMode, get_unreplicated_specification,
+    test_both_write_modes,
+};
 
 #[test]
 fn write_back_sends_only_the_stored_bytes_after_any_local_call() {
@@ -64,7 +67,10 @@ fn lookup_without_an_exact_size_keeps_mapped_pages() {
     if !crate::fixture::require_writable_mappings() {
         return;
     }
-    let Some(mounts) = MountedCluster::start_without_inline_files(&[WRITABLE_MAPPINGS]) else {
+    let Some(mounts) = MountedCluster::start_with_object_files(
+        get_unreplicated_specification(),
+        &[WRITABLE_MAPPINGS],
+    ) else {
         return;
     };
     for (shard, path) in [("3", "/staging"), ("2", "/final")] {
@@ -96,13 +102,15 @@ for servers in (["data-0", "data-1"], ["mds-3"]):
     assert_eq!(output, "private shared.\n".repeat(2));
 }
 
-#[test]
-fn stores_outlive_a_write_back_that_times_out() {
+fn stores_outlive_a_write_back_that_times_out(write_mode: WriteMode) {
     if !crate::fixture::require_writable_mappings() {
         return;
     }
-    let Some(mounts) = MountedCluster::start_with_options(&["--timeout", "3", WRITABLE_MAPPINGS])
-    else {
+    let Some(mounts) = MountedCluster::start_with_options(&write_mode.extend_options(&[
+        "--timeout",
+        "3",
+        WRITABLE_MAPPINGS,
+    ])) else {
         return;
     };
     let output = mounts.run_python(
@@ -126,6 +134,7 @@ print(open(f"{SECOND}/file").read())
     );
     assert_eq!(output, "EIO\nStored\n");
 }
+test_both_write_modes!(stores_outlive_a_write_back_that_times_out);
 
 #[test]
 fn mappings_and_splice_follow_another_mount() {

@@ -261,7 +261,7 @@ finally:
 
 #[test]
 fn parent_of_a_directory_that_a_walk_has_found_needs_no_ancestor() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_unreplicated(&[]) else { return };
     mounts.cluster.run_successfully(["mkdir", "--servers", "3", "varve:/top"]);
     for path in ["middle", "middle/old", "middle/old/run", "middle/new"] {
         mounts.cluster.run_successfully(["mkdir", "--servers", "2", &format!("varve:/top/{path}")]);

@@ -1,7 +1,7 @@
 //! System calls whose requests another node's change, or a failover, separates.
 
 use crate::fixture::MountedCluster;
-use crate::permissions::start_shared_mounts;
+use crate::permissions::start_unreplicated_shared_mounts;
 
 #[test]
 fn directory_that_escapes_its_replacement_stays_usable() {
@@ -108,7 +108,7 @@ for index in iterate_rounds(100):
 
 #[test]
 fn users_wait_for_the_permissions_of_an_unreachable_directory() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_unreplicated_shared_mounts() else { return };
     mounts.cluster.run_successfully(["mkdir", "--servers", "2", "varve:/project"]);
     mounts.cluster.run_successfully(["mkdir", "--servers", "3", "varve:/project/run"]);
     let output = mounts.run_race(

@@ -4,8 +4,8 @@ use varve_cluster::testing::{expect_failure, expect_intermittent_failure};
 use varve_proto::MetadataServerId;
 
 use crate::fixture::MountedCluster;
-use crate::local_access::start_accessible_mounts;
-use crate::permissions::start_shared_mounts;
+use crate::local_access::permit_access;
+use crate::permissions::{start_shared_mounts, start_unreplicated_shared_mounts};
 use crate::unprivileged_mounts::run_with_user_mount;
 
 fn check_output(mounts: &MountedCluster, script: &str, expected: &str) -> anyhow::Result<()> {
@@ -102,7 +102,7 @@ with subprocess.Popen([f"{FIRST}/cat"], stdin=subprocess.PIPE):
 
 #[test]
 fn path_walk_of_a_user_mount_needs_no_dead_stripe() {
-    let Some(mounts) = start_accessible_mounts() else { return };
+    let Some(mounts) = start_unreplicated_shared_mounts().map(permit_access) else { return };
     mounts.cluster.run_successfully(["mkdir", "--servers", "2,3", "varve:/striped"]);
     mounts.run_script("stat striped");
     mounts.cluster.kill_server(MetadataServerId(3)).unwrap();

@@ -15,6 +15,10 @@ pub(crate) fn start_shared_mounts() -> Option<MountedCluster> {
     require_root().then(MountedCluster::start)?
 }
 
+pub(crate) fn start_unreplicated_shared_mounts() -> Option<MountedCluster> {
+    require_root().then(|| MountedCluster::start_unreplicated(&[]))?
+}
+
 #[track_caller]
 pub(crate) fn expect_denial(mounts: &MountedCluster, user: &str, script: &str, message: &str) {
     let script = format!("{user} bash -c '{script}'");

@@ -58,3 +58,13 @@ pub(crate) fn start_on_small_disks(
     let options = write_mode.extend_options(&[options, &["--timeout", "120"]].concat());
     Some((MountedCluster::mount_cluster(cluster, &options), disks))
 }
+
+/// Runs `script` on mounts of such a cluster, and returns its output.
+pub(crate) fn run_on_small_disks(
+    write_mode: WriteMode,
+    options: &[&str],
+    script: &str,
+) -> Option<String> {
+    let (mounts, _disks) = start_on_small_disks(write_mode, options)?;
+    Some(mounts.run_contents_script(script))
+}

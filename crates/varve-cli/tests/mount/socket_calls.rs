@@ -145,7 +145,7 @@ fn saved_request_gives_its_result_on_the_other_route() {
 
 #[test]
 fn saved_request_that_waits_for_its_users_share_has_an_unknown_outcome() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_unreplicated(&[]) else { return };
     mounts.cluster.run_successfully(["mkdir", "--servers", "3", "varve:/dead"]);
     mounts.run_script("touch dead/file");
     run_with_client(&mounts.first, async |client| {

@@ -9,12 +9,17 @@ use varve_cluster::testing::{TestCluster, require_fuse, require_root, wait_until
 use varve_cluster::{ClusterSpecification, Signal};
 use varve_proto::MetadataServerId;
 
-use crate::fixture::{DATA_SERVER_COUNT, METADATA_SERVER_COUNT, MountedCluster, get_errno};
+use crate::fixture::{
+    DATA_SERVER_COUNT, METADATA_SERVER_COUNT, MountedCluster, WriteMode, get_errno,
+    get_unreplicated_specification, test_both_write_modes,
+};
 use crate::permissions::NON_MEMBER;
 
 /// Has `faulty` on shard 3, `striped` on shards 2 and 3, and `source` and `target` on two others.
-fn start_waiting_mounts() -> Option<MountedCluster> {
-    let mounts = MountedCluster::start_without_inline_files(&[])?;
+fn start_waiting_mounts(write_mode: WriteMode) -> Option<MountedCluster> {
+    let (specification, options) =
+        (get_unreplicated_specification(), write_mode.extend_options(&[]));
+    let mounts = MountedCluster::start_with_object_files(specification, &options)?;
     for (shards, path) in
         [("3", "/faulty"), ("2,3", "/striped"), ("1", "/source"), ("2", "/target")]
     {
@@ -24,9 +29,8 @@ fn start_waiting_mounts() -> Option<MountedCluster> {
     Some(mounts)
 }
 
-#[test]
-fn outage_of_all_servers_fails_no_call_and_only_a_fatal_signal_ends_one() {
-    let Some(mounts) = start_waiting_mounts() else { return };
+fn outage_of_all_servers_fails_no_call_and_only_a_fatal_signal_ends_one(write_mode: WriteMode) {
+    let Some(mounts) = start_waiting_mounts(write_mode) else { return };
     let output = mounts.run_python(
         r#"
 def write_after_pause(name):
@@ -55,10 +59,10 @@ print(*(call.wait_for_result() for call in calls), open(f"{SECOND}/source/output
     );
     assert_eq!(output, "SIGTERM\nok ok ok ok ok before after\n");
 }
+test_both_write_modes!(outage_of_all_servers_fails_no_call_and_only_a_fatal_signal_ends_one);
 
-#[test]
-fn outage_of_one_shard_fails_only_the_calls_that_block_other_shards() {
-    let Some(mounts) = start_waiting_mounts() else { return };
+fn outage_of_one_shard_fails_only_the_calls_that_block_other_shards(write_mode: WriteMode) {
+    let Some(mounts) = start_waiting_mounts(write_mode) else { return };
     mounts.cluster.run_successfully(["mkdir", "--servers", "3", "varve:/waiting"]);
     let output = mounts.run_python(
         r#"
@@ -82,10 +86,11 @@ print(*(call.wait_for_result() for call in waiting_calls))
     );
     assert_eq!(output, "True True\nok ok ok\n");
 }
+test_both_write_modes!(outage_of_one_shard_fails_only_the_calls_that_block_other_shards);
 
 #[test]
 fn short_outages_do_not_add_up_to_a_timeout() {
-    let Some(mounts) = start_waiting_mounts() else { return };
+    let Some(mounts) = start_waiting_mounts(WriteMode::Buffered) else { return };
     let mut paths = ["source/other", "faulty/other"].map(|path| mounts.first.join(path));
     let is_finished = AtomicBool::new(false);
     let rename_count = AtomicUsize::new(0);
@@ -119,7 +124,7 @@ fn short_outages_do_not_add_up_to_a_timeout() {
 
 #[test]
 fn rename_behind_a_call_that_waits_for_a_shard_stops_no_other_rename() {
-    let Some(mounts) = start_waiting_mounts() else { return };
+    let Some(mounts) = start_waiting_mounts(WriteMode::Buffered) else { return };
     let output = mounts.run_python(
         r#"
 os.stat("faulty/.")
@@ -135,9 +140,8 @@ lock_holder.wait_for_result(), rename.wait_for_result()
     assert_eq!(output, "ok\n");
 }
 
-#[test]
-fn file_whose_write_waits_for_a_data_server_can_be_renamed_and_removed() {
-    let Some(mounts) = start_waiting_mounts() else { return };
+fn file_whose_write_waits_for_a_data_server_can_be_renamed_and_removed(write_mode: WriteMode) {
+    let Some(mounts) = start_waiting_mounts(write_mode) else { return };
     let output = mounts.run_python(
         r#"
 os.link("source/file", "source/link")
@@ -151,6 +155,7 @@ print(writer.wait_for_result(), open("target/file").read(), os.stat("target/file
     );
     assert_eq!(output, "ok\nok\nok output 1\n");
 }
+test_both_write_modes!(file_whose_write_waits_for_a_data_server_can_be_renamed_and_removed);
 
 #[test]
 fn failed_lookup_detaches_no_mount_and_no_working_directory() {
@@ -222,9 +227,11 @@ fn killed_mount_exits_during_its_own_path_walk() {
     assert_eq!(get_errno(fs::metadata(&path)), libc::ENOTCONN);
 }
 
-#[test]
-fn link_does_not_wait_behind_a_write_to_a_paused_server() {
-    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else { return };
+fn link_does_not_wait_behind_a_write_to_a_paused_server(write_mode: WriteMode) {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&write_mode.extend_options(&[]))
+    else {
+        return;
+    };
     let script = r#"
 create_file("file", b"input")
 descriptor = os.open("file", os.O_WRONLY | os.O_SYNC)
@@ -240,3 +247,4 @@ print(writer.wait_for_result(), open("link").read(), os.stat("file").st_nlink, o
 "#;
     assert_eq!(mounts.run_race(script), "ok output 2 True\n");
 }
+test_both_write_modes!(link_does_not_wait_behind_a_write_to_a_paused_server);

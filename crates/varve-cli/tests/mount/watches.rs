@@ -219,7 +219,8 @@ fn move_into_a_private_directory_does_not_replace_it() {
 
 #[test]
 fn calls_of_a_user_need_no_owner_shard_of_a_path_component() {
-    let Some(mounts) = require_root().then(|| MountedCluster::start_with_timeout("3")).flatten()
+    let Some(mounts) =
+        require_root().then(|| MountedCluster::start_unreplicated(&["--timeout", "3"])).flatten()
     else {
         return;
     };
