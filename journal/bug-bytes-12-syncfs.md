@@ -10,7 +10,8 @@ and stores to mappings were lost after `syncfs` and a crash. [An earlier entry](
 | From 6.18 | An empty memfd, so no scan of block devices can wait for the mount | SYNCFS |
 | Earlier | Three pages that a second, detached FUSE mount serves | The write-back of a page that the mount keeps dirty while it has buffered writes or writable mappings |
 
-`setarch --uname-2.6` selects the barrier on any kernel, which the tests use.
+`setarch --uname-2.6` selects the barrier on any kernel, which the tests use. That hid one mistake: Linux 6.1 and 6.12 give a loop device the cached
+size of its file, which was 0 without a `stat`. The start-up test failed there, and the mount fell back to durable writes.
 
 ## Decisions
 

@@ -67,4 +67,6 @@ def use_mount(program: str, launcher: str, options: str) -> Iterator[Mount]:
             wait_until(lambda: read_text(mount.sequence_path) != mount.sequence_number)
         os._exit(0)
     os.chdir(path)
+    # The mount appears before its start-up has ended.
+    time.sleep(1)
     yield mount

@@ -35,12 +35,12 @@ mount.kill()
 assert all(read_file(f"{SECOND}/{index}") == data + b"end" for index, (_, data) in enumerate(cases))
 print(mount.file_system_type)
 "#;
-    let without_loop_devices = "setpriv --bounding-set -sys_chroot";
+    let without_fuseblk = "setpriv --bounding-set -sys_chroot";
     for (launcher, options, expected_output) in [
         ("", "", "fuseblk.varve\n"),
         (BARRIER_LAUNCHER, "", "fuseblk.varve\n"),
         ("", "--sync", "fuseblk.varve\n"),
-        (without_loop_devices, "--buffer-writes", "fuse.varve\n"),
+        (without_fuseblk, "--buffer-writes", "fuse.varve\n"),
     ] {
         let Some(output) = run_on_mount(launcher, options, script) else { return };
         assert_eq!(output, expected_output, "{launcher:?} {options:?}");
@@ -112,13 +112,13 @@ with ThreadPoolExecutor() as pool, pause_servers("data-0", "data-1"):
 #[test]
 fn mount_that_is_killed_with_its_namespaces_exits() {
     let script = r#"
-with pause_processes([mount.process_id]):
-    subprocess.run(["losetup", mount.device_path], check=True, timeout=10, stdout=subprocess.DEVNULL)
-    # The watchdog is in the namespaces too, and must not be their last process.
-    for child_id in list_children(mount.process_id):
-        os.kill(child_id, signal.SIGKILL)
-    time.sleep(1)
-    mount.kill()
+os.kill(mount.process_id, signal.SIGSTOP)
+subprocess.run(["losetup", mount.device_path], check=True, timeout=10, stdout=subprocess.DEVNULL)
+# The watchdog is in the namespace too, and must not be its last process.
+for child_id in list_children(mount.process_id):
+    os.kill(child_id, signal.SIGKILL)
+time.sleep(1)
+mount.kill()
 "#;
     for launcher in LAUNCHERS {
         run_on_mount(&format!("unshare --mount {launcher}"), "", script);

@@ -40,7 +40,7 @@ fn start_blocked_process(command: &mut Command) -> Child {
 }
 
 fn check_isolation(signal: Signal) {
-    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    let Some(mounts) = MountedCluster::start_unreplicated(&["--timeout", "3"]) else { return };
     create_directories(&mounts);
     mounts.cluster.signal_server(FAULTY_SERVER, signal).unwrap();
     let get_path = |name| mounts.first.join(name);

@@ -85,6 +85,8 @@ pub(crate) struct SyncBarrier {
 
 fn open_loop_device(root: OwnedFd) -> anyhow::Result<(OwnedFd, Dev)> {
     let file = open_root(&root, OFlags::RDWR).context("cannot open the barrier's file")?;
+    // Older kernels give the device the cached size, which is 0 before a `stat`.
+    rustix::fs::fstat(&file)?;
     attach_file(file.as_fd(), OFlags::RDWR)
 }
 
