@@ -32,9 +32,12 @@ size of its file, which was 0 without a `stat`. The start-up test failed there, 
 - The last process of a mount namespace unmounts it before it closes `/dev/fuse`. The mount therefore holds a descriptor of its namespace.
 - A thread that waits for DESTROY, or closes the loop device, must not share the table that has `/dev/fuse`. Such descriptors move to threads with tables of their own, and so does the watchdog's pipe.
 
+**On Linux 6.1.197 and 6.12.124, in QEMU.** With the data server stopped for 10 s, neither of two concurrent `syncfs` or `sync` calls returned. After it resumed, a kill just after
+each call lost nothing. A kill during the flush gave `EIO`, and no loop device remained. `losetup -a` worked during the waiting `syncfs`, but not during `sync`, which holds the device's open lock.
+
 **Costs.** One loop device per mount; `sync` and the last `umount` wait for a stopped mount. Before 6.18: 30 ms at the start, and one thread handoff per barrier flush.
 
 **Open.** Before 6.18, only one of several concurrent `syncfs` calls learns of discarded writes, and only the first after a kill. Failing the write-back of a page of the
 mount itself would set the superblock's error, which every descriptor reports. That was not built.
 
-**Tests.** `durable_writes`.
+**Tests.** `durable_writes`. None covers the report of discarded writes.
