@@ -12,6 +12,8 @@ Port blocks were already locked across processes, by abstract sockets. Two other
 - A test's `unshare --mount` copies every other test's mounts, which then outlive their `umount`.
 
 So each test gets its own namespaces, which costs about 30 ms. That broke the three MPI tests with `SIGSEGV`: Open MPI names its segments in `/dev/shm` by process ID. `/dev/shm` is now private too.
+The end of a PID namespace kills a mount and its watchdog at once, which can leave a thread waiting forever. So the wrapper first writes to each watchdog's abort file.
+Connection numbers from `fdinfo` were rejected for that: another test can reuse one meanwhile.
 A private `/tmp` was rejected, because the checkout may be there.
 
 Nextest also hides the stderr of a test that passes, which would have made skips silent. They go to a file that `scripts/test.sh` prints.

@@ -14,5 +14,9 @@ exec unshare $options sh -ec '
     # A copy of a Varve mount from outside would keep its daemon running after its `umount`.
     umount --all --lazy --no-canonicalize --types fuse.varve,fuseblk.varve 2>/dev/null || true
     # The shell remains as process 1, which reaps orphans.
-    "$@"
-    exit' sh "$@"
+    "$@" || exit_code=$?
+    # Its exit kills each mount together with its watchdog, after which a thread of the mount may wait
+    # forever. So this aborts their connections first, through the stdout of the watchdogs.
+    find /proc/[0-9]*/fd/1 -maxdepth 0 -lname "*/abort" 2>/dev/null |
+        while read -r path; do (echo 1 >"$path") 2>/dev/null || true; done
+    exit "${exit_code:-0}"' sh "$@"
