@@ -114,19 +114,27 @@ fn check_that_starts_after_a_chmod_on_another_mount_uses_the_new_mode() {
     let script = r#"
 os.mkdir("directory")
 descriptor = os.open("directory", os.O_PATH)
+first_cpu, *other_cpus = os.sched_getaffinity(0)
 def repeat_stat():
-    os.nice(19)
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     while True:
         os.fstat(descriptor)
+def change_mode(mode):
+    os.sched_setaffinity(0, other_cpus or [first_cpu])
+    os.chmod(f"{SECOND}/directory", mode)
 def check_modes():
     os.setresuid(1002, 0, 0)
-    for index in iterate_rounds(1000):
-        os.chmod(f"{SECOND}/directory", 0o755 if index % 2 else 0o700)
+    for index in iterate_rounds(300):
+        time.sleep(0.002)
+        change = Call(change_mode, 0o755 if index % 2 else 0o700)
+        # This keeps the other processes on this CPU from applying their replies until `access` sleeps.
+        while os.waitpid(change.process_id, os.WNOHANG) == (0, 0):
+            pass
         if os.access(".", os.X_OK, dir_fd=descriptor) != bool(index % 2):
             raise OSError(errno.EIO, "the old mode applied")
 with contextlib.ExitStack() as stack:
-    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
-    for _ in range(8):
+    os.sched_setaffinity(0, [first_cpu])
+    for _ in range(4):
         stack.enter_context(run_in_background(repeat_stat))
     print(Call(check_modes).wait_for_result())
 "#;
