@@ -14,6 +14,10 @@ all of them also at 8f045c8. Which one those three trials met is unknown, and no
 **Fix.** The hint is sent first, and renewed until the thread has left its call (according to `/proc`) and a following release has ended. Requests wait for a renewed hint
 until their own timeout.
 
-**Not covered**, by reading: a failover of the file's home loses the hint until its next renewal, and a `close_range` that sleeps in a later FLUSH counts as ended.
+**Not covered**, by reading: a `close_range` that sleeps in a later FLUSH counts as ended, and so does a thread that has used two CPU ticks.
+
+**Failovers** lost the hint until its next renewal. Resending it on a new channel would not suffice, because another client's request can arrive first. So for `LOCK_HINT_TERM` a new
+leader treats each earlier lock as closing, and each hint for it as renewed. A true conflict then takes up to 3 s. A holder that needs longer to find the leader still gives a false `EAGAIN`.
+Test: `request_waits_for_a_close_that_began_before_a_restart_of_the_owner_shard`.
 
 **Tests.** `lock_is_free_once_its_holder_has_exited` and `lock_request_waits_for_the_writes_of_a_killed_holder` in `crates/varve-cli/tests/mount/locks.rs`. Both failed without the fix.

@@ -12,5 +12,7 @@
 
 - **Cost, and open.** Without kernel stacks, a permission check and a `stat` are the same request, so both read all stripes and wait for an unreachable one.
   `/proc/TID/syscall` does not separate them, because one `stat` sends both. `path_walk_of_a_user_mount_needs_no_dead_stripe` shows it.
-- **Not examined.** An untraceable caller's open file description can get the address of one whose RELEASE is still in flight, and then keep its ranges.
+- **Inherited ranges.** An untraceable caller's open file description can get the address of one whose RELEASE is still in flight, and then kept its ranges. Finishing pending
+  RELEASEs first cannot be exact: another thread may have read one, or the kernel may not have sent it. So the client records through which `File` each range was last locked, and a close
+  ends those. A process's own ranges have ended at its FLUSH by then. `late_close_ends_exactly_the_ranges_that_were_last_locked_through_its_file` shows it in the library; no test has it on a mount.
 - **Tests.** `crates/varve-cli/tests/mount/unprivileged_mounts.rs`, which mounts through `fusermount3`.

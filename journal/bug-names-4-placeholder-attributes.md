@@ -14,5 +14,26 @@
 - **Rejected.** A permissive placeholder would pass the checks that only the kernel makes, such as that of `inotify`.
 - **Tests.** `users_wait_for_the_permissions_of_an_unreachable_directory` and `stat_beside_a_removal_gives_true_attributes_or_enoent` in
   `crates/varve-cli/tests/mount/name_races.rs`.
-- **Still open.** At 1471261, on a loaded machine, the tester's script gave `EACCES` to 10 of 96 users in one of four runs. It passed four of four at cdcc0f5,
-  which is too few to tell a regression from a remaining race. The cause is not known, and no test shows it.
+
+## The third fix
+
+`ESTALE` went only to requests that the mount had read before the recovery, but the kernel discards a reply by the time at which it *queued* the request, which
+the mount cannot see. On 613eebc, the first round of a script with 400 threads gave 53 `EACCES`. With the fix, 4,800 opens in 12 rounds succeeded.
+
+The same mistake needs no outage. One reply with the old mode can be applied after another node's `chmod` has returned and the next check has queued its GETATTR.
+It also gives false grants. So the fix is about all replies: once a directory's replies differ in their permissions, each GETATTR waits until the mount's own thread has
+looked that directory up twice, from recorded attributes and without a server (`relocation/cached_walk.rs`). Of overlapping reads, an older one never replaces a newer one.
+
+| Option (by reasoning, unless it is built) | Result |
+|---|---|
+| No placeholder: the lookup waits | It holds the parent's lock, so one shard's outage stops calls on healthy ones |
+| A private alias for each placeholder | It would detach a cached directory, with its mounts and working directories |
+| `INVAL_INODE` and `ESTALE` alone | `fchdir` cannot be repeated. Built as the fallback for a mount that cannot reach the directory |
+| A lookup in the mount's private directory, as for files | It moves a directory's dentry |
+| **The mount's own walk** | Built. Mode 0 is still sent, but no check uses it |
+
+- **Cost**, not timed: a thread and four requests per path component, once per change of a cached directory's permissions. An unlocked revalidation of an unreachable
+  directory now always waits, because `chmod` checks the owner in its reply.
+- **Not covered**, by reading: without an outage, a mount that cannot reach the directory keeps the race with one old reply. The kernel also always applies a SETATTR reply, however late.
+- **Tests.** `crates/varve-cli/tests/mount/changed_permissions.rs`. All four fail with the refresh switched off. A first version of the `chmod` test, with `nice`, passed
+  without it; it needs `SCHED_IDLE` callers on the CPU of a spinning checker.

@@ -16,3 +16,11 @@
   `unprivileged_write_clears_setuid_before_it_returns`. The open part: `new_owner_is_refused_on_a_descriptor` in `open_name_bugs.rs`.
 - **No complete fix exists** with `default_permissions`. `fuse_do_setattr` in `fs/fuse/dir.c` calls `setattr_prepare` before its request, so a
   silent mount's kernel refuses by itself. Making `chown` wait for subscribers, as a write does, would cover open files on other mounts. That was not attempted.
+
+## Sketch of the remaining fix, not built
+
+1. `finish_attribute_change` calls `publish_change` after a change of the owner or group of a regular file or directory. A call through a mount's socket must also run that mount's listener.
+2. OPENDIR subscribes, and then reads and records the permissions. It must not wait for an unreachable owner shard of a striped directory, where no `chown` can commit either.
+3. For a directory, the listener runs `read_and_record` and `complete_refresh` on each node number. For a file, it runs `apply_permissions` without the timeout, if a read has seen another owner.
+
+`O_PATH` descriptors and FIFOs have no handle to subscribe for.
