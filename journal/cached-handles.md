@@ -23,3 +23,7 @@ With the option, all handles stay direct: automatic invalidation would let a `st
 
 **Changed tests.** fsx runs twice: with the option as before, and by default without mappings. The asynchronous readers of `kernel_size` open with `O_RDWR`, since a cached handle's GETATTR
 would hide a missing notice.
+
+**A deadlock that they made likely.** `byte_model::truncations_match_the_model` hung once. A truncation waits for running READs, and its kernel accepts no size meanwhile. If another node had shrunk the
+file further, such a READ was short, and waited for a lower size so as not to show its padding. `ftruncate` of a file that was read through pages now keeps the exclusive lease until its call has ended.
+The deadlock remains possible for a truncation by path, for a file's first READ, and if that lease takes over 1 s.

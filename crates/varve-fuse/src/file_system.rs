@@ -129,6 +129,10 @@ impl FileSystem {
             namespace.change_found_inode(caller, &client, Node::File(file), truncate).await?;
         }
         reference.file.publish_truncation().await?;
+        let open_file = handle.and_then(|handle| files.handles.get_handle(handle).ok());
+        if let Some(open_file) = open_file.filter(|it| !it.is_read_only) {
+            Box::pin(reference.file.keep_lease_for_truncation(&open_file.file)).await;
+        }
         let attributes =
             ReplyAttributes::from(namespace.read_changed_attributes(caller, number).await?);
         reference.file.prepare_truncation_reply(attributes.size).await?;

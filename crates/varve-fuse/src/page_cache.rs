@@ -31,6 +31,7 @@ mod request_limit;
 mod size_change;
 mod size_history;
 mod size_refresh;
+mod truncation_lease;
 mod write_back;
 mod write_position;
 

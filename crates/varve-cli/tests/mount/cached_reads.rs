@@ -97,3 +97,21 @@ for index, pragmas in enumerate((["mmap_size=1000000"], ["locking_mode=EXCLUSIVE
     );
     assert_eq!(output, "7\n7\ndisk I/O error\n");
 }
+
+/// A truncation waits for the READs of its node, which another node's truncation makes short.
+#[test]
+fn reads_end_beside_truncations_on_both_mounts() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+import random
+write_file("file", b"")
+def create_calls(root):
+    reader, writer = os.open(f"{root}/file", os.O_RDONLY), os.open(f"{root}/file", os.O_WRONLY)
+    read = lambda: os.pread(reader, 20000, 0)
+    return read, read, lambda: os.ftruncate(writer, random.randrange(20000))
+with repeat_calls(*create_calls(FIRST), *create_calls(SECOND)):
+    time.sleep(6)
+"#,
+    );
+}

@@ -51,6 +51,7 @@ pub(super) struct FileState {
     /// That of a request that may wait while the kernel holds the file's lock.
     change_start_time: Option<Instant>,
     pub(super) is_truncating: bool,
+    pub(super) truncation_lease: Option<Arc<varve_client::PageLease>>,
     /// The latest that the kernel is known to have had.
     pub(super) applied_permissions: Option<Permissions>,
     pub(super) has_had_write: bool,
@@ -196,6 +197,7 @@ impl CachedFile {
             has_barrier: false,
             change_start_time: None,
             is_truncating: false,
+            truncation_lease: None,
             applied_permissions: None,
             has_had_write: false,
             has_had_open: false,
@@ -400,6 +402,7 @@ impl CachedFile {
 
     /// Precedes a request that may wait while the kernel holds the file's lock.
     pub(crate) fn begin_change(&self) -> impl Drop {
+        self.state.lock().truncation_lease = None;
         self.state.lock().change_start_time = Some(Instant::now());
         DropGuard(|| {
             let mut state = self.state.lock();

@@ -41,6 +41,7 @@ impl CachedFile {
     pub(crate) fn record_idle_lock(&self) {
         let mut state = self.state.lock();
         state.append.end_call();
+        state.truncation_lease = None;
         state.size.forget_earlier_sizes();
     }
 
