@@ -1,5 +1,7 @@
 # Silent nodes
 
+[files-17](bug-files-17-marker-before-write.md#second-fix-reads-wait-for-the-open-lease-term) has since made reads wait for the whole term.
+
 ## Problem
 
 At d7b9d99 a read of a file with another node's exclusive lease waited until that node answered or its hold term ended, and then took

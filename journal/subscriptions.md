@@ -1,5 +1,7 @@
 # Subscriptions: a write waits for other nodes' kernels
 
+[bytes-9](bug-bytes-9-growing-file.md#third-fix-no-early-return-and-a-wait-for-stalled-mounts) has since removed the exceptions below, and logs the subscriptions.
+
 The kernel uses its cached size and pages without a request: for asynchronous reads, `sendfile`, `copy_file_range`, mappings, `SEEK_END` locks and an append's
 offset. Refreshing them twice a second left [false ends of file](bug-bytes-9-growing-file.md) and [wrong offsets](bug-bytes-11-stale-size.md).
 

@@ -5,7 +5,8 @@
 //! replaced before the call started. Calls are not atomic across offsets.
 //!
 //! There are two exceptions. A change that failed may be applied at any later time, or never. A
-//! write that no sync confirmed may be lost once its node is unresponsive, and for no other reason.
+//! write that no sync confirmed may be missed or lost once its node has been unresponsive for the open
+//! lease term, and for no other reason.
 //! Neither may be applied after another node has taken a lock from its node.
 
 mod locks;
@@ -59,7 +60,8 @@ pub enum FileOperation {
     SetLock(LockRequest),
     /// A lock request that returned `EAGAIN`.
     LockConflict(LockRequest),
-    /// Not a call: the node was paused, cut off or dead during this interval.
+    /// Not a call: at the start of this interval, the node had been paused, cut off or dead for the whole
+    /// open lease term. It stayed so until the end.
     UnresponsivePeriod,
 }
 

@@ -1,5 +1,6 @@
 //! `varve status`.
 
+mod awaited_clients;
 mod domains;
 mod redundancy;
 
@@ -10,7 +11,7 @@ use serde::Serialize;
 use varve_client::{Cause, Client, Connector, Error};
 use varve_cluster::{Redundancy, ShardRedundancy};
 use varve_net::{ServerAddress, ServerEntry, ServerKind};
-use varve_proto::{DataServerId, DataServerStatus, ShardStatus};
+use varve_proto::{AwaitedClient, DataServerId, DataServerStatus, ShardStatus};
 
 use crate::client::ClientArgs;
 use crate::data_redundancy::DataRedundancy;
@@ -47,6 +48,8 @@ struct Report {
     problems: Vec<String>,
     /// Where copies or voters share a failure domain. The cluster still counts as healthy.
     domain_warnings: Vec<String>,
+    /// The nodes that calls on other nodes wait for.
+    unresponsive_nodes: Vec<AwaitedClient>,
     servers: Vec<Row<ShardStatus>>,
     data_servers: Vec<Row<DataServerStatus>>,
     /// Copies that the cluster should have of each metadata shard.
@@ -123,6 +126,7 @@ async fn collect_report(connector: &Connector, client: &Client) -> Report {
         });
     let config = table.get_config();
     let data = DataRedundancy::wait_for_scans(client, &config, &statuses, &data_statuses).await;
+    let unresponsive_nodes = awaited_clients::merge_clients(statuses.iter().flatten());
     let mut servers = create_rows(&config.metadata_servers, statuses);
     match &redundancy {
         Some(redundancy) => servers = redundancy::merge_rows(&config, redundancy, &servers),
@@ -137,6 +141,7 @@ async fn collect_report(connector: &Connector, client: &Client) -> Report {
             .iter()
             .flat_map(|it| domains::list_warnings(&it.map, &config))
             .collect(),
+        unresponsive_nodes,
         servers,
         replica_count: redundancy.as_ref().map_or(config.replica_count, |it| it.map.replica_count),
         shards: redundancy.iter().flat_map(Redundancy::list_shards).collect(),
@@ -189,6 +194,7 @@ impl Report {
             row.record_conditions(ServerKind::Data, conditions, &mut self.problems);
         }
         self.problems.extend(self.data.find_problem());
+        self.problems.extend(self.unresponsive_nodes.iter().map(awaited_clients::describe_client));
     }
 }
 

@@ -13,7 +13,6 @@ use varve_proto::{
 
 use crate::backend::{Backend, CallFuture, CallHandle, InProcess};
 use crate::engine::{CallRequest, CallResponse, ClientCounters, Engine, PendingCall};
-use crate::file::pause::report_pause;
 use crate::{EntryRevocationListener, Error};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -317,31 +316,7 @@ impl Client {
         deadline: MonotonicTime,
     ) -> impl Future<Output = Result<Changed, Error>> {
         let request = CallRequest::Change { change, id: None };
-        self.run_change_call(request, deadline, CallResponse::into_changed)
-    }
-
-    /// Like [`Self::run_call`], but first reports a pause of this client.
-    #[inline]
-    pub(crate) fn run_change_call<T>(
-        &self,
-        request: CallRequest,
-        deadline: MonotonicTime,
-        convert: impl FnOnce(CallResponse) -> Result<T, Error>,
-    ) -> impl Future<Output = Result<T, Error>> {
-        match self.shared.data_service.get() {
-            Some(service)
-                if service.pause_detector.has_unreported_pause(|| service.engine.get_time()) =>
-            {
-                Either::Left(Box::pin(async move {
-                    // An unreachable owner shard must not make a change on another shard time out.
-                    let now = service.engine.get_time();
-                    let report_deadline = now + (deadline - now) / 2;
-                    service.engine.run_until(report_deadline, report_pause(service.clone())).await;
-                    self.run_call(request, deadline, convert).await
-                }))
-            }
-            _ => Either::Right(self.run_call(request, deadline, convert)),
-        }
+        self.run_call(request, deadline, CallResponse::into_changed)
     }
 
     #[inline]

@@ -44,7 +44,7 @@ pub enum Cause {
     Unavailable,
     /// [`crate::Client::close`] was called.
     Closed,
-    /// Another client has the file's exclusive lease, or has not finished an append.
+    /// Another client has the file's exclusive lease, or has not finished an append or confirmed a change.
     FileInUse,
 }
 
@@ -54,7 +54,7 @@ impl fmt::Display for Cause {
             Self::Unreachable(reason) => write!(formatter, "is unreachable: {reason}"),
             Self::Timeout => formatter.write_str("did not reply in time"),
             Self::Unavailable => formatter.write_str("is down, slow or holds a contended key"),
-            Self::FileInUse => formatter.write_str("waits for another client that writes the file"),
+            Self::FileInUse => formatter.write_str("waits for another client that uses the file"),
             Self::Closed => formatter.write_str("had not replied when the client was closed"),
         }
     }

@@ -9,6 +9,7 @@ use varve_proto::{
 
 use crate::data_engine::DataEngine;
 use crate::file::{self, DataService};
+use crate::handle::extract_attributes;
 use crate::path_change::Resolver;
 use crate::{ChangeListener, Client, Error, File, FileSubscription, OpenOptions, Symlinks};
 
@@ -85,8 +86,8 @@ impl Client {
         result.map_err(|_| varve_proto::Errno::EEXIST.into())
     }
 
-    /// Makes other clients' writes and truncations of `inode` wait for the change listener, unless this
-    /// client is unresponsive. That holds once the caller has read the file's attributes after this call.
+    /// Makes other clients' writes and truncations of `inode` wait for the change listener, for up to
+    /// the open lease term. That holds once the caller has read the file's attributes after this call.
     pub async fn subscribe_to_file(&self, inode: InodeId) -> Result<FileSubscription, Error> {
         self.get_data_service()?.subscribe_to_file(self, inode).await
     }
@@ -121,6 +122,13 @@ impl Client {
             return Ok(attributes);
         }
         Box::pin(file::fetch_uncommitted_writes(self, attributes)).await
+    }
+
+    /// Like [`Self::get_attributes_of`], but returns [`ContentState::Provisional`] attributes instead of
+    /// waiting for an unresponsive writer or a data server. Their size and times may lack writes.
+    pub async fn try_get_attributes_of(&self, node: Node) -> Result<Attributes, Error> {
+        let attributes = extract_attributes(self.query(Query::GetAttributes { node }).await?)?;
+        Ok(file::try_complete_attributes(self, attributes).await)
     }
 
     /// Does what [`Self::complete_attributes`] does, if that needs no request because this client

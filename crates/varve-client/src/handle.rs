@@ -45,7 +45,7 @@ impl Client {
     }
 
     /// Like [`Self::lookup_at`], but also returns the attributes of anything but a directory, in
-    /// the same round trip.
+    /// the same round trip. They may be provisional, as those of [`Self::try_get_attributes_of`].
     pub async fn lookup_with_attributes_at(
         &self,
         parent: DirectoryHandle,

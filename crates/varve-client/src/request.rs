@@ -72,9 +72,8 @@ impl Client {
             true => request.credentials.clone(),
             false => remove_signature(&request.credentials),
         });
-        let changed = client
-            .run_change_call(call, self.compute_deadline(), CallResponse::into_changed)
-            .await?;
+        let changed =
+            client.run_call(call, self.compute_deadline(), CallResponse::into_changed).await?;
         match request.change {
             Change::SetAttributes { node, changes } => {
                 finish_attribute_change(self, node, changes, changed).await

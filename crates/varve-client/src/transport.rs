@@ -96,6 +96,7 @@ impl Connector {
     pub fn create_client(&self, options: ClientOptions) -> Client {
         let cluster = self.servers.get_config();
         let shards = ShardSet::from_count(MAX_SHARD_COUNT).iter();
+        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let config = EngineConfig {
             cluster_id: cluster.cluster_id.0,
             initial_server_count: cluster.initial_server_count,
@@ -106,6 +107,7 @@ impl Connector {
             root_squash: cluster.root_squash,
             lease_term: cluster.get_lease_term(),
             seed: ClusterId::generate_random().0,
+            client_name: format!("{host_name} (process {})", std::process::id()).into(),
             options: options.clone(),
         };
         let engine = Engine::new(config, BootClock);

@@ -145,7 +145,9 @@ impl Checkpoint {
             append_encoded(&record, &mut records);
         }
         let discards = context.discarded_ranges.export_records(namespace);
-        for record in context.leases.registry.export_records().chain(discards) {
+        let subscriptions = context.subscription_log.export_records();
+        for record in context.leases.registry.export_records().chain(discards).chain(subscriptions)
+        {
             append_encoded(&record, &mut records);
         }
         let state = Box::new(ShardState {

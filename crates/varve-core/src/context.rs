@@ -4,15 +4,19 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use varve_namespace::StoreKey;
-use varve_proto::{MonotonicTime, ShardCounters, ShardId, Timestamp, TransactionId};
+use varve_proto::{
+    ClientId, InodeId, MonotonicTime, ShardCounters, ShardId, Timestamp, TransactionId,
+};
 use varve_txn::{Conflict, LockMode, LockSet, SendPolicy, WaiterId};
 
+use crate::awaited_clients::AwaitedClients;
 use crate::database::Database;
 use crate::discarded_keys::DiscardedRanges;
 use crate::latency::{Latencies, RequestTimer};
 use crate::lease::{Leases, RevocationWait};
 use crate::membership::Membership;
 use crate::outbox::Outbox;
+use crate::subscription::SubscriptionLog;
 use crate::task::{Task, Tasks};
 use crate::{KeyRead, Settings, StoreRequest, TransactionRecord};
 
@@ -32,6 +36,8 @@ pub(crate) struct Context {
     pub(crate) discarded_ranges: DiscardedRanges,
     pub(crate) membership: Membership,
     pub(crate) leases: Leases,
+    pub(crate) subscription_log: SubscriptionLog,
+    pub(crate) awaited_clients: AwaitedClients,
     pub(crate) tasks: Tasks,
     pub(crate) outbox: Outbox,
     pub(crate) store_requests: VecDeque<StoreRequest>,
@@ -40,6 +46,20 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Records that a query on `inode` has timed out in its wait for `client`.
+    pub(crate) fn record_client_wait(&mut self, inode: InodeId, client: ClientId) {
+        let (now, lease_term) = (self.now.monotonic, self.settings.lease_term);
+        self.awaited_clients.record_wait((inode, client), now, lease_term);
+    }
+
+    pub(crate) fn remove_expired_clients(&mut self) {
+        let Self { awaited_clients, leases, database, .. } = self;
+        awaited_clients.remove_expired(self.now.monotonic, |client| {
+            leases.find_connection(client).is_some()
+                || database.namespace.holds.is_holder_alive(client)
+        });
+    }
+
     pub(crate) fn set_time(&mut self, now: Now) {
         self.now = now;
         self.database.set_time(now.monotonic);

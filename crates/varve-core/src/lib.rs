@@ -8,6 +8,7 @@
 
 mod activity;
 mod admission;
+mod awaited_clients;
 mod caller;
 mod checkpoint;
 mod cluster_snapshot;

@@ -230,6 +230,10 @@ impl Reads {
             Ok(_) if let Query::ProbeHolder { inode, holder, .. } = task.query => {
                 return self.recalls.probe_holder(context, task.origin, inode, holder);
             }
+            // The shard's next leader must have the subscriptions.
+            Ok(QueryStep::Done(output)) if let Query::SetSubscriptions { .. } = task.query => {
+                return task.send_result(context, Ok(output), SendPolicy::AfterSync);
+            }
             Ok(QueryStep::Done(QueryOutput::FileUse(file_use))) => {
                 let policy = context.get_read_policy(&locks);
                 return self.recalls.answer_query(
@@ -365,15 +369,16 @@ impl Reads {
                 self.subscriptions.remove_subscriptions(context, *holder, *sequence, inodes);
                 QueryOutput::Done
             }
-            Query::PublishChange { inode, holder } => {
-                self.subscriptions.publish_change(context, task.origin, *inode, *holder);
+            Query::PublishChange { inode, holder, pending_tag } => {
+                let publisher = (*inode, *holder);
+                self.subscriptions.publish_change(context, task.origin, publisher, *pending_tag);
                 return Ok(QueryStep::Delegated);
             }
             Query::ConfirmChange { inode, holder, tag } => {
                 self.subscriptions.confirm_change(context, (*inode, *holder), *tag);
                 QueryOutput::Done
             }
-            Query::UseFile { inode, holder, intent } => {
+            Query::UseFile { inode, holder, intent, .. } => {
                 add_read(*inode);
                 let file_use = context.database.namespace.use_file(*inode, *holder, *intent)?;
                 QueryOutput::FileUse(file_use.into())

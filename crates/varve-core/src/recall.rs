@@ -3,7 +3,8 @@
 //!
 //! Every query sends `Notice::RequestReport`, which a running holder answers at once. A recall also
 //! sends `Notice::RecallLease`, whose answer follows the flush. Only a holder that misses the first
-//! answer, and sends nothing else meanwhile, is unresponsive.
+//! answer, and sends nothing else meanwhile, is unresponsive. Its file may be read without its report
+//! once its open lease has expired too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -75,6 +76,11 @@ pub(crate) fn get_serving_time(context: &Context) -> Duration {
     context.database.namespace.holds.get_serving_time()
 }
 
+/// Returns false once `holder` has sent no renewal for the open lease term.
+pub(crate) fn is_holder_alive(context: &Context, holder: ClientId) -> bool {
+    context.database.namespace.holds.is_holder_alive(holder)
+}
+
 pub(crate) fn compute_report_deadline(context: &Context) -> Duration {
     get_serving_time(context) + add_drift_margin(context.settings.lease_term)
 }
@@ -111,7 +117,8 @@ impl Recalls {
         policy: SendPolicy,
     ) {
         let QueryTask { origin, query, .. } = task;
-        let Query::UseFile { inode, holder: client, intent } = query else {
+        let Query::UseFile { inode, holder: client, intent, awaits_unresponsive_holder } = query
+        else {
             unreachable!("only `Query::UseFile` returns a `FileUse`")
         };
         self.record_contact(context, client);
@@ -122,9 +129,14 @@ impl Recalls {
             _ => return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy),
         };
         // A writer waits here even for an unresponsive holder, which limits the rate of its queries.
-        file_use.is_holder_unresponsive =
-            intent != FileIntent::Write && self.is_unresponsive(context, holder);
-        if file_use.can_end_writing || file_use.is_holder_unresponsive {
+        let is_unresponsive = intent != FileIntent::Write && self.is_unresponsive(context, holder);
+        let is_expired = is_unresponsive && !is_holder_alive(context, holder);
+        if file_use.can_end_writing
+            || is_expired
+            || (is_unresponsive && !awaits_unresponsive_holder)
+        {
+            file_use.is_holder_unresponsive = is_unresponsive;
+            file_use.is_holder_expired = is_expired;
             return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy);
         }
         let subject = (
@@ -273,7 +285,12 @@ impl Recalls {
             return self.suspend_query(context, key, query);
         }
         // After an acknowledgement, the holder is still flushing, and the sender asks again.
-        query.file_use.iter_mut().for_each(|it| it.is_holder_unresponsive = !query.is_acknowledged);
+        if let Some(file_use) = query.file_use.as_mut().filter(|_| !query.is_acknowledged) {
+            file_use.is_holder_unresponsive = true;
+            file_use.is_holder_expired =
+                !query.has_holder_contact && !is_holder_alive(context, holder);
+            context.record_client_wait(query.inode, holder);
+        }
         if !query.has_holder_contact {
             record_mark("lease_holder_unresponsive");
             let unresponsive_period = UnresponsivePeriod {
@@ -327,7 +344,9 @@ impl WaitingQuery {
     fn send_answer(self, context: &mut Context) {
         let result = match self.file_use {
             Some(file_use) => Ok(QueryOutput::FileUse(file_use)),
-            None if self.has_holder_contact && !self.is_flushed => Ok(QueryOutput::Done),
+            None if self.has_holder_contact => {
+                Ok(QueryOutput::HolderProbed { may_have_buffered_writes: !self.is_flushed })
+            }
             None => Err(ReadFailure::Errno(Errno::ESTALE)),
         };
         self.origin.send_response(context, result, self.policy);

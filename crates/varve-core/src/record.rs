@@ -107,4 +107,10 @@ pub enum LogRecord {
     LostLocks {
         may_be_held: bool,
     },
+    /// The start or the end of the subscriptions of `client` to `inodes`.
+    Subscriptions {
+        client: ClientId,
+        inodes: Vec<varve_proto::InodeId>,
+        is_added: bool,
+    },
 }

@@ -42,6 +42,8 @@ impl Replay {
             discarded_ranges: Default::default(),
             membership: Membership::new(&config, incarnations),
             leases: Leases::new(config.settings.grant_count, config.settings.lease_term),
+            subscription_log: Default::default(),
+            awaited_clients: Default::default(),
             tasks: Default::default(),
             outbox: Outbox::new(config.shard, position, &config.settings),
             store_requests: Default::default(),
@@ -191,6 +193,9 @@ impl Replay {
             LogRecord::SessionExpired(session) => self.sessions.remove_session(session),
             LogRecord::LeaseHolder { client, is_registered } => {
                 self.context.leases.registry.apply_record(client, is_registered)
+            }
+            LogRecord::Subscriptions { client, inodes, is_added } => {
+                self.context.subscription_log.apply_record(client, &inodes, is_added)
             }
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
             LogRecord::DataSettings(settings) => database.namespace.data_settings = *settings,

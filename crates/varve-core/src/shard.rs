@@ -30,6 +30,7 @@ use crate::coordinator::Coordinator;
 use crate::query::Reads;
 use crate::query_queue::ClientQuery;
 use crate::store::Completion;
+use crate::subscription::Subscriptions;
 use crate::{
     ConnectionId, Destination, FatalError, Now, PeerMessage, ProtocolError, Reachability,
     ShardReport, StoreRequest, StoreResult,
@@ -106,7 +107,10 @@ impl ShardStateMachine {
         Self {
             executor: Executor {
                 coordinator,
-                reads: Reads::default(),
+                reads: Reads {
+                    subscriptions: Subscriptions::restore_from_log(&context),
+                    ..Reads::default()
+                },
                 checkpointer,
                 prefetcher: Prefetcher::new(context.id),
             },
@@ -193,7 +197,8 @@ impl ShardStateMachine {
             self.executor.coordinator.sessions.expire_sessions(&mut self.context, self.start_time);
             self.context.leases.remove_expired(now, &mut self.context.outbox);
             self.executor.reads.recalls.remove_expired(now);
-            self.executor.reads.subscriptions.remove_expired(&self.context);
+            self.executor.reads.subscriptions.remove_expired(&mut self.context);
+            self.context.remove_expired_clients();
             self.executor.reads.listings.expire_listings(&mut self.context);
         }
         self.advance_checkpoint();

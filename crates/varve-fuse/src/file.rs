@@ -10,8 +10,8 @@ use fuser::{
 };
 use varve_client::{Client, Error, File, FileSubscription, OpenOptions};
 use varve_proto::{
-    AttributeChanges, Attributes, CapabilitySet, Credentials, DirectoryHandle, Errno, FileHandle,
-    FileKind, MonotonicTime, Name, Node, TimeChange,
+    AttributeChanges, Attributes, CapabilitySet, ContentState, Credentials, DirectoryHandle, Errno,
+    FileHandle, FileKind, MonotonicTime, Name, Node, TimeChange,
 };
 
 use crate::attributes::read_attributes;
@@ -206,12 +206,17 @@ impl OpenFiles {
                     return Ok(None);
                 };
                 // After a CREATE, the kernel skips its access check and `fs.protected_regular`.
-                if attributes
-                    .is_none_or(|found| found.permissions.uid != client.get_credentials().uid)
-                {
+                // It also holds the directory's lock, so the open must not wait for an unresponsive writer.
+                if attributes.is_none_or(|found| {
+                    found.permissions.uid != client.get_credentials().uid
+                        || found.contents == ContentState::Provisional
+                }) {
                     return Ok(None);
                 }
                 let file = client.open_file(file, options).await?;
+                if options.truncate {
+                    client.publish_change(node.get_inode()).await?;
+                }
                 Ok::<_, Error>(Some((file, read_attributes(&client, node).await?)))
             };
             match open_existing.await {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle as HandleNumber, FileType, INodeNo};
 use varve_client::{Client, Error};
-use varve_proto::{AttributeChanges, Node, ShardSet};
+use varve_proto::{AttributeChanges, Errno, Node, ShardSet};
 use varve_proxy::ProxyServer;
 
 use crate::attributes::ReplyAttributes;
@@ -128,13 +128,18 @@ impl FileSystem {
             let truncate = || client.truncate_file(file, size);
             namespace.change_found_inode(caller, &client, Node::File(file), truncate).await?;
         }
-        reference.file.publish_truncation().await?;
+        reference.file.publish_change().await?;
         let open_file = handle.and_then(|handle| files.handles.get_handle(handle).ok());
         if let Some(open_file) = open_file.filter(|it| !it.is_read_only) {
             Box::pin(reference.file.keep_lease_for_truncation(&open_file.file)).await;
         }
+        let _order = reference.file.lock_truncation_reply().await;
+        let attributes = namespace.read_changed_attributes(caller, number).await?;
         let attributes =
-            ReplyAttributes::from(namespace.read_changed_attributes(caller, number).await?);
+            ReplyAttributes::from(match client.complete_attributes(attributes).await {
+                Err(error) if error == Errno::ESTALE => attributes,
+                result => result.map_err(|_| Errno::EIO)?,
+            });
         reference.file.prepare_truncation_reply(attributes.size).await?;
         reference.file.record_new_size(attributes.size, caller.thread_id);
         Ok(*attributes)

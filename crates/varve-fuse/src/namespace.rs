@@ -23,8 +23,7 @@ use varve_proto::{
 
 pub(crate) use self::permission_refresh::PendingRefresh;
 use crate::attributes::{
-    ReplyAttributes, create_partial_attributes, create_placeholder, read_attributes,
-    read_directory_permissions,
+    ReplyAttributes, create_partial_attributes, create_placeholder, read_directory_permissions,
 };
 use crate::call_stack::CallClassifier;
 use crate::caller::Caller;
@@ -218,6 +217,7 @@ impl Namespace {
     }
 
     /// Returns the attributes for the reply to a SETATTR or LINK that was applied. No error says otherwise.
+    /// The caller holds kernel locks, so they stay provisional if the file's writer is unresponsive.
     pub(crate) async fn read_changed_attributes(
         &self,
         caller: Caller,
@@ -231,7 +231,7 @@ impl Namespace {
                 Node::Directory(directory) => {
                     read_directory_permissions(&client, directory, last_known).await
                 }
-                Node::File(_) => read_attributes(&client, node).await,
+                Node::File(_) => client.try_get_attributes_of(node).await,
             }
         };
         match self.read_and_record(number, read).await {

@@ -15,6 +15,7 @@
 mod append_lease;
 mod cached_file;
 mod failed_write;
+mod foreign_change;
 mod inode_directory;
 mod kernel_size;
 mod leased_pages;
@@ -28,6 +29,7 @@ mod publication;
 mod range_set;
 mod recent_sizes;
 mod request_limit;
+mod running_reads;
 mod size_change;
 mod size_history;
 mod size_refresh;
@@ -39,7 +41,6 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use fuser::{FileAttr, FileType, INodeNo};
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -224,7 +225,7 @@ impl PageCache {
             drop((barrier, append_order));
             let file = &reference.file;
             if file.state.lock().has_had_open {
-                file.clone().apply_foreign_change().await;
+                file.apply_foreign_change().await?;
             }
             file.publish_change().await
         }))
@@ -232,7 +233,12 @@ impl PageCache {
 
     /// Gives the kernel another node's change of the file `number`, if that is open.
     pub(crate) async fn apply_foreign_change(self: Arc<Self>, number: INodeNo) {
-        OptionFuture::from(self.find_open_file(number).map(CachedFile::apply_foreign_change)).await;
+        while let Some(file) = self.find_open_file(number)
+            && let Err(error) = file.apply_foreign_change().await
+        {
+            tracing::warn!(number = number.0, %error, "cannot refresh a changed file");
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
     }
 
     /// Refreshes the open files, forever. Leases answer for unchanged ones.

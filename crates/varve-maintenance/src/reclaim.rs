@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use varve_client::data_engine::DataEngine;
 use varve_client::internal::{
-    OwnerShard, confirm_epoch, delete_objects, list_object_ids, stat_file,
+    HolderWait, OwnerShard, confirm_epoch, delete_objects, list_object_ids, stat_file,
 };
 use varve_client::{Client, Error};
 use varve_proto::{CopyId, DataSettings, DataState, HoldClock, InodeId, QueueReason, ReclaimStep};
@@ -112,7 +112,7 @@ async fn settle_writes(owner_shard: OwnerShard<'_>) -> Option<()> {
     let data = owner_shard.get_state().await.ok()?.data?;
     if data.sharing.is_shared() {
         // A stat ends the sharing if the writes have stopped.
-        stat_file(owner_shard).await.ok()?;
+        stat_file(owner_shard, HolderWait::Skip).await.ok()?;
     } else if data.get_unconfirmed_truncations().next().is_some() {
         confirm_epoch(owner_shard, &data, owner_shard.client.compute_deadline()).await.ok()?;
     }

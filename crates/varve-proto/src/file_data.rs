@@ -499,8 +499,10 @@ pub struct FileUse {
     /// The holder of the exclusive lease has expired, or the file need not be write-shared any
     /// longer. The client sends `DataChange::EndWriting`.
     pub can_end_writing: bool,
-    /// The holder has not answered a notice in time, so the client may read the committed bytes.
+    /// The holder has not answered a notice in time.
     pub is_holder_unresponsive: bool,
+    /// It has also sent nothing for the open lease term, so the client may read the committed bytes.
+    pub is_holder_expired: bool,
     /// The holder's answer, if it gave one in time and still had the lease.
     pub report: Option<WriteReport>,
 }
@@ -511,6 +513,7 @@ pub struct WriteReport {
     pub generation: FileGeneration,
     pub size: u64,
     pub time: Timestamp,
+    /// That includes the pages that its kernel may have dirtied.
     pub has_buffered_writes: bool,
 }
 

@@ -73,6 +73,8 @@ pub enum ClientMessage<'a> {
         generation: ConnectionGeneration,
         /// The client's last attachment, whose leases it has dropped.
         previous: Option<Attachment>,
+        /// Identifies the client's machine and process in `ShardStatus::awaited_clients`.
+        name: &'a str,
     },
     /// Asks for new grants of keys that the client has lost with its previous attachment. It may be
     /// answered by a `Leased` without a tag.

@@ -109,6 +109,9 @@ pub enum Query {
         inode: InodeId,
         holder: ClientId,
         intent: FileIntent,
+        /// The brief wait also applies to a holder that is known to be unresponsive, until its open
+        /// lease has expired. That limits the rate of the sender's queries.
+        awaits_unresponsive_holder: bool,
     },
     /// Answers the `Notice` with `tag`. Returns `Done`.
     ReportWrites {
@@ -117,8 +120,8 @@ pub enum Query {
         tag: u64,
         report: Option<WriteReport>,
     },
-    /// Returns `Done` if `holder` tells `shard` that it has buffered writes to `inode`. Gives
-    /// `ESTALE` if it has none, or is unresponsive or not connected.
+    /// Makes `shard` ask `holder` about `inode`. Returns `HolderProbed`, or gives `ESTALE` if
+    /// `holder` is unresponsive or not connected.
     ProbeHolder {
         inode: InodeId,
         shard: ShardId,
@@ -139,8 +142,8 @@ pub enum Query {
         holder: ClientId,
         hold: FileHold,
     },
-    /// Subscribes `holder` to the changes of `inodes` for `SUBSCRIPTION_TERM`, or ends those of its
-    /// subscriptions that have a lower `sequence`. The shard does not store them durably. Returns `Done`.
+    /// Subscribes `holder` to the changes of `inodes` for `SUBSCRIPTION_TERM` plus an open lease
+    /// term, or ends those of its subscriptions that have a lower `sequence`. Returns `Done`.
     SetSubscriptions {
         shard: ShardId,
         holder: ClientId,
@@ -149,16 +152,19 @@ pub enum Query {
         is_subscribed: bool,
     },
     /// Sends `Notice::FileChanged` to the file's subscribers other than `holder`. Returns `Published`
-    /// once each has confirmed it or is unresponsive.
+    /// once each has confirmed it or has been unresponsive for the open lease term, or else
+    /// `PublicationPending` after about one lease term.
     PublishChange {
         inode: InodeId,
         holder: ClientId,
+        /// That of `PublicationPending`, to continue its wait without a new notice.
+        pending_tag: Option<u64>,
     },
-    /// Answers the `Notice::FileChanged` with `tag`, or with `None` asks for more time. Returns `Done`.
+    /// Answers the `Notice::FileChanged` with `tag`. Returns `Done`.
     ConfirmChange {
         inode: InodeId,
         holder: ClientId,
-        tag: Option<u64>,
+        tag: u64,
     },
 }
 
@@ -245,5 +251,11 @@ pub enum QueryOutput {
     LockWaits(Vec<LockWait>),
     Published {
         has_subscribers: bool,
+    },
+    PublicationPending {
+        tag: u64,
+    },
+    HolderProbed {
+        may_have_buffered_writes: bool,
     },
 }

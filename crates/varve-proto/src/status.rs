@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DataRepairStatus, ShardId};
+use crate::{ClientId, DataRepairStatus, InodeId, ShardId};
 
 /// Counts since the state machine started.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,30 @@ pub struct ShardCounters {
     pub recovery_count: u64,
     /// Requests that were refused because their queue was full.
     pub queue_refusal_count: u64,
+}
+
+/// An unresponsive client that calls on other nodes wait for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitedClient {
+    pub client: ClientId,
+    /// Its host name and process ID. `None` if it has not connected since the shard's start.
+    pub name: Option<String>,
+    /// For how long calls have waited for it.
+    pub wait_milliseconds: u64,
+    /// Some of the files of those calls.
+    pub inodes: Vec<InodeId>,
+}
+
+impl AwaitedClient {
+    /// Adds the waits of `other` to `clients`, which has one element for each client.
+    pub fn merge_into(clients: &mut Vec<Self>, other: &Self) {
+        let Some(client) = clients.iter_mut().find(|it| it.client == other.client) else {
+            return clients.push(other.clone());
+        };
+        client.name = client.name.take().or_else(|| other.name.clone());
+        client.wait_milliseconds = client.wait_milliseconds.max(other.wait_milliseconds);
+        client.inodes.extend(&other.inodes);
+    }
 }
 
 /// State of one metadata server.
@@ -75,6 +99,7 @@ pub struct ShardStatus {
     pub unsettled_count: u64,
     pub locked_key_count: u64,
     pub unreachable_peers: Vec<ShardId>,
+    pub awaited_clients: Vec<AwaitedClient>,
     pub session_count: u64,
     /// Entries, inodes and stripes on which clients hold leases.
     pub leased_key_count: u64,
@@ -110,6 +135,9 @@ impl ShardStatus {
             peers.extend(others);
             peers.sort_unstable();
             peers.dedup();
+        }
+        for client in &shard.awaited_clients {
+            AwaitedClient::merge_into(&mut self.awaited_clients, client);
         }
         self.counters.add_counts(&shard.counters);
         self.data_repair.add_counts(&shard.data_repair);

@@ -5,6 +5,7 @@ mod history;
 mod injector;
 mod inline;
 mod mirror;
+mod outages;
 mod repair_worker;
 
 use std::rc::Rc;

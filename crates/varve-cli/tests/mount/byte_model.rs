@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use varve_check::coherence::{FileCall, FileOperation, check_file_history};
-use varve_cluster::testing::{expect_intermittent_failure, require_fuse};
+use varve_cluster::testing::require_fuse;
 use varve_proto::{LockClass, LockMode, LockRequest, MAX_FILE_BYTES, STRIPE_UNIT_BYTES};
 
 use self::CallKind::*;
@@ -470,10 +470,9 @@ fn mappings_truncations_and_asynchronous_calls_match_the_model() {
     check_histories(MAPPED_TRUNCATION_KINDS, true).unwrap();
 }
 
-/// A truncation beside dirty pages may return before other kernels have its size.
 #[test]
 fn tail_reads_follow_truncations_of_a_mapped_file_without_a_stat() {
-    expect_intermittent_failure("bytes-9", || check_histories(MAPPED_TRUNCATION_KINDS, false));
+    check_histories(MAPPED_TRUNCATION_KINDS, false).unwrap();
 }
 
 const APPEND_ROLLBACK_KINDS: &[CallKind] =

@@ -2,30 +2,8 @@
 //! to fail.
 
 use anyhow::ensure;
-use varve_cluster::testing::expect_intermittent_failure;
 
 use crate::fixture::MountedCluster;
-
-fn check_open_bug(bug_id: &str, script: &str, expected_output: &str) {
-    let Some(mounts) = MountedCluster::start() else { return };
-    let output = mounts.run_contents_script(script);
-    expect_intermittent_failure(bug_id, || {
-        ensure!(output.trim() == expected_output, "expected {expected_output}, got {output}");
-        Ok(())
-    });
-}
-
-#[test]
-fn asynchronous_read_on_an_unresponsive_mount_follows_another_mounts_write() {
-    let script = r#"
-write_file("file", b"")
-reader, buffer = os.open("file", os.O_RDWR | os.O_DIRECT), mmap.mmap(-1, PAGE_BYTES)
-with pause_processes([find_mount_process(FIRST)]):
-    write_durably(f"{SECOND}/file", b"remote", 0)
-    print(submit_io(False, reader, get_address(buffer), PAGE_BYTES, 0))
-"#;
-    check_open_bug("bytes-9", script, "6");
-}
 
 #[test]
 fn concurrent_appends_leave_the_offsets_of_their_records() {

@@ -44,5 +44,6 @@ mod small_disks;
 mod socket_calls;
 mod unknown_flags;
 mod unprivileged_mounts;
+mod unresponsive_mounts;
 mod waiting;
 mod watches;

@@ -259,7 +259,9 @@ with repeat_calls(*[copy_file] * 3):
 
 #[test]
 fn concurrent_lockers_get_the_pages_that_were_written_while_their_mount_was_unresponsive() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = crate::unresponsive_mounts::start_with_short_open_lease_term() else {
+        return;
+    };
     mounts.run_contents_script(
         r#"
 from concurrent.futures import ThreadPoolExecutor

@@ -193,6 +193,7 @@ impl Link {
             client,
             generation,
             previous: self.attachment,
+            name: &router.client_name,
         });
         self.expect_confirmation(now, router);
         self.request_output(|| now, router);

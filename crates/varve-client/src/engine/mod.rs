@@ -80,6 +80,8 @@ pub struct EngineConfig {
     pub lease_term: std::time::Duration,
     /// The client's ID, which must be unique in the cluster. It also seeds all random choices.
     pub seed: u64,
+    /// Identifies this process in `varve status`, while calls on other nodes wait for it.
+    pub client_name: Arc<str>,
     pub options: ClientOptions,
 }
 
@@ -99,6 +101,7 @@ impl EngineConfig {
             root_squash: false,
             lease_term: varve_proto::limits::LEASE_TERM,
             seed,
+            client_name: Arc::default(),
             options: ClientOptions::default(),
         }
     }

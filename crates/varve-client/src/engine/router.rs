@@ -58,6 +58,7 @@ struct Route {
 pub(super) struct Router {
     pub(super) driver: Driver,
     pub(super) client: ClientId,
+    pub(super) client_name: Arc<str>,
     first_leaders: Arc<[MetadataServerId]>,
     is_replicated: bool,
     server_count: usize,
@@ -86,6 +87,7 @@ impl Router {
         Self {
             driver: Driver::new(),
             client: config.get_client_id(),
+            client_name: config.client_name.clone(),
             first_leaders: config.first_leaders.clone(),
             is_replicated: config.is_replicated,
             server_count: config.server_count,

@@ -8,6 +8,7 @@ use varve_proto::{
     FileIntent, FileState, FileUse, MonotonicTime, Node, Query, Sharing, Timestamp,
 };
 
+use super::holder_probe::{HolderWait, find_foreign_holder};
 use super::open_file::OpenFile;
 use super::owner_shard::{OwnerShard, get_data};
 use super::set_id_bits::end_lease_for_set_id;
@@ -16,14 +17,24 @@ use super::state::{AccessMode, ExclusiveLease};
 use crate::handle::extract_attributes;
 use crate::{Changed, Client, Error};
 
-/// Bound on the wait of a lookup for uncommitted writes. It exceeds the wait for an unresponsive holder.
+/// Bound on the wait of a lookup for uncommitted writes.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns the file's state with the size and the times of all writes that have returned.
-pub async fn stat_file(owner_shard: OwnerShard<'_>) -> Result<FileState, Error> {
+/// Returns the file's state with the size and the times of all writes that have returned. Returns
+/// `None` if `holder_wait` has skipped an unresponsive holder.
+pub async fn stat_file(
+    owner_shard: OwnerShard<'_>,
+    holder_wait: HolderWait,
+) -> Result<Option<FileState>, Error> {
     let deadline = owner_shard.client.compute_deadline();
-    let FileUse { mut state, report, .. } =
-        query_file_use(owner_shard, FileIntent::Stat, false, deadline).await?;
+    let FileUse { mut state, report, is_holder_unresponsive, .. } =
+        query_file_use(owner_shard, FileIntent::Stat, false, holder_wait, deadline).await?;
+    if is_holder_unresponsive
+        && holder_wait == HolderWait::Skip
+        && find_foreign_holder(owner_shard, &state).is_some()
+    {
+        return Ok(None);
+    }
     let data = get_data(&state)?;
     // This client's own writes count even if its report was late.
     let own_file = owner_shard.service.find_file(owner_shard.inode);
@@ -37,7 +48,7 @@ pub async fn stat_file(owner_shard: OwnerShard<'_>) -> Result<FileState, Error> 
         // A shared write is committed before it returns, and before a read returns its bytes.
         _ => {}
     }
-    Ok(state)
+    Ok(Some(state))
 }
 
 /// Makes the change to `state` that the commit of the writes will make.
@@ -51,20 +62,32 @@ fn add_writes(state: &mut FileState, size: u64, time: Timestamp) {
 }
 
 /// Like [`Client::complete_attributes`], but leaves them provisional after a failure, so that a name
-/// can be renamed or removed while a data server is down.
+/// can be renamed or removed while a data server is down or the file's writer is unresponsive.
 #[inline]
 pub(crate) async fn try_complete_attributes(client: &Client, attributes: Attributes) -> Attributes {
     if attributes.contents != ContentState::Provisional {
         return attributes;
     }
     let timeout = client.get_timeout().map_or(LOOKUP_TIMEOUT, |it| it.min(LOOKUP_TIMEOUT));
-    client.with_timeout(timeout).complete_attributes(attributes).await.unwrap_or(attributes)
+    let client = client.with_timeout(timeout);
+    Box::pin(add_uncommitted_writes(&client, attributes, HolderWait::Skip))
+        .await
+        .unwrap_or(attributes)
 }
 
 /// See [`Client::complete_attributes`].
 pub(crate) async fn fetch_uncommitted_writes(
     client: &Client,
+    attributes: Attributes,
+) -> Result<Attributes, Error> {
+    add_uncommitted_writes(client, attributes, HolderWait::Wait).await
+}
+
+/// Leaves `attributes` provisional if `holder_wait` has skipped an unresponsive holder.
+async fn add_uncommitted_writes(
+    client: &Client,
     mut attributes: Attributes,
+    holder_wait: HolderWait,
 ) -> Result<Attributes, Error> {
     let deadline = client.compute_deadline();
     let mut is_repetition = false;
@@ -76,10 +99,14 @@ pub(crate) async fn fetch_uncommitted_writes(
         let owner_shard = OwnerShard::new(client, attributes.node.get_inode())?;
         let read_again = async {
             // The writer may be the one that keeps changing the attributes. This makes it share the file.
+            // It is no condition, because the holder may keep its lease until this client has its size.
             if is_repetition {
-                use_file(owner_shard, FileIntent::Read, false, deadline).await?;
+                let recall = use_file(owner_shard, FileIntent::Read, false, deadline);
+                let engine = owner_shard.get_engine();
+                let recall_deadline = engine.get_time() + owner_shard.service.lease_term;
+                engine.run_until(recall_deadline, recall).await.transpose()?;
             }
-            let state = stat_file(owner_shard).await?;
+            let state = stat_file(owner_shard, holder_wait).await?;
             let output = client.query(Query::GetAttributes { node: attributes.node }).await?;
             Ok((state, extract_attributes(output)?))
         };
@@ -88,6 +115,7 @@ pub(crate) async fn fetch_uncommitted_writes(
             Err(Error::Errno(Errno::ENOENT)) => return Err(Errno::ESTALE.into()),
             result => result?,
         };
+        let Some(state) = state else { return Ok(later_attributes) };
         let data = get_data(&state)?;
         let contents = get_content_state(data, owner_shard);
         let get_fixed_part = |it: &Attributes| (it.permissions, it.link_count, it.access_time);

@@ -1,63 +1,77 @@
-//! Tells a holder that has stopped from one that only the file's owner shard cannot reach.
+//! Makes a read or stat wait for the unresponsive holder of an exclusive lease, which may have
+//! buffered writes that have returned.
 //!
-//! The latter may have made later changes on other shards, such as a marker file. Whoever has seen
-//! those expects its buffered writes too, so reads wait for it.
-
-use std::pin::pin;
+//! The other shards may still reach that holder. Through them it can report that it has no such
+//! writes, which ends the wait at once, or that it has some, which extends it beyond the term.
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use varve_proto::{
-    ClientId, FileIntent, FileState, FileUse, MonotonicTime, Query, ShardId, Sharing,
+    ClientId, FileIntent, FileState, FileUse, MonotonicTime, Query, QueryOutput, ShardId, Sharing,
 };
 
 use super::flush::RETRY_DELAY;
 use super::owner_shard::OwnerShard;
 use crate::Error;
 
-/// Like [`OwnerShard::query_use`], but repeats a read or stat while another shard reaches a holder
-/// that the owner shard reports as unresponsive, and that has buffered writes.
+/// What a read or stat does if the owner shard reports an unresponsive holder.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum HolderWait {
+    /// It waits until the holder answers, has expired, or is proven to have no buffered writes.
+    Wait,
+    /// It returns that report, and its caller must not use the committed state as the current one.
+    Skip,
+}
+
+/// Like [`OwnerShard::query_use`], with `holder_wait`.
 pub(super) async fn query_confirmed_use(
     owner_shard: OwnerShard<'_>,
     intent: FileIntent,
+    holder_wait: HolderWait,
     deadline: MonotonicTime,
 ) -> Result<FileUse, Error> {
+    let mut is_waiting = false;
     loop {
-        let mut query = pin!(owner_shard.query_use(intent, deadline));
-        let file_use = tokio::select! {
-            biased;
-            result = &mut query => result?,
-            () = start_early_probe(owner_shard), if intent != FileIntent::Write => query.await?,
-        };
-        let is_probed = file_use.is_holder_unresponsive && intent != FileIntent::Write;
-        match find_foreign_holder(owner_shard, &file_use.state).filter(|_| is_probed) {
-            Some(holder) if Box::pin(has_reachable_writes(owner_shard, holder)).await => {}
-            _ => return Ok(file_use),
+        let result = owner_shard.query_use(intent, is_waiting, deadline).await;
+        if is_waiting && result.is_err() {
+            owner_shard.check_deadline(deadline)?;
         }
-        owner_shard.check_deadline(deadline)?;
-        owner_shard.get_engine().sleep(RETRY_DELAY).await;
+        let file_use = result?;
+        let is_blocked = file_use.is_holder_unresponsive
+            && intent != FileIntent::Write
+            && holder_wait == HolderWait::Wait;
+        let Some(holder) = find_foreign_holder(owner_shard, &file_use.state).filter(|_| is_blocked)
+        else {
+            return Ok(file_use);
+        };
+        // A holder that cannot reach the owner shard cannot commit, so a repeated probe shows nothing new.
+        if !is_waiting || file_use.is_holder_expired {
+            match Box::pin(probe_buffered_writes(owner_shard, holder)).await {
+                Some(false) => return Ok(file_use),
+                None if file_use.is_holder_expired => return Ok(file_use),
+                _ => owner_shard.check_deadline(deadline)?,
+            }
+        }
+        if file_use.is_holder_expired {
+            owner_shard.get_engine().sleep(RETRY_DELAY).await;
+        }
+        is_waiting = true;
     }
 }
 
-/// Makes the other shards' timeouts for the holder run concurrently with the owner shard's.
-async fn start_early_probe(owner_shard: OwnerShard<'_>) {
-    owner_shard.get_engine().sleep(owner_shard.service.lease_term / 5).await;
-    if let Ok(state) = Box::pin(owner_shard.get_state()).await
-        && let Some(holder) = find_foreign_holder(owner_shard, &state)
-    {
-        Box::pin(has_reachable_writes(owner_shard, holder)).await;
-    }
-}
-
-fn find_foreign_holder(owner_shard: OwnerShard<'_>, state: &FileState) -> Option<ClientId> {
+pub(super) fn find_foreign_holder(
+    owner_shard: OwnerShard<'_>,
+    state: &FileState,
+) -> Option<ClientId> {
     match state.data.as_ref()?.sharing {
         Sharing::Exclusive(holder) if holder != owner_shard.service.holder => Some(holder),
         _ => None,
     }
 }
 
-/// Asks the reachable shards. A file does not depend on the others.
-async fn has_reachable_writes(owner_shard: OwnerShard<'_>, holder: ClientId) -> bool {
+/// Returns whether `holder` may have buffered writes, or `None` if no other shard reaches it. A file
+/// does not depend on the unreachable shards.
+async fn probe_buffered_writes(owner_shard: OwnerShard<'_>, holder: ClientId) -> Option<bool> {
     let deadline = owner_shard.get_engine().get_time() + owner_shard.service.lease_term * 3 / 2;
     let unreachable_shards = owner_shard.client.get_unreachable_shards();
     let shards =
@@ -70,5 +84,11 @@ async fn has_reachable_writes(owner_shard: OwnerShard<'_>, holder: ClientId) -> 
         .map(|shard| {
             owner_shard.client.query_until(Query::ProbeHolder { inode, shard, holder }, deadline)
         });
-    FuturesUnordered::from_iter(probes).any(|result| std::future::ready(result.is_ok())).await
+    let mut results = FuturesUnordered::from_iter(probes);
+    while let Some(result) = results.next().await {
+        if let Ok(QueryOutput::HolderProbed { may_have_buffered_writes }) = result {
+            return Some(may_have_buffered_writes);
+        }
+    }
+    None
 }

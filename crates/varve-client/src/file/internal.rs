@@ -4,6 +4,7 @@
 pub use super::attributes::stat_file;
 pub use super::copies::{confirm_copy, list_incarnation_changes};
 pub use super::deletion::{delete_objects, list_object_ids};
+pub use super::holder_probe::HolderWait;
 pub use super::owner_shard::{OwnerShard, get_data};
 pub use super::placement::{fetch_statuses, get_statuses};
 pub use super::server_choice::{Candidate, rank_servers};

@@ -18,7 +18,6 @@ mod open;
 mod open_file;
 mod owner_shard;
 mod page_lease;
-pub(crate) mod pause;
 mod placement;
 mod publication;
 mod read;

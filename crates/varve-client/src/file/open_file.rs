@@ -121,7 +121,6 @@ impl OpenFile {
                 if let Some(mode) = mode {
                     return Ok(use_state(mode, &mut state));
                 }
-                state.record_tick(self.get_time());
             }
             self.get_owner_shard(client).check_deadline(deadline)?;
             unresponsive_generation =
@@ -162,7 +161,7 @@ impl OpenFile {
         let deadline = client.compute_deadline();
         if self
             .get_owner_shard(client)
-            .query_use(FileIntent::Stat, deadline)
+            .query_use(FileIntent::Stat, false, deadline)
             .await?
             .is_holder_unresponsive
         {
@@ -171,7 +170,7 @@ impl OpenFile {
         Ok(())
     }
 
-    /// Waits until another client has committed its buffered writes. Those of an unresponsive client are
+    /// Waits until another client has committed its buffered writes. Those of an expired client are
     /// not visible, and stay buffered.
     pub(super) async fn flush_foreign_writes(
         self: &Arc<Self>,

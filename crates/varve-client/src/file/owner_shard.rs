@@ -51,9 +51,15 @@ impl<'a> OwnerShard<'a> {
     pub(super) async fn query_use(
         self,
         intent: FileIntent,
+        awaits_unresponsive_holder: bool,
         deadline: MonotonicTime,
     ) -> Result<FileUse, Error> {
-        let query = Query::UseFile { inode: self.inode, holder: self.service.holder, intent };
+        let query = Query::UseFile {
+            inode: self.inode,
+            holder: self.service.holder,
+            intent,
+            awaits_unresponsive_holder,
+        };
         match self.client.query_until(query, deadline).await? {
             QueryOutput::FileUse(file_use) => Ok(*file_use),
             output => Err(Error::from_unexpected_reply(output)),

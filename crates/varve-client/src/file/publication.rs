@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use varve_proto::{FileGeneration, InodeId, Query, QueryOutput, ShardId};
 
+use super::owner_shard::OwnerShard;
 use super::service::DataService;
 use super::state::{ExclusiveLease, State};
 use crate::{Client, Error};
@@ -33,6 +34,24 @@ impl State {
 
     pub(super) fn needs_publication(&self) -> bool {
         self.publication.exempt_period.is_none_or(|period| Some(period) != self.get_lease_period())
+    }
+}
+
+/// Returns whether the file has a subscriber other than this client.
+async fn wait_for_subscribers(owner_shard: OwnerShard<'_>) -> Result<bool, Error> {
+    let OwnerShard { client, service, inode } = owner_shard;
+    let (deadline, mut pending_tag) = (client.compute_deadline(), None);
+    loop {
+        let query = Query::PublishChange { inode, holder: service.holder, pending_tag };
+        let result = client.query_until(query, deadline).await;
+        if pending_tag.is_some() && result.is_err() {
+            owner_shard.check_deadline(deadline)?;
+        }
+        match result? {
+            QueryOutput::Published { has_subscribers } => return Ok(has_subscribers),
+            QueryOutput::PublicationPending { tag } => pending_tag = Some(tag),
+            output => return Err(Error::from_unexpected_reply(output)),
+        }
     }
 }
 
@@ -66,9 +85,9 @@ impl DataService {
             Some(state) if !state.needs_publication() => return Ok(()),
             state => state.and_then(|state| state.get_lease_period()),
         };
-        let result = client.query(Query::PublishChange { inode, holder: self.holder }).await;
-        let output = result.map_err(Error::into_outcome_unknown)?;
-        if let (QueryOutput::Published { has_subscribers: false }, Some(file)) = (output, file) {
+        let owner_shard = OwnerShard { client, service: self, inode };
+        let result = wait_for_subscribers(owner_shard).await;
+        if let (false, Some(file)) = (result.map_err(Error::into_outcome_unknown)?, file) {
             file.state.lock().publication.exempt_period = period;
         }
         Ok(())

@@ -16,7 +16,6 @@ use varve_proto::{ClientId, DataServerStatus, FileState, InodeId, MonotonicTime,
 use super::buffer::BufferUsage;
 use super::hold::renew_open_leases;
 use super::open_file::OpenFile;
-use super::pause::{PauseDetector, report_pause};
 use super::recall::PendingCreates;
 use super::state::{QueryStart, State};
 use super::subscription::Subscriptions;
@@ -38,7 +37,6 @@ pub struct DataService {
     /// The calls of `end_exemption` for files that were not open, which a running create may return.
     pub(super) unmatched_notice_count: AtomicU64,
     pub(crate) subscriptions: Subscriptions,
-    pub(crate) pause_detector: PauseDetector,
     /// The shards that a task reconnects to, and whether it has to start another attempt.
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
     /// See [`Client::check_discarded_writes`].
@@ -61,7 +59,6 @@ impl DataService {
             pending_creates: PendingCreates::default(),
             unmatched_notice_count: AtomicU64::new(0),
             subscriptions: Subscriptions::default(),
-            pause_detector: PauseDetector::new(client.get_config().lease_term),
             reconnections: Mutex::default(),
             unreported_loss: Arc::default(),
             last_sequence: AtomicU64::new(0),
@@ -133,7 +130,6 @@ impl DataService {
         link_time: MonotonicTime,
     ) -> Arc<OpenFile> {
         self.maintenance_start.call_once(|| {
-            self.pause_detector.record_tick(self.engine.get_time());
             self.engine.spawn_task(run_maintenance(
                 Arc::downgrade(self),
                 self.engine.clone(),
@@ -156,13 +152,7 @@ impl DataService {
             file.state.lock().merge_file_state(file_state, QueryStart::default());
             return file.clone();
         }
-        let mut state = State::new(
-            self.holder,
-            file_state,
-            self.engine.get_time(),
-            link_time + self.get_open_lease_term(),
-            self.lease_term,
-        );
+        let mut state = State::new(self.holder, file_state, link_time + self.get_open_lease_term());
         state.losses.client_loss = self.unreported_loss.clone();
         let file = Arc::new(OpenFile {
             inode,
@@ -207,16 +197,17 @@ impl DataService {
         self.remove_all_subscriptions(client).await;
     }
 
-    /// Flushes old writes and evicts idle read-ahead. Returns the files whose renewal is due.
+    /// Flushes old writes, and ends idle leases and read-ahead. Returns the files whose renewal is due.
     fn maintain_files(&self) -> BTreeMap<ShardId, Vec<Arc<OpenFile>>> {
         let mut due_files = BTreeMap::<_, Vec<_>>::new();
         let (now, term) = (self.engine.get_time(), self.get_open_lease_term());
         let renewal_expiry = now + (term - get_renewal_period(term));
         for file in self.list_files() {
             let mut state = file.state.lock();
-            state.record_tick(now);
             state.read_ahead.remove_idle_units(now);
-            if now - state.flush_queue.get_dirty_time() >= WRITEBACK_DELAY {
+            if file.lease_order.try_read().is_ok_and(|_order| state.release_idle_lease(now))
+                || now - state.flush_queue.get_dirty_time() >= WRITEBACK_DELAY
+            {
                 file.request_flush(&mut state);
             }
             if state.get_lease().is_some() {
@@ -250,12 +241,6 @@ async fn run_maintenance(
         let check_period = get_renewal_check_period(engine.get_driver().get_open_lease_term());
         engine.sleep(check_period.min(WRITEBACK_DELAY.min(lease_term) / 2)).await;
         let Some(service) = service.upgrade() else { return };
-        let now = engine.get_time();
-        if service.pause_detector.has_unreported_pause(|| now) {
-            engine.spawn_task(report_pause(service.clone()));
-        } else {
-            service.pause_detector.record_tick(now);
-        }
         renewals.retain(|_, renewal| renewal.now_or_never().is_none());
         for (shard, files) in service.maintain_files() {
             renewals.entry(shard).or_insert_with(|| {

@@ -10,6 +10,7 @@ use varve_proto::{
 };
 
 use super::flush::RETRY_DELAY;
+use super::holder_probe::HolderWait;
 use super::owner_shard::OwnerShard;
 use super::sharing::query_file_use;
 use crate::{Client, Error};
@@ -57,12 +58,13 @@ async fn end_exclusive_lease(
                 .service
                 .return_lease(owner_shard.client, owner_shard.inode, data.generation)
                 .await;
-        } else if query_file_use(owner_shard, FileIntent::Read, true, deadline)
+        } else if query_file_use(owner_shard, FileIntent::Read, true, HolderWait::Skip, deadline)
             .await?
             .is_holder_unresponsive
         {
             // Only a writer waits for an unresponsive holder, and evicts it after the open lease term.
-            query_file_use(owner_shard, FileIntent::Write, true, deadline).await?;
+            query_file_use(owner_shard, FileIntent::Write, true, HolderWait::Skip, deadline)
+                .await?;
         }
     }
 }

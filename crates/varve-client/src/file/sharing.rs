@@ -5,7 +5,7 @@ use varve_proto::{
     DataChange, DataCopy, DataState, Errno, FileIntent, FileState, FileUse, MonotonicTime, Sharing,
 };
 
-use super::holder_probe::query_confirmed_use;
+use super::holder_probe::{HolderWait, query_confirmed_use};
 use super::owner_shard::{OwnerShard, get_data};
 use super::placement::is_connected;
 use super::starvation::StarvationGuard;
@@ -16,7 +16,7 @@ use crate::{Cause, Error};
 const APPEND_RETRY_MILLISECONDS: u64 = 2000;
 
 /// Returns a current state in which the file has no barrier and no other client's exclusive lease.
-/// For a read, the lease of an unresponsive client may remain.
+/// For a read, the lease of an unresponsive client may remain: see [`HolderWait::Wait`].
 pub(super) async fn use_file(
     owner_shard: OwnerShard<'_>,
     intent: FileIntent,
@@ -26,7 +26,7 @@ pub(super) async fn use_file(
     let mut starvation_guard = StarvationGuard::default();
     loop {
         let FileUse { state, is_holder_unresponsive, .. } =
-            query_file_use(owner_shard, intent, keeps_sharing, deadline).await?;
+            query_file_use(owner_shard, intent, keeps_sharing, HolderWait::Wait, deadline).await?;
         let data = get_data(&state)?;
         if !owner_shard.has_foreign_lease(data) {
             return Ok(state);
@@ -50,11 +50,12 @@ pub(super) async fn query_file_use(
     owner_shard: OwnerShard<'_>,
     intent: FileIntent,
     mut keeps_sharing: bool,
+    holder_wait: HolderWait,
     deadline: MonotonicTime,
 ) -> Result<FileUse, Error> {
     let mut starvation_guard = StarvationGuard::default();
     loop {
-        let file_use = query_confirmed_use(owner_shard, intent, deadline).await?;
+        let file_use = query_confirmed_use(owner_shard, intent, holder_wait, deadline).await?;
         let data = get_data(&file_use.state)?;
         let result = if data.barrier.is_some() {
             starvation_guard.record_attempt(owner_shard, data).await;
@@ -111,6 +112,7 @@ pub(super) async fn complete_barrier(owner_shard: OwnerShard<'_>) -> Result<(), 
         owner_shard,
         FileIntent::Stat,
         false,
+        HolderWait::Skip,
         owner_shard.client.compute_deadline(),
     )
     .await

@@ -31,6 +31,10 @@ use super::read_ahead::ReadAheadUnits;
 use crate::Error;
 use crate::data_engine::DataEngine;
 
+/// If the holder of an exclusive lease fails, reads of its file wait for the open lease term. Only the
+/// release proves to the owner shard that no write is buffered.
+const IDLE_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// How a client accesses a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum AccessMode {
@@ -40,8 +44,8 @@ pub(super) enum AccessMode {
     Exclusive,
     /// Each read and write goes to the data servers, which refuse it if its epoch is old.
     Shared,
-    /// Another client has the exclusive lease and is unresponsive. Each read asks the owner shard, and reads up
-    /// to the committed size.
+    /// Another client has the exclusive lease, and has expired or has no buffered writes. Each read asks
+    /// the owner shard, and reads up to the committed size.
     UnresponsiveHolder,
 }
 
@@ -71,19 +75,13 @@ pub(super) struct State {
     writer_count: usize,
     /// Since the first open, the file has had a generation that this client did not cause.
     has_seen_other_writer: bool,
-    /// The latest call of [`Self::record_tick`].
-    tick_time: MonotonicTime,
-    /// A client that has not run for longer may have been declared unresponsive.
-    lease_term: Duration,
 }
 
 impl State {
     pub(super) fn new(
         holder: ClientId,
         file_state: FileState,
-        now: MonotonicTime,
         open_lease_expiry: MonotonicTime,
-        lease_term: Duration,
     ) -> Self {
         let mut cache = InodeCache::default();
         cache.merge_file_state(file_state, QueryStart::default());
@@ -99,8 +97,6 @@ impl State {
             lease: None,
             writer_count: 0,
             has_seen_other_writer: false,
-            tick_time: now,
-            lease_term,
         }
     }
 
@@ -183,9 +179,7 @@ impl State {
         }
         let data = self.get_data();
         if let Some(lease) = &self.lease {
-            let is_usable = lease.get_end().is_none()
-                && lease.get_generation() == data.generation
-                && !self.was_paused(now);
+            let is_usable = lease.get_end().is_none() && lease.get_generation() == data.generation;
             return is_usable.then_some(AccessMode::Exclusive);
         }
         match data.sharing {
@@ -197,24 +191,11 @@ impl State {
         }
     }
 
-    fn was_paused(&self, now: MonotonicTime) -> bool {
-        now - self.tick_time > self.lease_term
-    }
-
-    /// Records that this client is running. After a pause, it contacts the owner shard before it buffers
-    /// another write. That ends its unresponsive period, so that other clients see the write.
-    pub(super) fn record_tick(&mut self, now: MonotonicTime) {
-        if self.was_paused(now) && self.lease.is_some() {
-            self.cache.expire_state();
-        }
-        self.tick_time = self.tick_time.max(now);
-    }
-
     pub(super) fn get_write_report(&self) -> Option<WriteReport> {
         let generation = self.get_data().generation;
         let lease = self.lease.as_ref().filter(|lease| lease.get_generation() == generation)?;
         let time = lease.get_write_time().unwrap_or_default();
-        let has_buffered_writes = self.get_buffered_bytes() > 0;
+        let has_buffered_writes = self.get_buffered_bytes() > 0 || self.page_hold.is_some();
         Some(WriteReport { generation, size: self.get_size(), time, has_buffered_writes })
     }
 
@@ -280,6 +261,21 @@ impl State {
 
     pub(super) fn release_lease(&mut self) {
         self.lease.iter_mut().for_each(ExclusiveLease::start_release);
+    }
+
+    /// Call this periodically. Returns true if it has started the release of a lease that has had no
+    /// buffered write for `IDLE_LEASE_TIMEOUT`.
+    pub(super) fn release_idle_lease(&mut self, now: MonotonicTime) -> bool {
+        let is_used = self.get_buffered_bytes() > 0 || self.page_hold.is_some();
+        let Some(lease) = self.lease.as_mut().filter(|it| it.get_end().is_none()) else {
+            return false;
+        };
+        if is_used {
+            lease.idle_time = None;
+        } else if now - *lease.idle_time.get_or_insert(now) >= IDLE_LEASE_TIMEOUT {
+            lease.start_release();
+        }
+        lease.get_end().is_some()
     }
 
     /// Lets the next commit release the lease if the last close most likely follows.
@@ -354,6 +350,7 @@ impl State {
     ) {
         self.read_ahead.remove_range(offset..offset + data.len() as u64);
         let lease = self.lease.as_mut().expect("buffering requires the lease");
+        lease.idle_time = None;
         lease.buffer_write(offset, data, self.cache.assign_write_time(wall_time), usage);
         self.flush_queue.add_write(caller, now);
     }

@@ -51,6 +51,10 @@ impl ShardStateMachine {
             unsettled_count: engine.unsettled_count,
             locked_key_count: database.locks.get_locked_key_count() as u64,
             unreachable_peers: unreachable.iter().collect(),
+            awaited_clients: self
+                .context
+                .awaited_clients
+                .list_clients(now.monotonic, self.context.settings.lease_term),
             leased_key_count: leases.get_key_count() as u64,
             data_repair: database.namespace.data_repair,
             session_count: self.executor.coordinator.sessions.get_count() as u64,

@@ -117,7 +117,8 @@ impl ClientInput {
                 let reply = ShardMessage::Acknowledged { tag };
                 context.outbox.send_to_client(connection, &reply, SendPolicy::AfterSync);
             }
-            ClientMessage::Attach { client, generation, previous } => {
+            ClientMessage::Attach { client, generation, previous, name } => {
+                context.awaited_clients.record_name(client, name);
                 if let Some(previous) = previous {
                     context.leases.release_attachment(previous, &mut context.tasks.woken);
                 }

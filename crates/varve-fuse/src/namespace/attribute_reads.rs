@@ -50,7 +50,8 @@ impl Namespace {
                 self.read_and_record(number, read).await
             }
             (Node::File(_), _) => {
-                self.read_and_record(number, || read_attributes(&client, node)).await
+                self.read_and_record(number, || self.read_file_attributes(&client, caller, node))
+                    .await
             }
         };
         let is_removed =
@@ -123,6 +124,23 @@ impl Namespace {
         };
         let result = Box::pin(relocator.prepare_walk(client, step)).await;
         result.inspect_err(|_| self.with_record(caller, |record| record.walk.has_started = false))
+    }
+
+    /// A permission check needs no size, so it does not wait for an unresponsive writer. Its caller
+    /// may hold a directory's lock.
+    async fn read_file_attributes(
+        &self,
+        client: &Client,
+        caller: Caller,
+        node: Node,
+    ) -> Result<Attributes, Error> {
+        let attributes = client.try_get_attributes_of(node).await?;
+        if attributes.contents != ContentState::Provisional
+            || self.classifier.wait_for_call(caller.thread_id).await.is_permission_check()
+        {
+            return Ok(attributes);
+        }
+        Box::pin(read_attributes(client, node)).await
     }
 
     async fn read_directory_attributes(

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use varve_client::{Error, File};
 use varve_proto::{ContentState, Errno, Permissions};
 
@@ -18,6 +18,7 @@ use super::append_lease::AppendState;
 use super::kernel_size::KernelSize;
 use super::leased_pages::LeaseState;
 use super::page_table::{ALL_PAGES, PageTable};
+use super::running_reads::RunningReads;
 
 /// An invalidation that lasts this long may be waiting for the pages of a READ that it delays.
 const MIN_ADMISSION_DELAY: Duration = Duration::from_millis(2);
@@ -48,10 +49,13 @@ pub(super) struct FileState {
     /// The running calls of `apply_leased_size`.
     pub(super) leased_refresh_count: usize,
     has_barrier: bool,
-    /// That of a request that may wait while the kernel holds the file's lock.
-    change_start_time: Option<Instant>,
+    /// Those of the requests that may wait while the kernel holds the file's lock, oldest first. Each
+    /// has true if it is certain to hold that lock.
+    change_start_times: Vec<(Instant, bool)>,
     pub(super) is_truncating: bool,
     pub(super) truncation_lease: Option<Arc<varve_client::PageLease>>,
+    /// That of the latest truncation's reply, until its caller is known to have released the file's lock.
+    pub(super) truncation_reply_time: Option<Instant>,
     /// The latest that the kernel is known to have had.
     pub(super) applied_permissions: Option<Permissions>,
     pub(super) has_had_write: bool,
@@ -64,7 +68,6 @@ pub(super) struct FileState {
     pub(super) change_reply_count: u64,
     /// Those of the running calls of `prepare_short_read`.
     pub(super) short_read_ends: Vec<u64>,
-    pub(super) stalled_refresh_count: usize,
     pub(super) append: AppendState,
     /// Those after the latest write, if the kernel then had the file's size.
     pub(super) sized_contents: Option<ContentState>,
@@ -120,7 +123,10 @@ pub(crate) struct CachedFile {
     pub(super) change_order: Arc<RwLock<()>>,
     pub(super) lease_acquisition: tokio::sync::Mutex<()>,
     pub(super) is_refreshing: AtomicBool,
-    pub(super) is_publishing_truncation: watch::Sender<bool>,
+    pub(super) running_reads: RunningReads,
+    /// Held from the read of a size until the kernel is given it, by a truncation and by
+    /// `refresh_without_lease`.
+    pub(super) size_order: tokio::sync::Mutex<()>,
     /// Held exclusively to delay new writes, whose replies make the kernel discard other attributes.
     pub(super) write_gate: RwLock<()>,
     /// Held by an append of several requests, and by a write that does not pass through the kernel.
@@ -195,9 +201,10 @@ impl CachedFile {
             write_back_failures: None,
             leased_refresh_count: 0,
             has_barrier: false,
-            change_start_time: None,
+            change_start_times: Vec::new(),
             is_truncating: false,
             truncation_lease: None,
+            truncation_reply_time: None,
             applied_permissions: None,
             has_had_write: false,
             has_had_open: false,
@@ -206,7 +213,6 @@ impl CachedFile {
             change_thread_id: None,
             change_reply_count: 0,
             short_read_ends: Vec::new(),
-            stalled_refresh_count: 0,
             append: AppendState::default(),
             sized_contents: None,
         };
@@ -217,7 +223,8 @@ impl CachedFile {
             change_order: Arc::default(),
             lease_acquisition: Default::default(),
             is_refreshing: AtomicBool::new(false),
-            is_publishing_truncation: watch::Sender::new(false),
+            running_reads: RunningReads::default(),
+            size_order: Default::default(),
             write_gate: RwLock::default(),
             append_order: Arc::default(),
             lock_probe_order: Arc::default(),
@@ -276,7 +283,7 @@ impl CachedFile {
         }
         // This completes the subscription. The reply to a create has the size.
         if !is_create {
-            Box::pin(self.try_refresh_pages()).await;
+            Box::pin(self.refresh_pages()).await?;
         }
         Ok(self.state.lock().pages.has_had_read())
     }
@@ -301,6 +308,7 @@ impl CachedFile {
         length: usize,
         thread_id: u32,
     ) -> Result<Bytes, Error> {
+        let running_read = self.running_reads.begin_read(offset..offset + length as u64);
         let (id, mut admission) = {
             let mut state = self.state.lock();
             state.record_request(thread_id);
@@ -321,10 +329,16 @@ impl CachedFile {
         }
         let mut size_timeout = MIN_ADMISSION_DELAY;
         loop {
-            self.state.lock().pages.record_contents(file.get_content_state());
-            let data = file.read_at(offset, length).await?;
-            let end = offset + data.len() as u64;
-            if data.len() == length || Box::pin(self.prepare_short_read(end, size_timeout)).await? {
+            let attempt = async {
+                self.state.lock().pages.record_contents(file.get_content_state());
+                let data = file.read_at(offset, length).await?;
+                running_read.wait_for_pause_end().await;
+                let end = offset + data.len() as u64;
+                let is_usable = data.len() == length
+                    || Box::pin(self.prepare_short_read(end, size_timeout)).await?;
+                Ok(is_usable.then_some(data))
+            };
+            if let Some(data) = running_read.run_attempt(attempt).await? {
                 return Ok(data);
             }
             size_timeout = MAX_ADMISSION_DELAY.min(size_timeout * 2);
@@ -397,32 +411,43 @@ impl CachedFile {
     }
 
     pub(crate) fn get_change_start_time(&self) -> Option<Instant> {
-        self.state.lock().change_start_time
+        self.state.lock().change_start_times.first().map(|(start_time, _)| *start_time)
+    }
+
+    pub(super) fn has_running_change(&self) -> bool {
+        self.state.lock().change_start_times.iter().any(|(_, is_certain)| *is_certain)
     }
 
     /// Precedes a request that may wait while the kernel holds the file's lock.
     pub(crate) fn begin_change(&self) -> impl Drop {
         self.state.lock().truncation_lease = None;
-        self.state.lock().change_start_time = Some(Instant::now());
-        DropGuard(|| {
-            let mut state = self.state.lock();
-            state.change_start_time = None;
-            state.is_truncating = false;
+        self.state.lock().truncation_reply_time = None;
+        self.begin_locked_request(true)
+    }
+
+    /// Like [`Self::begin_change`]. Without `is_certain`, the kernel may hold no lock.
+    pub(super) fn begin_locked_request(&self, is_certain: bool) -> impl Drop {
+        let entry = (Instant::now(), is_certain);
+        self.state.lock().change_start_times.push(entry);
+        DropGuard(move || {
+            let times = &mut self.state.lock().change_start_times;
+            times.remove(times.iter().position(|it| *it == entry).expect("`entry` was added"));
         })
     }
 
     /// The kernel drops the pages after a truncation. Until the reply, it writes none back, so the
     /// mount cannot drop them and keeps their lease.
-    pub(crate) fn begin_truncation(&self) -> impl Drop {
+    pub(crate) fn begin_truncation(&self) -> impl Sized {
         let change = self.begin_change();
         self.state.lock().is_truncating = true;
-        change
+        (change, DropGuard(|| self.state.lock().is_truncating = false))
     }
 
     /// Notes the `size` in the reply to a truncation or create by `thread_id`.
     pub(crate) fn record_new_size(&self, size: u64, thread_id: u32) {
         let mut state = self.state.lock();
         state.size.record_change(Some(size), thread_id);
+        state.truncation_reply_time = state.is_truncating.then(Instant::now);
         state.size.history.discard_replies(Instant::now());
         if !state.is_truncating && state.size.get_upper_bound().is_none() {
             state.size.lower_upper_bound();

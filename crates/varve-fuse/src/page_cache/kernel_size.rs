@@ -16,6 +16,8 @@ pub(super) struct KernelSize {
     change_count: u64,
     /// From the latest reply to that `statx`.
     own_reply_size: Option<u64>,
+    /// A notification may raise the size to this at any time, so no lower size can be confirmed.
+    pub(super) running_raise_size: Option<u64>,
     pub(super) history: SizeHistory,
 }
 
@@ -125,7 +127,9 @@ impl KernelSize {
     /// Notes that the kernel had the file's `size` at some time since `change_count` was read.
     /// Returns false if a reply may have changed it since.
     pub(super) fn confirm_size(&mut self, size: u64, change_count: u64) -> bool {
-        if self.change_count != change_count {
+        if self.running_raise_size > Some(size) {
+            return false;
+        } else if self.change_count != change_count {
             return self.get_applied() == Some(size);
         }
         self.history.insert_size(size, Instant::now());

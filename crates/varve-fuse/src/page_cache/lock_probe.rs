@@ -42,6 +42,7 @@ impl CachedFile {
         let mut state = self.state.lock();
         state.append.end_call();
         state.truncation_lease = None;
+        state.truncation_reply_time = None;
         state.size.forget_earlier_sizes();
     }
 
@@ -80,7 +81,7 @@ impl CachedFile {
             }
         };
         let wait_for_change = async {
-            while self.get_change_start_time().is_none() {
+            while !self.has_running_change() {
                 sleep(CHANGE_POLL_INTERVAL).await;
             }
         };

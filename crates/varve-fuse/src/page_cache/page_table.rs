@@ -11,7 +11,7 @@ use super::range_set::RangeSet;
 pub(super) const ALL_PAGES: Range<u64> = 0..u64::MAX;
 
 /// Returns the offsets of the pages that `range` touches.
-fn align_to_pages(range: Range<u64>) -> Range<u64> {
+pub(super) fn align_to_pages(range: Range<u64>) -> Range<u64> {
     let page_bytes = rustix::param::page_size() as u64;
     let end = range.end.checked_next_multiple_of(page_bytes).unwrap_or(u64::MAX);
     range.start - range.start % page_bytes..end

@@ -64,7 +64,7 @@ impl CachedFile {
 
     /// Raises the kernel's size to at least `size`. Returns that size, or `None` if the mount cannot
     /// reach itself.
-    async fn raise_size(self: &Arc<Self>, size: u64) -> Result<Option<u64>, Errno> {
+    pub(super) async fn raise_size(self: &Arc<Self>, size: u64) -> Result<Option<u64>, Errno> {
         let (file, start_time) = (self.clone(), Instant::now());
         let reply_count = self.state.lock().change_reply_count;
         let mut raise = pin!(tokio::spawn(async move {

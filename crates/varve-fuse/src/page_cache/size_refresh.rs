@@ -241,6 +241,8 @@ impl CachedFile {
         thread_id: u32,
     ) -> Result<FileAttr, Error> {
         let start_time = Instant::now();
+        // An `lseek` holds the file's lock, and may wait for an unresponsive writer.
+        let _request = self.begin_locked_request(false);
         self.state.lock().record_request(thread_id);
         let mut attributes = convert_attributes(&self.refresh_attributes().await?.0);
         // Another node may have read the bytes of a write whose caller has not applied its size.
@@ -321,7 +323,8 @@ impl CachedFile {
             true => state.size.get_applied() != Some(attributes.size),
             false => state.would_show_padding(attributes.size),
         };
-        if is_unsafe {
+        // An inexact size may be lower than that of a write which has returned.
+        if is_unsafe || (!reply.is_exact && state.size.get_expected().is_none()) {
             self.discard_pending_attributes(&mut state);
         } else if result != Some(Some(true)) {
             state.size.record_attribute_reply(attributes.size, request.start_time);

@@ -113,7 +113,13 @@ impl Namespace {
             _ if intent == FileIntent::Write => !self.file_usage.is_contended(id, client, now),
             _ => !self.file_usage.has_writer(id, now),
         };
-        Ok(FileUse { state, can_end_writing, is_holder_unresponsive: false, report: None })
+        Ok(FileUse {
+            state,
+            can_end_writing,
+            is_holder_unresponsive: false,
+            is_holder_expired: false,
+            report: None,
+        })
     }
 }
 

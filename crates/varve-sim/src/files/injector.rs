@@ -7,6 +7,7 @@ use fastrand::Rng;
 use varve_proto::{DataServerId, MetadataServerId, Space};
 
 use super::history::History;
+use super::outages::Outages;
 use crate::cluster::Cluster;
 use crate::data_server::DataFault;
 use crate::event_queue::EventQueue;
@@ -17,6 +18,8 @@ use crate::time::SimulatedTime;
 
 /// How long a node still counts as unresponsive after a repair: it may have to notice and reconnect.
 const RECONNECT_TIME: Duration = Duration::from_secs(3);
+/// The same after a pause, which ends no connection.
+const RESUME_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy)]
 enum FaultKind {
@@ -87,8 +90,12 @@ impl FaultKind {
 
 enum Action {
     Apply(Fault),
-    /// One of the faults that make this client unresponsive has ended.
-    EndUnresponsivePeriod(usize),
+    /// A fault makes this client unresponsive.
+    StartOutage(usize),
+    /// One such fault of this client has ended.
+    EndOutage(usize),
+    /// An outage may have lasted for the open lease term.
+    CheckOutages,
     ReleaseVictim,
 }
 
@@ -103,8 +110,7 @@ pub(super) struct FileInjector {
     pub nodes: Vec<usize>,
     /// If set, no other data server has a fault.
     pub victim: Option<DataServerId>,
-    /// For each client, one open unresponsive period of its node for each fault that causes one.
-    unresponsive_periods: Vec<Vec<usize>>,
+    outages: Outages,
 }
 
 impl FileInjector {
@@ -120,7 +126,7 @@ impl FileInjector {
             actions: EventQueue::new(),
             nodes: (0..client_count).collect(),
             victim: None,
-            unresponsive_periods: vec![Vec::new(); client_count],
+            outages: Outages::new(client_count),
             history,
             random,
         }
@@ -145,21 +151,31 @@ impl FileInjector {
             match action {
                 Action::Apply(fault) => {
                     if let Fault::RestartClient(client) = fault {
-                        self.history.start_unresponsive_period(self.nodes[client]);
+                        self.outages.record_death(client, self.nodes[client], cluster.get_time());
                         self.nodes[client] += self.nodes.len();
-                        for index in &mut self.unresponsive_periods[client] {
-                            *index = self.history.start_unresponsive_period(self.nodes[client]);
-                        }
+                        self.schedule_outage_check(cluster);
                     }
                     cluster.apply_fault(fault);
                 }
                 Action::ReleaseVictim => self.victim = None,
-                Action::EndUnresponsivePeriod(client) => self
-                    .history
-                    .end_unresponsive_period(self.unresponsive_periods[client].remove(0)),
+                Action::StartOutage(client) => {
+                    self.outages.record_fault(client, cluster.get_time());
+                    self.schedule_outage_check(cluster);
+                }
+                Action::EndOutage(client) => self.outages.record_repair(client, &self.history),
+                Action::CheckOutages => {
+                    let (now, term) =
+                        (cluster.get_time(), cluster.get_config().settings.open_lease_term);
+                    self.outages.record_expiries(&self.nodes, now, term, &self.history);
+                }
             }
         }
         cluster.run_for(deadline - cluster.get_time());
+    }
+
+    fn schedule_outage_check(&mut self, cluster: &Cluster) {
+        let time = cluster.get_time() + cluster.get_config().settings.open_lease_term;
+        self.actions.push_event(time, Action::CheckOutages);
     }
 
     pub(super) fn schedule_fault(&mut self, time: SimulatedTime, fault: Fault) {
@@ -224,13 +240,13 @@ impl FileInjector {
             | FaultKind::ClientPause => client..client + 1,
             _ => 0..0,
         };
+        let reconnect_time = match kind {
+            FaultKind::ClientPause => RESUME_TIME,
+            _ => RECONNECT_TIME,
+        };
         for client in unresponsive_clients {
-            self.unresponsive_periods[client]
-                .push(self.history.start_unresponsive_period(self.nodes[client]));
-            self.actions.push_event(
-                start + duration + RECONNECT_TIME,
-                Action::EndUnresponsivePeriod(client),
-            );
+            self.actions.push_event(start, Action::StartOutage(client));
+            self.actions.push_event(start + duration + reconnect_time, Action::EndOutage(client));
         }
     }
 

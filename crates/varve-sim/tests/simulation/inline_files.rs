@@ -145,7 +145,8 @@ fn reader_sees_each_commit_of_an_unresponsive_holder() {
     cluster.spawn_task(0, async move |_| file.sync().await);
     cluster.run_for(SECOND / 100);
     cluster.apply_fault(Fault::PauseClient(0));
-    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+    // The commit arrives during this read's wait.
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
     cluster.run_for(3 * SECOND);
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
 }

@@ -9,7 +9,7 @@ use varve_cluster::testing::expect_failure;
 use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Space};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
-use crate::file_support::{OPEN_LEASE_TERM, open_shared_file, read_bytes};
+use crate::file_support::{OPEN_LEASE_TERM, open_shared_file};
 use crate::shared_files::open_write_shared_file;
 use crate::support::{MILLISECOND, SECOND};
 
@@ -51,7 +51,7 @@ fn read_ends_soon_after_the_death_of_an_appender() {
 }
 
 /// Client 0 writes `later` without a sync, creates `/marker`, and is paused.
-fn pause_writer() -> (Cluster, [Rc<File>; 2]) {
+pub(crate) fn pause_writer() -> (Cluster, [Rc<File>; 2]) {
     let (mut cluster, files) = open_shared_file();
     let writer = files[0].clone();
     cluster.run_for(2 * OPEN_LEASE_TERM);
@@ -61,17 +61,6 @@ fn pause_writer() -> (Cluster, [Rc<File>; 2]) {
     });
     cluster.apply_fault(Fault::PauseClient(0));
     (cluster, files)
-}
-
-#[test]
-fn marker_of_a_paused_client_follows_its_earlier_write() {
-    let (mut cluster, files) = pause_writer();
-    cluster.run_task(1, async |client| client.stat("/marker").await.unwrap());
-    let bytes = read_bytes(&mut cluster, &files, 1);
-    expect_failure("files-17", || {
-        ensure!(bytes == b"later", "the read returns {}", bytes.escape_ascii());
-        Ok(())
-    });
 }
 
 #[test]

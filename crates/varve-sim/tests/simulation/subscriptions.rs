@@ -1,15 +1,21 @@
 //! A write waits for the subscribers of its file.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use varve_client::{File, FileSubscription};
 use varve_sim::{Cluster, Fault};
 
-use crate::file_support::open_shared_file;
+use crate::file_support::{OPEN_LEASE_TERM, create_config, open_shared_file};
 use crate::support::SECOND;
+
+/// The open lease term with its margins, and one repetition of the writer's query.
+const ONE_TERM: Range<Duration> =
+    OPEN_LEASE_TERM..OPEN_LEASE_TERM.saturating_add(Duration::from_secs(2));
 
 /// Client 0 writes, and client 1 subscribes.
 struct SubscribedFile {
@@ -23,7 +29,11 @@ struct SubscribedFile {
 impl SubscribedFile {
     /// The writer has buffered writes without subscribers before.
     fn open_file() -> Self {
-        let (mut cluster, [writer, _]) = open_shared_file();
+        let (cluster, [writer, _]) = open_shared_file();
+        Self::subscribe_to_file(cluster, writer)
+    }
+
+    fn subscribe_to_file(mut cluster: Cluster, writer: Rc<File>) -> Self {
         let (file, inode) = (writer.clone(), writer.get_handle().inode);
         cluster.run_task(0, async move |_| file.append(b"+").await.unwrap());
         let running_calls = Arc::new(Mutex::new(Vec::new()));
@@ -40,6 +50,12 @@ impl SubscribedFile {
             subscription
         });
         Self { cluster, writer, _subscription, running_calls }
+    }
+
+    fn time_append(&mut self) -> Duration {
+        let (writer, start_time) = (self.writer.clone(), self.cluster.get_time());
+        self.cluster.run_task(0, async move |_| writer.append(b"+").await.unwrap());
+        self.cluster.get_time() - start_time
     }
 
     fn check_that_append_waits(&mut self) {
@@ -82,8 +98,59 @@ fn unresponsive_subscriber_delays_one_write_and_is_awaited_again_after_its_retur
             writer.append(b"+").await.unwrap();
         }
     });
-    assert!((SECOND..2 * SECOND).contains(&(file.cluster.get_time() - start_time)));
+    assert!(ONE_TERM.contains(&(file.cluster.get_time() - start_time)));
     file.cluster.apply_fault(Fault::ResumeClient(1));
     file.finish_listeners();
     file.check_that_append_waits();
+}
+
+#[test]
+fn subscriber_that_runs_but_confirms_nothing_delays_one_write() {
+    let mut file = SubscribedFile::open_file();
+    assert!(ONE_TERM.contains(&file.time_append()));
+    assert!(file.time_append() < SECOND / 10);
+    file.finish_listeners();
+    file.check_that_append_waits();
+}
+
+#[test]
+fn write_waits_for_a_subscriber_that_is_paused_across_a_restart() {
+    for has_checkpoint in [false, true] {
+        let mut file = SubscribedFile::open_file();
+        file.cluster.apply_fault(Fault::PauseClient(1));
+        let shard = file.writer.get_handle().inode.get_owner_shard();
+        let owner_shard = file.cluster.find_leader(shard).unwrap();
+        if has_checkpoint {
+            file.cluster.apply_fault(Fault::RequestCheckpoint(owner_shard));
+            file.cluster.run_for(SECOND);
+        }
+        file.cluster.apply_fault(Fault::CutPower(owner_shard));
+        file.cluster.apply_fault(Fault::StartServer(owner_shard));
+        assert!(file.time_append() >= OPEN_LEASE_TERM);
+        assert!(file.time_append() < SECOND / 10);
+    }
+}
+
+#[test]
+fn write_does_not_wait_for_a_paused_client_that_has_closed_the_file() {
+    let SubscribedFile { mut cluster, writer, _subscription, .. } = SubscribedFile::open_file();
+    cluster.run_task(1, async move |_| drop(_subscription));
+    cluster.run_for(SECOND / 20);
+    cluster.apply_fault(Fault::PauseClient(1));
+    let append = cluster.spawn_task(0, async move |_| writer.append(b"+").await.unwrap());
+    assert!(cluster.run_until(2 * SECOND, |_| append.is_finished()));
+}
+
+/// The client repeats a query that has had no answer for 15 s.
+#[test]
+fn write_needs_one_refresh_however_long_that_takes() {
+    let mut cluster = Cluster::start_cluster(create_config(1, 1, 1));
+    let writer = cluster.run_task(0, async |client| {
+        Rc::new(client.with_timeout(None).create_and_open("/file", 0o666).await.unwrap())
+    });
+    let mut file = SubscribedFile::subscribe_to_file(cluster, writer.clone());
+    let append = file.cluster.spawn_task(0, async move |_| writer.append(b"+").await.unwrap());
+    assert!(!file.cluster.run_until(50 * SECOND, |_| append.is_finished()));
+    assert_eq!(std::mem::take(&mut *file.running_calls.lock().unwrap()).len(), 1);
+    assert!(file.cluster.run_until(SECOND / 10, |_| append.is_finished()));
 }

@@ -6,7 +6,8 @@ use varve_client::{Client, File, OpenOptions};
 use varve_core::Settings;
 use varve_host::HostSettings;
 use varve_proto::{
-    DataServerId, DirectoryHandle, Errno, LayoutRequest, Name, NewFile, ShardId, ShardSet,
+    ContentState, DataServerId, DirectoryHandle, Errno, LayoutRequest, Name, NewFile, ShardId,
+    ShardSet,
 };
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
@@ -29,9 +30,49 @@ fn get_size(cluster: &mut Cluster) -> u64 {
 }
 
 #[test]
-fn reads_of_a_paused_writers_file_neither_wait_nor_evict_it() {
+fn reads_wait_for_a_writer_that_is_paused_for_less_than_the_term() {
+    let (mut cluster, files) = buffer_append();
+    let inode = files[0].get_handle().inode;
+    cluster.apply_fault(Fault::PauseClient(0));
+    let file = files[1].clone();
+    let read = cluster.spawn_task(1, async move |_| file.read_at(0, 10).await.unwrap());
+    let stat = cluster.spawn_task(1, async |client| client.stat("/file").await.unwrap().size);
+    assert!(!cluster.run_until(OPEN_LEASE_TERM, |_| read.is_finished() || stat.is_finished()));
+    let [awaited_client] = &cluster.get_status(inode.get_owner_shard()).awaited_clients[..] else {
+        panic!("the status must list one client")
+    };
+    assert_eq!(awaited_client.inodes, [inode]);
+    let start_time = cluster.get_time();
+    cluster.run_task(1, async |client| {
+        let lookup =
+            client.lookup_with_attributes_at(client.get_root(), Name::new("file").unwrap());
+        assert_eq!(lookup.await.unwrap().1.unwrap().contents, ContentState::Provisional);
+    });
+    assert!(cluster.get_time() - start_time < 50 * MILLISECOND);
+    cluster.apply_fault(Fault::ResumeClient(0));
+    assert_eq!((cluster.finish_task(&read), cluster.finish_task(&stat)), ("first+1".into(), 7));
+    cluster.run_for(4 * SECOND);
+    assert_eq!(cluster.get_status(inode.get_owner_shard()).awaited_clients, []);
+}
+
+#[test]
+fn reads_do_not_wait_for_a_writer_that_was_idle_before_its_death() {
+    let (mut cluster, files) = buffer_append();
+    cluster.run_for(7 * SECOND);
+    cluster.apply_fault(Fault::RestartClient(0));
+    let start_time = cluster.get_time();
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
+    assert!(cluster.get_time() - start_time < 50 * MILLISECOND);
+}
+
+#[test]
+fn reads_of_a_paused_writers_file_wait_for_one_term_and_do_not_evict_it() {
     let (mut cluster, files) = buffer_append();
     cluster.apply_fault(Fault::PauseClient(0));
+    let start_time = cluster.get_time();
+    assert_eq!(get_size(&mut cluster), 5);
+    let duration = cluster.get_time() - start_time;
+    assert!((OPEN_LEASE_TERM..OPEN_LEASE_TERM + 2 * SECOND).contains(&duration), "{duration:?}");
     for _ in 0..4 {
         let start_time = cluster.get_time();
         for _ in 0..10 {
@@ -62,9 +103,10 @@ fn first_write_after_a_pause_is_visible_when_it_returns() {
 }
 
 #[test]
-fn first_write_after_a_pause_of_one_short_lease_term_is_visible_when_it_returns() {
+fn first_write_after_a_pause_is_visible_with_a_short_lease_term() {
     let mut config = create_config(1, 1, 1);
     config.settings = Settings::from_lease_term(SECOND / 2);
+    config.settings.open_lease_term = OPEN_LEASE_TERM;
     config.host_settings = HostSettings::from_lease_term(SECOND / 2);
     let mut cluster = Cluster::start_cluster(config);
     let file = cluster.run_task(0, async |client| {
@@ -265,8 +307,8 @@ fn marker_of_a_partitioned_client_follows_its_earlier_write() {
 }
 
 #[test]
-fn change_that_reaches_the_owner_shard_ends_an_unresponsive_period() {
-    // The change arrives before or after the first `stat` times out.
+fn stat_waits_for_a_holder_that_sends_changes_but_gets_no_notices() {
+    // The change arrives before or after the first query times out.
     for delay in [SECOND / 2, 1200 * MILLISECOND] {
         let (mut cluster, files) = buffer_append();
         let owner_shard = files[0].get_handle().inode.get_owner_shard();
@@ -286,12 +328,14 @@ fn change_that_reaches_the_owner_shard_ends_an_unresponsive_period() {
                 .await
                 .unwrap();
         });
-        assert_eq!(cluster.finish_task(&stat), 5);
-        cluster.run_for(20 * MILLISECOND);
-        let stat = cluster.spawn_task(1, get_stat);
-        cluster.run_for(20 * MILLISECOND);
+        let later_stat = cluster.spawn_task(1, get_stat);
+        cluster.run_for(1500 * MILLISECOND);
         cluster.apply_fault(block_notices(false));
-        assert_eq!(cluster.finish_task(&stat), 7, "delay {delay:?}");
+        assert_eq!(
+            [stat, later_stat].map(|it| cluster.finish_task(&it)),
+            [7, 7],
+            "delay {delay:?}"
+        );
     }
 }
 
@@ -300,8 +344,10 @@ fn read_does_not_wait_for_a_partitioned_client_without_buffered_writes() {
     let (mut cluster, files) = buffer_append();
     let file = files[0].clone();
     cluster.run_task(0, async move |_| file.sync().await.unwrap());
-    let owner_shard = files[0].get_handle().inode.get_owner_shard().to_unreplicated_server();
-    let (source, destination) = (Machine::Client(0), Machine::Server(owner_shard));
+    let owner_shard = files[0].get_handle().inode.get_owner_shard();
+    create_directory(&mut cluster, ShardId(1 - owner_shard.0));
+    let (source, destination) =
+        (Machine::Client(0), Machine::Server(owner_shard.to_unreplicated_server()));
     cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
     let start_time = cluster.get_time();
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
@@ -325,4 +371,14 @@ fn holder_learns_of_a_subscription_that_began_during_its_unresponsive_period() {
     cluster.apply_fault(Fault::ResumeClient(0));
     cluster.run_for(SECOND / 100);
     assert!(writer.needs_publication());
+}
+
+#[test]
+fn marker_of_a_paused_client_follows_its_earlier_write() {
+    let (mut cluster, [_writer, reader]) = crate::open_file_bugs::pause_writer();
+    cluster.run_task(1, async |client| client.stat("/marker").await.unwrap());
+    let read = cluster.spawn_task(1, async move |_| reader.read_at(0, 10).await.unwrap());
+    cluster.run_for(OPEN_LEASE_TERM - SECOND);
+    cluster.apply_fault(Fault::ResumeClient(0));
+    assert_eq!(cluster.finish_task(&read), b"later"[..]);
 }

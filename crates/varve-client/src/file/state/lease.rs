@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use varve_proto::{DataState, FileGeneration, Timestamp};
+use varve_proto::{DataState, FileGeneration, MonotonicTime, Timestamp};
 
 use crate::Error;
 use crate::data_engine::DataEngine;
@@ -41,6 +41,8 @@ pub(crate) struct ExclusiveLease {
     pub(crate) permits_overwrites: bool,
     /// The lease serves only to move inline contents to the data servers.
     is_for_move: bool,
+    /// Since then, no write has been buffered.
+    pub(super) idle_time: Option<MonotonicTime>,
 }
 
 impl ExclusiveLease {
@@ -58,6 +60,7 @@ impl ExclusiveLease {
             permits_holes: generation == FileGeneration(0),
             permits_overwrites: generation == FileGeneration(0),
             is_for_move: false,
+            idle_time: None,
         }
     }
 
