@@ -1,6 +1,6 @@
 //! Open bugs of names, attributes and locks. Each script prints a result, which should be the expected one.
 
-use varve_cluster::testing::{expect_failure, expect_intermittent_failure};
+use varve_cluster::testing::expect_failure;
 use varve_proto::MetadataServerId;
 
 use crate::fixture::MountedCluster;
@@ -19,13 +19,16 @@ fn check_output(mounts: &MountedCluster, script: &str, expected: &str) -> anyhow
 fn new_owner_is_refused_on_a_descriptor() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"
-os.mkdir("directory")
-descriptor = os.open("directory", os.O_RDONLY)
-os.chown(f"{SECOND}/directory", 1002, 1002)
-become_user()
-print(capture_errno(os.fchmod, descriptor, 0o700))
+def change_mode_as_new_owner(name):
+    os.mkdir(name)
+    descriptor = os.open(name, os.O_RDONLY)
+    os.chown(f"{SECOND}/{name}", 1002, 1002)
+    return Call(lambda: (become_user(), os.fchmod(descriptor, 0o700))).wait_for_result()
+results = {change_mode_as_new_owner(str(index)) for index in range(10)}
+assert results <= {"ok", "EPERM"}, results
+print(*sorted(results))
 "#;
-    expect_intermittent_failure("names-7", || check_output(&mounts, script, "ok"));
+    expect_failure("names-7", || check_output(&mounts, script, "ok"));
 }
 
 #[test]
