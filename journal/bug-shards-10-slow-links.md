@@ -26,7 +26,8 @@ Servers with few clients report nothing: their delay may be that of their peers'
 
 **Still open.** At an eighth, 2 of 17 runs changed the map. In the one that was traced, the slow server lagged by over 800 ms and left two
 in-sync sets. The test allows that as an expected failure. The longest call of `restarted-server` takes 0.5 to 0.6 s:
-`restarted_server_fails_no_call` expects that failure, and requires the scenario's other conditions. The flood of 300,000 processes was not attempted.
+`restarted_server_fails_no_call` allows that, and requires the scenario's other conditions. Two ignored tests search for both failures, and found them at seeds 19 and 4.
+One of the first 19 seeds also had only 97.7% of the usual rate after the slow link, instead of 98%. The flood of 300,000 processes was not attempted.
 
 **Regression of the fix,** found by a tester, a model. In a cluster of two, a server took its peer's congested link for its own, and slowed its 600 clients to 1,400 creates per second.
 A link delay now needs three connected peers. Test: `round_trip_to_few_peers_is_no_link_delay`.

@@ -35,12 +35,27 @@ So the profile stayed at `opt-level = 1`, with dependencies at 3. These builds h
 | `[env]` in `.cargo/config.toml` | Rejected: a plain build of a fresh clone would find no library |
 | An optional `include` of a file in `target/` | Chosen. It exists only while the library does |
 
+## CI's stages
+
+| Run, with other work on the machine | RocksDB | Lint | Test build | Tests | Installation | Seeded bugs | Total |
+|---|---|---|---|---|---|---|---|
+| Fresh clone, load average 30 to 150 | 369 s | 658 s | 191 s | 272 s | 454 s | 1,092 s | 1,092 s |
+| Dependencies and tools built, load average 110 to 200 | | 95 s | 144 s | 542 s | 650 s | 673 s | 690 s |
+
+The seeded bugs were the longest stage. Two of the five need a scripted test, so each ran a whole suite with the bug and again without. They now name their test, and the control repeats only that one.
+The second row has that change. No fresh clone was timed after it, and none on an idle machine.
+
+## Sleeps
+
+Four sleeps stood for a state that can be observed, and now wait for it: a page fault in three tests, and a published lock wait. Most others are a fault's duration, outlast a timeout, or pace a workload.
+About 20 in the mount's tests give the mount time to reach an internal wait, which nothing outside shows. If one is too short, its test misses the race and still passes.
+
 ## Marks that accepted either result
 
 | Test | Bug seen | Now |
 |---|---|---|
 | names-9, `O_PATH` and cached attributes; shards-22 | 12, 12 and 10 runs of as many | Strict |
-| names-8; names-9, `link`; bytes-11 | 12 of 12 each | Strict, and the race repeats until it occurs |
+| names-7; names-8; names-9, `link`; bytes-11 | In every run | Strict, and the race repeats until it occurs |
 | shards-21 | 6 of 10 | Strict. Wrong guess: its 3 s were too short. With 60 s it still gave no answer. The saved disk could have the test's `mkdir` in doubt, so the test now waits until that is settled: 8 of 8. Its sibling without a snapshot could pass for the same wrong reason |
 | shards-5 | 0 of 10, and 0 of 200 with the power loss at 0 to 995 ms | That sweep, with plain assertions. It is ignored by default, because the open bug can fail it |
 | shards-10, slow link and handover | 0 of 8 seeds; first at seed 4 | Ignored searches over seeds. Any change of the protocol selects other seeds, so a strict mark on one seed would fail unrelated changes. The other expectations stay in the ordinary run |

@@ -237,17 +237,6 @@ pub fn expect_failure(bug_id: &str, test: impl FnOnce() -> anyhow::Result<()>) {
     let Err(error) = test() else {
         panic!("{bug_id} did not occur: remove its `expect_failure` mark if it is fixed");
     };
-    report_expected_failure(bug_id, &error);
-}
-
-/// Like [`expect_failure`], for a race: `test` may also return `Ok`.
-pub fn expect_intermittent_failure(bug_id: &str, test: impl FnOnce() -> anyhow::Result<()>) {
-    if let Err(error) = test() {
-        report_expected_failure(bug_id, &error);
-    }
-}
-
-fn report_expected_failure(bug_id: &str, error: &anyhow::Error) {
     write_notice(&format!("EXPECTED FAILURE {bug_id}: {error:#}\n"));
 }
 
@@ -274,6 +263,6 @@ mod tests {
     #[test]
     #[should_panic(expected = "no cluster")]
     fn failed_set_up_is_not_the_expected_failure() {
-        expect_intermittent_failure("example-1", || panic!("no cluster"));
+        expect_failure("example-1", || panic!("no cluster"));
     }
 }
