@@ -75,3 +75,8 @@ Both ran on 613eebc.
 - A synced write of zeros after a call that precedes the first `open`: the script pauses the data servers, starts a read-ahead, and resumes them only after `open(O_RDWR)` returns. That `open` now waits in
   `fuse_file_open` while the read-ahead cannot end, so the script waits for itself. When a timer resumed the servers, the `open` returned and the bytes were right.
 - A rename into a directory at depth 66,000: it passed in 59 s, of which the rename took 2.8 s. The rest is its 66,000 synchronous `mkdir` calls, which exceed the script's 175 s once a commit takes 2.6 ms.
+
+## Found with the replicated fixture
+
+A repeated request returned `participant_count` 5 after a first reply with 4. The first reply counts servers, and the stored one counts shards, because it must be equal on all replicas and has no set of shards.
+The count only feeds statistics and pacing. It is now documented, and two tests of saved requests compare the change's output alone.

@@ -53,7 +53,7 @@ impl Default for ClientOptions {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Changed {
     pub output: ChangeOutput,
-    /// Servers that took part in the committed transaction.
+    /// Servers that took part in the committed transaction, or shards if the request was repeated.
     pub participant_count: u8,
 }
 

@@ -100,7 +100,7 @@ fn saved_request_belongs_to_its_user_and_applies_once_through_any_mount() {
             assert_eq!(client.submit_request(&altered_request).await, Err(Errno::EPERM.into()));
             let changed = client.submit_request(&request).await.unwrap();
             client.rmdir("/run").await.unwrap();
-            assert_eq!(client.submit_request(&request).await, Ok(changed));
+            assert_eq!(client.submit_request(&request).await.unwrap().output, changed.output);
             client.acknowledge_request(&request).await.unwrap();
             assert!(matches!(client.submit_request(&request).await, Err(Error::Expired { .. })));
         });

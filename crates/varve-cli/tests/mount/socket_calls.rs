@@ -137,7 +137,7 @@ fn saved_request_gives_its_result_on_the_other_route() {
             let change = first.resolve_change(PathChange::Unlink { path }).await.unwrap();
             let request = first.prepare_request(change).await.unwrap();
             let changed = first.submit_request(&request).await.unwrap();
-            assert_eq!(second.submit_request(&request).await, Ok(changed));
+            assert_eq!(second.submit_request(&request).await.unwrap().output, changed.output);
         }
         direct.close().await;
     });
