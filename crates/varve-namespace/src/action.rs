@@ -261,7 +261,7 @@ impl Action {
         })
     }
 
-    /// Returns the key that must be cached when the action is applied.
+    /// Returns the inode or the stripe whose old value must be cached when the action is applied.
     pub fn get_modified_key(&self) -> Option<StoreKey> {
         match self {
             Self::AddLink { file } | Self::DropLink { file } => Some(StoreKey::Inode(file.inode)),
@@ -275,13 +275,15 @@ impl Action {
             Self::RaiseChangeTime { inode, is_directory: false } => Some(StoreKey::Inode(*inode)),
             Self::RaiseChangeTime { inode, is_directory: true } => Some(StoreKey::Stripe(*inode)),
             Self::Repair(repair) => Some(repair.get_modified_key()),
-            Self::PutInode { .. }
+            Self::PutInode { id, is_new: false, .. } | Self::RemoveInode { id } => {
+                Some(StoreKey::Inode(*id))
+            }
+            Self::RemoveDirectory { directory } => Some(StoreKey::Stripe(directory.inode)),
+            Self::PutInode { is_new: true, .. }
             | Self::ChangeFileLocks { .. }
             | Self::SetQueueEntry { .. }
-            | Self::RemoveInode { .. }
             | Self::CreateDirectory(_)
             | Self::CreateDirectoryWithPolicy(..)
-            | Self::RemoveDirectory { .. }
             | Self::RequireOwner { .. }
             | Self::RequireAttributes { .. }
             | Self::RequirePath { .. } => None,

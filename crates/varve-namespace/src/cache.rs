@@ -380,6 +380,8 @@ impl Cache {
         });
         let table = K::get_table_mut(&mut self.active);
         let slot = &mut table[index];
+        // A damaged store hides keys, which may return. So their removal must reach it.
+        slot.was_present |= is_present && slot.value.is_none();
         if !slot.is_dirty
             && let Some(directory) = key.get_parent()
         {

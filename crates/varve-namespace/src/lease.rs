@@ -138,7 +138,8 @@ impl Stripe {
         id: TransactionId,
         time: Timestamp,
     ) -> Grant {
-        let mut stripe = Self { xattrs: Xattrs::default(), inline_entries: None, ..*self };
+        let mut stripe =
+            Self { xattrs: Xattrs::default(), reserved: None, inline_entries: None, ..*self };
         let mut entries = Vec::new();
         for action in actions {
             match action {

@@ -44,7 +44,9 @@ pub use prefetch::{PrefetchKey, PrefetchKeys};
 pub use rank::{RankProgress, RankRepair, RankRequest, RankResponse};
 pub use reclaim::ReclaimPlan;
 pub use repair::{Repair, StripeCounts};
-pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, Stripe, Times};
+pub use schema::{
+    Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, ReservedFields, Stripe, Times,
+};
 pub use serving_clock::ServingState;
 pub use store::{
     ScanVisitor, StoreReader, WriteBatch, create_decode_error, scan_files, scan_queue,

@@ -187,13 +187,26 @@ impl Namespace {
         StripeSnapshot::new(directory, self.cache.copy_unwritten_entries(directory))
     }
 
-    /// Moves what `action` modifies into the active generation, or returns the key to load.
+    /// Moves the old value of each inode, stripe and entry that `action` replaces or removes into
+    /// the active generation, or returns the next key to load.
     pub fn pin_modified_key(&mut self, action: &Action) -> Result<(), StoreKey> {
-        match action.get_modified_key() {
-            Some(StoreKey::Inode(inode)) => self.cache.get_value(InodeKey(inode)).map(drop),
-            Some(StoreKey::Stripe(inode)) => self.cache.get_value(StripeKey(inode)).map(drop),
-            _ => Ok(()),
-        }
+        let has_entry_keys = match action.get_modified_key() {
+            Some(StoreKey::Inode(inode)) => return self.cache.get_value(InodeKey(inode)).map(drop),
+            Some(StoreKey::Stripe(inode)) => self
+                .cache
+                .get_value(StripeKey(inode))?
+                .is_some_and(|it| it.inline_entries.is_none()),
+            _ => return Ok(()),
+        };
+        let (directory, name) = match action {
+            Action::SetEntry { directory, name, old: Some(old), new, .. }
+                if has_entry_keys && Some(*old) != *new =>
+            {
+                (directory.inode, name)
+            }
+            _ => return Ok(()),
+        };
+        self.cache.get_value(EntryKey(directory, name)).map(drop)
     }
 
     /// Returns the number to pass to `insert_loaded` for a read that starts now.

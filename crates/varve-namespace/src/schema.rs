@@ -61,14 +61,25 @@ pub struct Inode {
 }
 
 /// The fields that most inodes lack.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct InodeExtension {
     pub device: u32,
-    #[serde(with = "serde_bytes")]
     pub symlink_target: Vec<u8>,
     pub xattrs: Xattrs,
     /// Present in a regular file that has ever been opened.
     pub data: Option<DataState>,
+    pub reserved: Option<Box<ReservedFields>>,
+}
+
+/// Stored fields of an inode or a stripe that no operation sets yet. Updates keep them, and those
+/// with the default take no space.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ReservedFields {
+    pub project_id: u32,
+    /// In the encoding of `system.posix_acl_access`. Unlike extended attributes, on every stripe.
+    pub acl: Vec<u8>,
+    /// The snapshot epoch of the last update.
+    pub snapshot_epoch: u64,
 }
 
 impl Inode {
@@ -148,6 +159,7 @@ pub struct Stripe {
     pub position: Option<ParentLink>,
     /// On the owner shard only; for the root, on each replica.
     pub xattrs: Xattrs,
+    pub reserved: Option<Box<ReservedFields>>,
     /// The entries in `Name` order, or `None` if each has its own key. They move out when their
     /// count passes `MAX_INLINE_ENTRY_COUNT`, and the stripe is inline again when it is empty.
     pub inline_entries: Option<Vec<DirectoryEntry>>,
@@ -167,6 +179,7 @@ impl Stripe {
             is_modify_time_explicit: false,
             position: None,
             xattrs: Xattrs::default(),
+            reserved: None,
             inline_entries: Some(Vec::new()),
         }
     }

@@ -1,8 +1,8 @@
 //! The encoding of inodes and stripes, in the store and in log records.
 //!
 //! Each value has fixed fields, followed by a list of the optional fields that are present. A new
-//! attribute is a variant appended to `InodeField` or `StripeField`: it needs no migration, and
-//! takes no space in a value that lacks it.
+//! attribute is a variant appended to `InodeField` or `StripeField`: it needs a new active version
+//! but no migration, and takes no space in a value that lacks it.
 //!
 //! The list starts with the tag 2, at an offset where format 1 has 0 or 1. Both formats therefore
 //! decode as the same type, and a value is converted when it is next written.
@@ -15,7 +15,7 @@ use varve_proto::{DirectoryEntry, DirectoryHandle, Permissions, TimeOffsets};
 
 use super::data_encoding::{DataField, build_data_state, list_data_fields};
 use super::migration::{Format1Extension, Format2DataState, OptionalStripeFields, unwrap_offsets};
-use crate::{InodeExtension, ParentLink, Stripe, Times, Xattrs};
+use crate::{InodeExtension, ParentLink, ReservedFields, Stripe, Times, Xattrs};
 
 #[derive(Serialize, Deserialize)]
 enum InodeField<'a> {
@@ -25,6 +25,34 @@ enum InodeField<'a> {
     #[serde(skip_serializing)]
     Format2Data(Box<Format2DataState>),
     Data(Vec<DataField<'a>>),
+    Reserved(ReservedField<'a>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum ReservedField<'a> {
+    ProjectId(u32),
+    Acl(Cow<'a, Bytes>),
+    SnapshotEpoch(u64),
+}
+
+impl ReservedFields {
+    fn list_fields(&self) -> impl Iterator<Item = ReservedField<'_>> {
+        let fields = [
+            (self.project_id != 0).then_some(ReservedField::ProjectId(self.project_id)),
+            (!self.acl.is_empty())
+                .then(|| ReservedField::Acl(Cow::Borrowed(Bytes::new(&self.acl)))),
+            (self.snapshot_epoch != 0).then_some(ReservedField::SnapshotEpoch(self.snapshot_epoch)),
+        ];
+        fields.into_iter().flatten()
+    }
+
+    fn set_field(&mut self, field: ReservedField<'_>) {
+        match field {
+            ReservedField::ProjectId(id) => self.project_id = id,
+            ReservedField::Acl(acl) => self.acl = acl.into_owned().into_vec(),
+            ReservedField::SnapshotEpoch(epoch) => self.snapshot_epoch = epoch,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,7 +67,9 @@ pub(crate) fn serialize_extension<S: Serializer>(
     extension: &Option<Box<InodeExtension>>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    let Some(InodeExtension { device, symlink_target, xattrs, data }) = extension.as_deref() else {
+    let Some(InodeExtension { device, symlink_target, xattrs, data, reserved }) =
+        extension.as_deref()
+    else {
         return EncodedExtension::Absent.serialize(serializer);
     };
     let mut fields = Vec::new();
@@ -54,6 +84,9 @@ pub(crate) fn serialize_extension<S: Serializer>(
     }
     if let Some(data) = data {
         fields.push(InodeField::Data(list_data_fields(data)));
+    }
+    if let Some(reserved) = reserved {
+        fields.extend(reserved.list_fields().map(InodeField::Reserved));
     }
     EncodedExtension::Fields(fields).serialize(serializer)
 }
@@ -74,6 +107,9 @@ pub(crate) fn deserialize_extension<'de, D: Deserializer<'de>>(
                 extension.symlink_target = target.into_owned().into_vec()
             }
             InodeField::Xattrs(xattrs) => extension.xattrs = xattrs.into_owned(),
+            InodeField::Reserved(field) => {
+                extension.reserved.get_or_insert_default().set_field(field)
+            }
             InodeField::Format2Data(data) => extension.data = Some((*data).into()),
             InodeField::Data(fields) => {
                 let create_error = || serde::de::Error::custom("a stripe has no primary");
@@ -90,6 +126,7 @@ pub(super) enum StripeField<'a> {
     ParentLink(ParentLink),
     Xattrs(Cow<'a, Xattrs>),
     TimeOffsets(TimeOffsets),
+    Reserved(ReservedField<'a>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,6 +154,9 @@ impl Serialize for Stripe {
         }
         if self.time_offsets != TimeOffsets::default() {
             fields.push(StripeField::TimeOffsets(self.time_offsets));
+        }
+        if let Some(reserved) = &self.reserved {
+            fields.extend(reserved.list_fields().map(StripeField::Reserved));
         }
         let encoded = EncodedStripe {
             handle: self.handle,
@@ -148,10 +188,14 @@ impl<'de> Deserialize<'de> for Stripe {
             is_modify_time_explicit: false,
             position: None,
             xattrs: Xattrs::default(),
+            reserved: None,
             inline_entries: encoded.inline_entries.map(Cow::into_owned),
         };
         for field in encoded.optional_fields.into_fields() {
             match field {
+                StripeField::Reserved(field) => {
+                    stripe.reserved.get_or_insert_default().set_field(field)
+                }
                 StripeField::ExplicitModifyTime => stripe.is_modify_time_explicit = true,
                 StripeField::TimeOffsets(offsets) => stripe.time_offsets = unwrap_offsets(offsets),
                 StripeField::ParentLink(position) => stripe.position = Some(position),

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use varve_namespace::StoreKey;
+use varve_namespace::{Action, Namespace, StoreKey};
 use varve_proto::{Change, DirectoryHandle, ListingCursor, Name, Node};
 
-use crate::shard::{Shard, create_name};
+use crate::shard::{SHARD, Shard, create_name};
 
 fn list_entries(shard: &mut Shard, directory: DirectoryHandle) -> BTreeMap<Name, Node> {
     let inline_entries =
@@ -142,4 +142,30 @@ fn new_names_need_no_store_read_and_names_added_during_a_scan_are_found() {
         assert_eq!(shard.find_entry(parent, &create_name(index)).is_some(), index <= 5001);
     }
     assert!((5002..5050).contains(&shard.store_read_count), "{}", shard.store_read_count);
+}
+
+#[test]
+fn replay_loads_the_old_value_of_each_key_that_an_action_replaces() {
+    let mut shard = Shard::new();
+    let parent = shard.root;
+    let directory = shard.create_directory(parent, "directory", 0);
+    let files = Vec::from_iter((0..40).map(|index| shard.create_file(parent, index)));
+    let (id, inode) = (files[1].inode, shard.namespace.get_inode(files[1]).unwrap().clone());
+    shard.write_checkpoint();
+    let removal = shard.plan_change(&Change::create_rmdir(parent, create_name("directory"))).steps;
+    let entry_key = StoreKey::Entry(parent.inode, create_name("directory"));
+    for (action, expected_keys) in [
+        (&removal[0].action, vec![StoreKey::Stripe(parent.inode), entry_key]),
+        (&removal[1].action, vec![StoreKey::Stripe(directory.inode)]),
+        (&Action::PutInode { id, inode, is_new: false }, vec![StoreKey::Inode(id)]),
+        (&Action::RemoveInode { id }, vec![StoreKey::Inode(id)]),
+    ] {
+        let mut namespace = Namespace::new(SHARD, Default::default());
+        let mut keys = Vec::new();
+        while let Err(key) = namespace.pin_modified_key(action) {
+            namespace.insert_loaded(shard.store.load_value(&key), 0);
+            keys.push(key);
+        }
+        assert_eq!(keys, expected_keys, "{action:?}");
+    }
 }
