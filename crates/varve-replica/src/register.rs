@@ -44,6 +44,8 @@ pub(crate) enum RegisterMessage {
         map_sequence: u64,
         ballot: Ballot,
         map: Option<Arc<ClusterMap>>,
+        /// The proposer has the vote of this ballot. A ballot has only one map.
+        known_ballot: Option<Ballot>,
     },
     Response {
         ballot: Ballot,
@@ -53,7 +55,13 @@ pub(crate) enum RegisterMessage {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Response {
-    Promised { last_vote: Option<Vote> },
+    Promised {
+        last_vote: Option<Vote>,
+    },
+    /// Like `Promised`, with the vote of the request's `known_ballot`.
+    PromisedWithKnownVote,
     Accepted,
-    Rejected { promised: Ballot },
+    Rejected {
+        promised: Ballot,
+    },
 }

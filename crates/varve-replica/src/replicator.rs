@@ -258,7 +258,7 @@ impl Replicator {
             || is_founder
             || (map.sequence > 0 && self.proposer.is_rewrite_due(environment.now))
         {
-            self.proposer.start_ballot(map, self.acceptor.get_promised_ballot(), environment);
+            self.proposer.start_ballot(map, &self.acceptor, environment);
         }
     }
 
@@ -373,8 +373,8 @@ impl Replicator {
         }
         let Self { environment, proposer, proposals, .. } = self;
         match message {
-            RegisterMessage::Request { ballot, map, .. } => {
-                self.acceptor.handle_request(peer, ballot, map, environment);
+            RegisterMessage::Request { ballot, map, known_ballot, .. } => {
+                self.acceptor.handle_request(peer, ballot, map, known_ballot, environment);
             }
             RegisterMessage::Response { ballot, response } => {
                 let chosen =

@@ -26,7 +26,11 @@ pub(crate) struct Acceptor {
 }
 
 impl Acceptor {
-    pub(crate) fn get_promised_ballot(&self) -> Ballot {
+    pub(super) fn get_last_vote(&self) -> Option<&Vote> {
+        self.last_vote.as_ref()
+    }
+
+    pub(super) fn get_promised_ballot(&self) -> Ballot {
         self.promised
     }
 
@@ -39,6 +43,7 @@ impl Acceptor {
         proposer: MetadataServerId,
         ballot: Ballot,
         map: Option<Arc<ClusterMap>>,
+        known_ballot: Option<Ballot>,
         environment: &mut Environment,
     ) {
         if ballot < self.promised {
@@ -51,6 +56,9 @@ impl Acceptor {
         }
         self.promised = ballot;
         let response = match map {
+            None if self.get_last_vote().is_some_and(|vote| Some(vote.ballot) == known_ballot) => {
+                Response::PromisedWithKnownVote
+            }
             None => Response::Promised { last_vote: self.last_vote.clone() },
             Some(map) => {
                 self.last_vote = Some(Vote { ballot, map });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use varve_proto::{MetadataServerId, MetadataServerSet, MonotonicTime};
 
-use super::{Ballot, Proposals, RegisterMessage, Response, Vote};
+use super::{Acceptor, Ballot, Proposals, RegisterMessage, Response, Vote};
 use crate::environment::Environment;
 use crate::message::Body;
 use crate::placement::place_first_followers;
@@ -25,6 +25,8 @@ struct Attempt {
     /// known at the start and the highest vote. In the write phase, the maps read and written.
     previous_map: Arc<ClusterMap>,
     vote: Vote,
+    /// This server's vote at the start, which promises need not repeat.
+    known_vote: Option<Vote>,
     is_writing: bool,
     asked_voters: BTreeSet<MetadataServerId>,
     responded_voters: BTreeSet<MetadataServerId>,
@@ -49,6 +51,7 @@ impl Attempt {
                     map_sequence: self.known_sequence,
                     ballot: self.ballot,
                     map,
+                    known_ballot: self.known_vote.as_ref().map(|vote| vote.ballot),
                 };
                 environment.send_message(voter, Body::Register(request));
             }
@@ -126,18 +129,18 @@ impl Proposer {
         now >= self.repair_time
     }
 
-    /// Starts a ballot above `promised`, unless one is active or was just rejected.
+    /// Starts a ballot above the promise of this server's `acceptor`, unless one is active or was just rejected.
     pub(crate) fn start_ballot(
         &mut self,
         chosen_map: &Arc<ClusterMap>,
-        promised: Ballot,
+        acceptor: &Acceptor,
         environment: &mut Environment,
     ) {
         self.abandon_expired_ballot(environment.now);
         if self.attempt.is_some() || environment.now < self.retry_time {
             return;
         }
-        let round = self.highest_round.max(promised.round) + 1;
+        let round = self.highest_round.max(acceptor.get_promised_ballot().round) + 1;
         self.highest_round = round;
         let attempt = self.attempt.insert(Attempt {
             ballot: Ballot { round, server: environment.server, incarnation: self.incarnation },
@@ -145,6 +148,7 @@ impl Proposer {
             known_sequence: chosen_map.sequence,
             previous_map: chosen_map.clone(),
             vote: Vote { ballot: Ballot::default(), map: chosen_map.clone() },
+            known_vote: acceptor.get_last_vote().cloned(),
             is_writing: false,
             asked_voters: BTreeSet::new(),
             responded_voters: BTreeSet::new(),
@@ -194,6 +198,12 @@ impl Proposer {
     ) -> Option<Arc<ClusterMap>> {
         self.abandon_expired_ballot(environment.now);
         let attempt = self.attempt.as_mut().filter(|attempt| attempt.ballot == ballot)?;
+        let response = match response {
+            Response::PromisedWithKnownVote => {
+                Response::Promised { last_vote: attempt.known_vote.clone() }
+            }
+            response => response,
+        };
         match response {
             Response::Rejected { promised } => {
                 self.handle_rejection(promised, environment);
@@ -209,7 +219,7 @@ impl Proposer {
                     attempt.vote = vote;
                 }
             }
-            Response::Promised { .. } | Response::Accepted => {}
+            Response::Promised { .. } | Response::PromisedWithKnownVote | Response::Accepted => {}
         }
         attempt.responded_voters.insert(voter);
         if attempt.has_quorum() {
