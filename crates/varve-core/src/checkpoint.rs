@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Generation, InodeCounts, StoreKey, StoreReader, Stripe, WriteBatch};
 use varve_proto::codec::{append_encoded, decode_next, decode_value};
-use varve_proto::{InodeId, LogPosition, MonotonicTime, ShardId, Timestamp};
+use varve_proto::{
+    DISK_VERSION, InodeId, LogPosition, MonotonicTime, ShardId, Timestamp, check_active_version,
+};
 use varve_txn::EngineRecord;
 
 use crate::RootCopy;
@@ -17,14 +19,14 @@ use crate::session::{SessionChanges, Sessions};
 use crate::store::Completion;
 use crate::{LogRecord, Replacement, StartError, StoreRequest, StoreResult, migration};
 
-/// The version of `ShardState` that this program writes. It reads all earlier ones.
-pub(crate) const STATE_VERSION: u32 = 3;
+/// `ShardState` has had its present form since this version, which format 4 also writes.
+pub(crate) const FIRST_STATE_VERSION: u32 = 3;
 
 /// The part of a checkpoint other than the namespace and the sessions.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ShardState {
-    /// First, so that every later version can read it.
-    disk_version: u32,
+    /// First, so that every version can read it.
+    pub active_version: u32,
     /// The checkpoint holds the effects of exactly the records before this position.
     pub position: LogPosition,
     pub counts: InodeCounts,
@@ -38,7 +40,7 @@ pub struct ShardState {
 impl ShardState {
     pub(crate) fn create_empty() -> Self {
         Self {
-            disk_version: STATE_VERSION,
+            active_version: DISK_VERSION,
             position: LogPosition::default(),
             counts: InodeCounts::default(),
             last_session_id: 0,
@@ -51,10 +53,9 @@ impl ShardState {
         let bytes = store
             .get_value(&StoreKey::ShardState.encode())?
             .ok_or(StartError::MissingCheckpoint)?;
-        match decode_next(&mut bytes.as_slice())? {
-            STATE_VERSION => Ok(decode_value(&bytes)?),
-            1..STATE_VERSION => migration::convert_state(&bytes),
-            version => Err(StartError::UnknownVersion(version)),
+        match check_active_version(decode_next(&mut bytes.as_slice())?)? {
+            FIRST_STATE_VERSION.. => Ok(decode_value(&bytes)?),
+            _ => migration::convert_state(&bytes),
         }
     }
 
@@ -151,7 +152,7 @@ impl Checkpoint {
             append_encoded(&record, &mut records);
         }
         let state = Box::new(ShardState {
-            disk_version: STATE_VERSION,
+            active_version: context.active_version,
             position: context.outbox.get_end_position(),
             counts: namespace.get_counts(),
             last_session_id: sessions.get_last_id(),

@@ -30,6 +30,8 @@ pub struct Now {
 /// The argument of every request handler. State that only one part uses belongs to that part.
 pub(crate) struct Context {
     pub(crate) id: ShardId,
+    /// The format version of what the shard logs and stores.
+    pub(crate) active_version: u32,
     pub(crate) settings: Settings,
     pub(crate) now: Now,
     pub(crate) database: Database,

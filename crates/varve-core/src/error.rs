@@ -3,8 +3,6 @@
 use varve_proto::codec::DecodeError;
 use varve_proto::{LogPosition, ShardId, ShardSet, TransactionId};
 
-use crate::checkpoint::STATE_VERSION;
-
 /// A frame that breaks the protocol. The driver closes its connection; nothing stored is affected.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProtocolError {
@@ -26,10 +24,8 @@ pub enum ProtocolError {
 pub enum StartError {
     #[error("the store has no checkpoint: it is empty or was never formatted")]
     MissingCheckpoint,
-    #[error(
-        "the store has format version {0}, but this program reads versions 1 to {STATE_VERSION}"
-    )]
-    UnknownVersion(u32),
+    #[error("cannot use the store: {0}")]
+    UnknownVersion(#[from] varve_proto::UnknownVersion),
     #[error("the checkpoint or the update log is damaged: {0}")]
     Malformed(#[from] DecodeError),
     #[error("the checkpoint or the update log is damaged: at position {}, transaction {id} {cause}", .position.0)]

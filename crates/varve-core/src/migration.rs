@@ -26,6 +26,7 @@ struct Format2State {
 pub(crate) fn convert_state(bytes: &[u8]) -> Result<ShardState, StartError> {
     let stored: Format2State = decode_value(bytes)?;
     let mut state = ShardState::create_empty();
+    state.active_version = crate::checkpoint::FIRST_STATE_VERSION;
     state.position = stored.position;
     state.counts = stored.counts;
     state.last_session_id = stored.last_session_id;

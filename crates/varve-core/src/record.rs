@@ -113,4 +113,7 @@ pub enum LogRecord {
         inodes: Vec<varve_proto::InodeId>,
         is_added: bool,
     },
+    /// Later records and checkpoints may use this format version. So a program that lacks it stops
+    /// here, and takes none of them for damage.
+    ActiveVersion(u32),
 }

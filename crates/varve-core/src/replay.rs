@@ -5,7 +5,7 @@ use std::ops::Range;
 use varve_namespace::{Action, LoadedValue, StoreKey, StoreReader};
 use varve_proto::codec::decode_next;
 use varve_proto::limits::MAX_SHARD_COUNT;
-use varve_proto::{LogPosition, ShardId, TransactionId};
+use varve_proto::{LogPosition, MIN_ACTIVE_VERSION, ShardId, TransactionId, check_active_version};
 use varve_txn::coverage::record_mark;
 use varve_txn::{EngineRecord, LockSet, Outcome};
 
@@ -34,9 +34,10 @@ impl Replay {
     pub fn load_checkpoint(config: Config, store: &dyn StoreReader) -> Result<Self, StartError> {
         let state = ShardState::read_from_store(store)?;
         let sessions = state.load_sessions(store)?;
-        let ShardState { position, counts, incarnations, records, .. } = state;
+        let ShardState { active_version, position, counts, incarnations, records, .. } = state;
         let context = Box::new(Context {
             id: config.shard,
+            active_version,
             now: Now::default(),
             database: Database::new(config.shard, counts, config.settings.engine.clone()),
             discarded_ranges: Default::default(),
@@ -75,9 +76,15 @@ impl Replay {
             let LogRecord::Transaction(record) = record else { continue };
             for action in record.iterate_updates(shard) {
                 match action {
-                    Action::PutInode { id, .. } => visit(StoreKey::Inode(*id), false),
+                    Action::PutInode { id, is_new: true, .. } => visit(StoreKey::Inode(*id), false),
                     Action::CreateDirectory(directory) => {
                         visit(StoreKey::Stripe(directory.handle.inode), false)
+                    }
+                    Action::SetEntry { directory, name, old, new, .. } => {
+                        visit(StoreKey::Stripe(directory.inode), true);
+                        if old != new {
+                            visit(StoreKey::Entry(directory.inode, name.clone()), old.is_some());
+                        }
                     }
                     _ => action.get_modified_key().into_iter().for_each(|key| visit(key, true)),
                 }
@@ -190,6 +197,9 @@ impl Replay {
             LogRecord::SessionOpened(session) => {
                 self.sessions.insert_session(session, Default::default())
             }
+            LogRecord::ActiveVersion(version) => {
+                self.context.active_version = check_active_version(version)?
+            }
             LogRecord::SessionExpired(session) => self.sessions.remove_session(session),
             LogRecord::LeaseHolder { client, is_registered } => {
                 self.context.leases.registry.apply_record(client, is_registered)
@@ -237,7 +247,7 @@ impl Replay {
         store: &dyn StoreReader,
     ) -> Result<(), StartError> {
         let namespace = &mut self.context.database.namespace;
-        if let Err(key) = namespace.pin_modified_key(action) {
+        while let Err(key) = namespace.pin_modified_key(action) {
             let value = LoadedValue::decode(&key, store.get_value(&key.encode())?.as_deref())?;
             namespace.insert_loaded(value, namespace.get_generation_number());
         }
@@ -296,6 +306,10 @@ impl Replay {
         // They are durable before the shard serves, like the `Started` record that follows.
         for record in context.discarded_ranges.export_records(&context.database.namespace) {
             context.outbox.append_record(&record);
+        }
+        if context.active_version < MIN_ACTIVE_VERSION {
+            context.active_version = MIN_ACTIVE_VERSION;
+            context.outbox.append_record(&LogRecord::ActiveVersion(MIN_ACTIVE_VERSION));
         }
         let checkpointer = Checkpointer::new(self.checkpoint_position, now.monotonic);
         Ok(ShardStateMachine::start_incarnation(context, coordinator, checkpointer, incarnation))

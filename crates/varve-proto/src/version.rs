@@ -10,6 +10,9 @@ pub const WIRE_VERSIONS: VersionRange = VersionRange { min: 5, max: 5 };
 /// The latest version of a metadata server's directory, and the highest active version.
 pub const DISK_VERSION: u32 = 5;
 
+/// The lowest version that this program writes. A cluster of an earlier one gets it at its start.
+pub const MIN_ACTIVE_VERSION: u32 = 5;
+
 /// The versions from `min` to `max`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionRange {

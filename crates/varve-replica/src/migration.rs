@@ -20,8 +20,6 @@ const FORMAT_2_ACCEPTOR_KEY: u32 = 0;
 const FORMAT_2_MAP_KEY: u32 = 1;
 const FORMAT_3_ACCEPTOR_KEY: u32 = 3;
 const FORMAT_3_MAP_KEY: u32 = 4;
-/// The upgrade to it stops all servers, so it is active at once.
-const FIRST_ACTIVE_VERSION: u32 = 5;
 
 #[derive(Deserialize)]
 struct Format2Map {
@@ -96,7 +94,7 @@ fn convert_format2_map(map: Format2Map) -> ClusterMap {
 
 fn convert_format3_map(map: Format3Map) -> ClusterMap {
     ClusterMap {
-        active_version: FIRST_ACTIVE_VERSION,
+        active_version: varve_proto::MIN_ACTIVE_VERSION,
         sequence: map.sequence,
         voters: map.voters,
         next_voters: map.next_voters,
