@@ -123,8 +123,8 @@ impl Recalls {
         };
         self.record_contact(context, client);
         let data = file_use.state.data.as_ref().expect("`use_file` requires a data state");
-        let recalled_generation = (intent != FileIntent::Stat).then_some(data.generation);
-        let holder = match data.sharing {
+        let recalled_generation = (intent != FileIntent::Stat).then_some(data.lease.generation);
+        let holder = match data.lease.sharing {
             Sharing::Exclusive(holder) if holder != client || intent == FileIntent::Stat => holder,
             _ => return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy),
         };

@@ -198,7 +198,8 @@ impl Replay {
                 self.sessions.insert_session(session, Default::default())
             }
             LogRecord::ActiveVersion(version) => {
-                self.context.active_version = check_active_version(version)?
+                self.context.active_version =
+                    check_active_version(version)?.max(self.context.active_version)
             }
             LogRecord::SessionExpired(session) => self.sessions.remove_session(session),
             LogRecord::LeaseHolder { client, is_registered } => {

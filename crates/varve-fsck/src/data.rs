@@ -261,7 +261,7 @@ impl Checker<'_> {
             let (state, size) = state.unzip();
             let suspicion = match state {
                 None => Suspicion::NoInode,
-                Some(data) if object.epoch > data.epoch => {
+                Some(data) if object.epoch > data.fencing.epoch => {
                     self.add_fault(results, Fault::WrongObjectEpoch { server, object: *object });
                     if self.options.deletes_orphans {
                         let change = DataChange::InvalidateObjects { epoch: object.epoch };
@@ -271,7 +271,7 @@ impl Checker<'_> {
                 }
                 Some(data) if size.is_some_and(|size| exceeds_size(object, copy, &data, size)) => {
                     if self.options.deletes_orphans {
-                        let change = DataChange::TrimObjects { generation: data.generation };
+                        let change = DataChange::TrimObjects { generation: data.lease.generation };
                         self.repair_file(object.id.inode, change).await?;
                     } else {
                         self.add_fault(
@@ -287,13 +287,16 @@ impl Checker<'_> {
                     continue;
                 }
                 Some(data) if data.layout.find_copy(copy).is_none() => {
-                    Suspicion::Unlisted(data.epoch)
+                    Suspicion::Unlisted(data.fencing.epoch)
                 }
                 // The check of its inode covers a mirrored file, and the repair worker replaces the copy.
-                Some(data) if object.epoch >= data.confirmed_epoch || data.layout.is_mirrored() => {
+                Some(data)
+                    if object.epoch >= data.fencing.confirmed_epoch
+                        || data.layout.is_mirrored() =>
+                {
                     continue;
                 }
-                Some(data) => Suspicion::LacksEpoch(data.confirmed_epoch),
+                Some(data) => Suspicion::LacksEpoch(data.fencing.confirmed_epoch),
             };
             suspects.insert(object.id, suspicion);
         }
@@ -335,11 +338,11 @@ impl Checker<'_> {
 fn exceeds_size(object: &ObjectSummary, copy: CopyId, data: &DataState, size: u64) -> bool {
     data.layout.find_copy(copy).is_some_and(|(stripe_index, copy)| {
         let is_primary = copy == data.layout.stripes[stripe_index].get_primary();
-        data.sharing == Sharing::None
+        data.lease.sharing == Sharing::None
             && !data.is_reclaiming
             && !object.is_damaged
             && (is_primary || !(copy.is_joining || data.may_differ))
-            && data.truncations.iter().all(|truncation| truncation.epoch <= object.epoch)
+            && data.fencing.truncations.iter().all(|truncation| truncation.epoch <= object.epoch)
             && data.layout.get_file_size(stripe_index, object.size) > data.get_object_end(size)
     })
 }

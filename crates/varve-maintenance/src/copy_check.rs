@@ -74,7 +74,8 @@ impl CopyChecker<'_> {
                     Err(Error::Errno(Errno::ENOENT | Errno::ESTALE)) => break,
                     current => current?,
                 };
-            let get_revisions = |it: &DataState| (it.generation, it.epoch, it.layout.revision);
+            let get_revisions =
+                |it: &DataState| (it.lease.generation, it.fencing.epoch, it.layout.revision);
             if (get_revisions(&current) == get_revisions(&data)
                 && result != Err(Errno::ESTALE.into()))
                 || (is_always_losing && attempt_index == ATTEMPT_COUNT)
@@ -105,7 +106,7 @@ impl CopyChecker<'_> {
             };
             if copies.clone().all(|copy| data.copy_versions.get_version(copy.get_id()).is_none()) {
                 // A stripe without bytes is unreadable if all its disks are from before a truncation.
-                if data.confirmed_epoch > data.first_epoch
+                if data.fencing.confirmed_epoch > data.fencing.first_epoch
                     && data.layout.is_mirrored()
                     && !data.is_inline()
                     && copies.clone().all(|copy| !self.down_servers.contains(&copy.server))
@@ -155,7 +156,7 @@ impl CopyChecker<'_> {
                 }
                 report.discarded_copies.extend(discarded_copies);
             }
-            if data.sharing == Sharing::None && !data.may_differ {
+            if data.lease.sharing == Sharing::None && !data.may_differ {
                 let get_stamp = |unit: &UnitSummary| (unit.index, unit.stamp);
                 for [left, right] in listed_copies.array_windows() {
                     if left.units.iter().map(get_stamp).ne(right.units.iter().map(get_stamp)) {

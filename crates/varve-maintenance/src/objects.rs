@@ -88,7 +88,9 @@ impl<'a> ObjectClient<'a> {
         }
         // A promotion has the copies compared. Each may lack some of those writes.
         let changes = copies.iter().copied().map(CopyChange::Promote).collect();
-        owner_shard.change_data(DataChange::ChangeCopies { epoch: data.epoch, changes }).await?;
+        owner_shard
+            .change_data(DataChange::ChangeCopies { epoch: data.fencing.epoch, changes })
+            .await?;
         let state = owner_shard.get_state().await?;
         let data = get_data(&state)?;
         for (stripe_index, copy) in copies.iter().filter_map(|id| data.layout.find_copy(*id)) {

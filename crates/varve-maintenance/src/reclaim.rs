@@ -110,7 +110,7 @@ async fn repeat_deletions(
 
 async fn settle_writes(owner_shard: OwnerShard<'_>) -> Option<()> {
     let data = owner_shard.get_state().await.ok()?.data?;
-    if data.sharing.is_shared() {
+    if data.lease.sharing.is_shared() {
         // A stat ends the sharing if the writes have stopped.
         stat_file(owner_shard, HolderWait::Skip).await.ok()?;
     } else if data.get_unconfirmed_truncations().next().is_some() {

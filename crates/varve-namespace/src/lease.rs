@@ -86,7 +86,8 @@ impl Inode {
     /// Returns whether all that a client reads of the inode changes only through an action.
     #[inline]
     pub fn is_leasable(&self) -> bool {
-        self.link_count > 0 && self.get_data().is_none_or(|data| data.sharing == Sharing::None)
+        self.link_count > 0
+            && self.get_data().is_none_or(|data| data.lease.sharing == Sharing::None)
     }
 
     pub fn create_grant(&self, id: InodeId, includes_state: bool) -> Grant {

@@ -66,7 +66,7 @@ impl Namespace {
         let inode = self.get_inode(file)?;
         let is_match = filter.matches_attributes(&inode.get_attributes(file.inode));
         // A shared write is committed before it returns, so only an exclusive lease hides writes.
-        let has_writer = match inode.get_data().map(|data| data.sharing) {
+        let has_writer = match inode.get_data().map(|data| data.lease.sharing) {
             Some(Sharing::Exclusive(holder)) => self.holds.is_holder_alive(holder),
             _ => false,
         };

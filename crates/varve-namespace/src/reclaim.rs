@@ -38,8 +38,8 @@ impl Namespace {
             _ if data.layout.is_empty() && data.removed_copies.is_empty() => removal,
             // A move that did not commit has kept its lease, or has been fenced by a new epoch.
             _ if data.is_inline()
-                && data.sharing == Sharing::None
-                && data.epoch == data.first_epoch =>
+                && data.lease.sharing == Sharing::None
+                && data.fencing.epoch == data.fencing.first_epoch =>
             {
                 removal
             }

@@ -91,7 +91,7 @@ impl Inode {
     /// Returns whether inline contents, if any, fit the size and the sharing mode.
     pub fn has_valid_contents(&self) -> bool {
         self.get_data().filter(|data| data.is_inline()).is_none_or(|data| {
-            data.contents.bytes.len() as u64 <= self.size && !data.sharing.is_shared()
+            data.contents.bytes.len() as u64 <= self.size && !data.lease.sharing.is_shared()
         })
     }
 
@@ -119,8 +119,8 @@ impl Inode {
             modify_time: self.times.modify,
             change_time: self.times.change,
             contents: self.get_data().map_or_else(ContentState::default, |data| {
-                match data.sharing {
-                    Sharing::None => ContentState::Stable(data.generation),
+                match data.lease.sharing {
+                    Sharing::None => ContentState::Stable(data.lease.generation),
                     _ => ContentState::Provisional,
                 }
             }),

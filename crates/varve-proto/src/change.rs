@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AttributeChanges, ClientId, DataChange, DataLayout, DataPolicy, DataState, DirectoryHandle,
     Errno, FileGeneration, FileHandle, FileKind, InodeId, LayoutProposal, Name, Node, PathEntry,
-    Permissions, Preconditions, ShardId, ShardSet, Sharing, Timestamp,
+    Permissions, Preconditions, ShardId, ShardSet, Sharing, Timestamp, WriteLease,
 };
 
 /// The layout of a new directory.
@@ -55,7 +55,7 @@ impl NewFile {
             }
             Self::LeasedRegular { ref layout, holder } => Some(DataState {
                 layout: DataLayout::new(layout, policy),
-                sharing: Sharing::Exclusive(holder),
+                lease: WriteLease { sharing: Sharing::Exclusive(holder), ..WriteLease::default() },
                 ..DataState::new(time)
             }),
             Self::Regular if policy != DataPolicy::default() => {

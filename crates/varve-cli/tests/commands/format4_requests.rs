@@ -71,7 +71,7 @@ async fn check_leased_file(client: &Client, path: &str) {
         LockRequest { class: LockClass::Range, owner: 1, pid: 1, start: 0, end: 99, mode };
     let lock = file.find_lock_conflict(request).await.unwrap().unwrap();
     assert_eq!((lock.pid, lock.start, lock.end), (42, 10, 20));
-    assert_eq!(state.data.unwrap().sharing, Sharing::Exclusive(lock.holder));
+    assert_eq!(state.data.unwrap().lease.sharing, Sharing::Exclusive(lock.holder));
 }
 
 #[test]

@@ -21,7 +21,7 @@ async fn open_on_two_clients(cluster: &TestCluster) -> [(Client, File); 2] {
 }
 
 async fn get_sharing(client: &Client, file: &File) -> Sharing {
-    client.get_file_state(file.get_handle().inode, 0).await.unwrap().data.unwrap().sharing
+    client.get_file_state(file.get_handle().inode, 0).await.unwrap().data.unwrap().lease.sharing
 }
 
 /// Writes `b"ab"` through both files until the file is write-shared.

@@ -40,7 +40,7 @@ async fn missing_orphaned_and_outdated_objects_are_reported() {
     let get_data = async |inode| client.get_file_state(inode, 0).await.unwrap().data.unwrap();
     wait_until("the cut is confirmed", async || {
         let data = get_data(paths[1].0).await;
-        data.confirmed_epoch > data.first_epoch
+        data.fencing.confirmed_epoch > data.fencing.first_epoch
     })
     .await;
     assert_eq!(list_faults(&cluster, &[]), [""; 0]);
@@ -156,8 +156,8 @@ async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
     let get_data = async || client.get_file_state(file.get_handle().inode, 0).await.unwrap().data;
     wait_until("the cuts are confirmed", async || {
         get_data().await.is_some_and(|it| {
-            it.epoch >= DataEpoch(it.first_epoch.0 + 2 * DataEpoch::STEP)
-                && it.confirmed_epoch == it.epoch
+            it.fencing.epoch >= DataEpoch(it.fencing.first_epoch.0 + 2 * DataEpoch::STEP)
+                && it.fencing.confirmed_epoch == it.fencing.epoch
         })
     })
     .await;

@@ -93,7 +93,7 @@ async fn repair_keeps_a_file_whose_epoch_alone_was_discarded_and_lists_a_changed
         file.write_at(60_000, b"x").await.unwrap();
         file.close().await.unwrap();
         let inode = client.stat("/unchanged").await.unwrap().node.get_inode();
-        let epoch = client.get_file_state(inode, 0).await.unwrap().data.unwrap().epoch;
+        let epoch = client.get_file_state(inode, 0).await.unwrap().data.unwrap().fencing.epoch;
         let change = DataChange::ChangeCopies { epoch, changes: Vec::new() };
         client.change(Change::Data { inode, change }).await.unwrap();
         client.open("/shortened", OpenOptions::WRITE).await.unwrap().truncate(1).await.unwrap();

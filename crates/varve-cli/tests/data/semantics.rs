@@ -238,11 +238,11 @@ async fn abandoned_append_becomes_a_hole_after_the_open_lease_term() {
         other_file.append(b"x").await.unwrap();
         file.append(b"x").await.unwrap();
         file.truncate(0).await.unwrap();
-        get_data().await.sharing == varve_proto::Sharing::SharedAppend
+        get_data().await.lease.sharing == varve_proto::Sharing::SharedAppend
     })
     .await;
     let holder = varve_proto::ClientId(1);
-    let epoch = get_data().await.epoch;
+    let epoch = get_data().await.fencing.epoch;
     let change = varve_proto::DataChange::ReserveAppend { holder, epoch, sequence: 1, length: 3 };
     let start_time = std::time::Instant::now();
     client.change(varve_proto::Change::Data { inode, change }).await.unwrap();

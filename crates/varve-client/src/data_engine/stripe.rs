@@ -200,8 +200,9 @@ impl<'a> StripeAccess<'a> {
             let own_stamps = copy_results[index - 1].as_ref().map_err(CopyError::clone)?;
             let is_covered = |position: usize| {
                 let own_stamp = own_stamps.as_ref().map(|stamps| stamps[position].current);
-                own_stamp
-                    .is_some_and(|it| it.covers_stamp(stamps[position].current, self.0.data.epoch))
+                own_stamp.is_some_and(|it| {
+                    it.covers_stamp(stamps[position].current, self.0.data.fencing.epoch)
+                })
             };
             let positions = (0..stamps.len()).filter(|position| !is_covered(*position));
             let transfers = Vec::from_iter(
@@ -281,7 +282,7 @@ impl<'a> StripeAccess<'a> {
             return Ok(Bytes::new());
         }
         let compare_copy = async |index: usize| match own_stamps[index - 1]
-            .covers_stamp(stamp, self.0.data.epoch)
+            .covers_stamp(stamp, self.0.data.fencing.epoch)
         {
             true => Ok(()),
             false => Box::pin(self.cover_stamp(index, unit_index, stamp)).await,
@@ -344,7 +345,11 @@ impl<'a> StripeAccess<'a> {
     ) -> Result<(), CopyError> {
         for delay in COMPARISON_DELAYS {
             self.0.engine.sleep(delay).await;
-            if self.read_stamp(index, unit_index).await?.covers_stamp(stamp, self.0.data.epoch) {
+            if self
+                .read_stamp(index, unit_index)
+                .await?
+                .covers_stamp(stamp, self.0.data.fencing.epoch)
+            {
                 return Ok(());
             }
         }

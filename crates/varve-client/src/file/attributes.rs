@@ -39,8 +39,8 @@ pub async fn stat_file(
     // This client's own writes count even if its report was late.
     let own_file = owner_shard.service.find_file(owner_shard.inode);
     let own_report = own_file.and_then(|file| file.state.lock().get_write_report());
-    match (data.sharing, report.or(own_report)) {
-        (Sharing::Exclusive(_), Some(report)) if report.generation == data.generation => {
+    match (data.lease.sharing, report.or(own_report)) {
+        (Sharing::Exclusive(_), Some(report)) if report.generation == data.lease.generation => {
             add_writes(&mut state, report.size, report.time);
         }
         // The holder is unresponsive, or has committed its writes since `state` was read.
@@ -122,10 +122,10 @@ async fn add_uncommitted_writes(
         if get_fixed_part(&later_attributes) == get_fixed_part(&attributes) {
             let FileState { size, modify_time, change_time, .. } = state;
             return Ok(Attributes { size, modify_time, change_time, contents, ..attributes });
-        } else if data.sharing.is_shared() {
+        } else if data.lease.sharing.is_shared() {
             // If the sharing has ended meanwhile, `later_attributes` may lack buffered writes.
             let later_data = owner_shard.get_state().await?.data;
-            if later_data.is_some_and(|it| it.generation == data.generation) {
+            if later_data.is_some_and(|it| it.lease.generation == data.lease.generation) {
                 return Ok(Attributes { contents, ..later_attributes });
             }
         }
@@ -135,10 +135,10 @@ async fn add_uncommitted_writes(
 }
 
 pub(super) fn get_content_state(data: &DataState, owner_shard: OwnerShard<'_>) -> ContentState {
-    if data.sharing == Sharing::None
-        || data.sharing == Sharing::Exclusive(owner_shard.service.holder)
+    if data.lease.sharing == Sharing::None
+        || data.lease.sharing == Sharing::Exclusive(owner_shard.service.holder)
     {
-        ContentState::Stable(data.generation)
+        ContentState::Stable(data.lease.generation)
     } else {
         ContentState::Volatile
     }

@@ -76,7 +76,7 @@ pub(super) async fn replace_failed_copy(
             [vec![CopyChange::Remove(error.copy)], other_removals].concat()
         }
     };
-    let change = DataChange::ChangeCopies { epoch: data.epoch, changes };
+    let change = DataChange::ChangeCopies { epoch: data.fencing.epoch, changes };
     match owner_shard.change_data_until(change, deadline).await {
         Err(error) if error != Errno::ESTALE => Err(error),
         _ => Ok(true),
@@ -98,7 +98,7 @@ pub(super) async fn revert_unfinished_writes(
     let (stripe_index, _) = get_copy(data, full_copy);
     let copies = data.layout.stripes[stripe_index].list_in_sync_copies();
     let mut candidates = Vec::from_iter(copies.map(DataCopy::get_id));
-    let (mut epoch, mut full_copy) = (data.epoch, full_copy);
+    let (mut epoch, mut full_copy) = (data.fencing.epoch, full_copy);
     while !candidates.is_empty() {
         // A primary that has failed lacks the space to rewrite a bad block. Any other copy may do.
         let primary =
@@ -121,7 +121,7 @@ pub(super) async fn revert_unfinished_writes(
             Err(CopyError { copy, failure: CopyFailure::NoSpace })
                 if !get_copy(data, copy).1.is_joining =>
             {
-                (epoch, full_copy) = (data.epoch, copy)
+                (epoch, full_copy) = (data.fencing.epoch, copy)
             }
             result => return Ok(result.is_ok()),
         }

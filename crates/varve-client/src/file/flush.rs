@@ -83,7 +83,7 @@ impl<'a> Batch<'a> {
             shared_commit: writes.shared_commit,
             abandonment: writes.abandonment,
             is_write_through: state.get_lease().is_some_and(ExclusiveLease::is_writing_through),
-            epoch: state.get_data().epoch,
+            epoch: state.get_data().fencing.epoch,
             copy_versions: CopyVersions::default(),
             layout_change: None,
             has_failed_stripe: false,
@@ -202,7 +202,7 @@ impl<'a> Batch<'a> {
             }
             // Only a release or an eviction ends a lease, and an eviction is recorded.
             let data = file.refresh_state(&self.writer).await?;
-            if !is_repetition || data.aborted_generation >= Some(generation) {
+            if !is_repetition || data.lease.aborted_generation >= Some(generation) {
                 file.state.lock().lose_lease();
                 return Ok(true);
             }
@@ -248,7 +248,7 @@ impl<'a> Batch<'a> {
                 let Some(buffer) = lease.get_batch().cloned() else { return Ok(None) };
                 let data = state.get_data().clone();
                 // The writes must not carry the epoch of a later generation, which admits them.
-                if lease.get_generation() != data.generation && !self.may_have_released {
+                if lease.get_generation() != data.lease.generation && !self.may_have_released {
                     state.mark_stale();
                     return Ok(None);
                 }
@@ -260,7 +260,7 @@ impl<'a> Batch<'a> {
             }
             let size = buffer.get_end_offset();
             if self.contents.is_some() {
-                self.epoch = data.epoch;
+                self.epoch = data.fencing.epoch;
             }
             if self.contents.is_some()
                 || self.may_have_released
@@ -281,7 +281,7 @@ impl<'a> Batch<'a> {
         committed_size: u64,
     ) -> Result<bool, Error> {
         let file = self.file;
-        let (holder, generation) = (file.service.holder, data.generation);
+        let (holder, generation) = (file.service.holder, data.lease.generation);
         let permissions =
             file.state.lock().get_lease().map(|it| (it.permits_overwrites, it.permits_holes));
         let (permits_overwrites, permits_holes) = permissions.unwrap_or((true, true));
@@ -335,14 +335,14 @@ impl<'a> Batch<'a> {
         if self.layout_change.is_some() { Ok(false) } else { result }
     }
 
-    /// Writes the stripes that no attempt in `data.epoch` has. Returns false if some remain.
+    /// Writes the stripes that no attempt in `data.fencing.epoch` has. Returns false if some remain.
     async fn write_stripes(
         &mut self,
         buffer: &WriteBuffer,
         data: &DataState,
         committed_size: u64,
     ) -> Result<bool, Error> {
-        if std::mem::replace(&mut self.epoch, data.epoch) != data.epoch {
+        if std::mem::replace(&mut self.epoch, data.fencing.epoch) != data.fencing.epoch {
             self.copy_versions = CopyVersions::default();
         }
         let io = StripeIo::new(self.file.get_owner_shard(&self.writer), data, MonotonicTime::NEVER);

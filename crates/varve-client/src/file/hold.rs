@@ -37,7 +37,7 @@ impl OpenFile {
             return Err(self.mark_stale());
         }
         let expiry = send_time + self.service.get_open_lease_term();
-        state.open_lease.record_revalidation(expiry, data.eviction_count);
+        state.open_lease.record_revalidation(expiry, data.lease.eviction_count);
         Ok(())
     }
 

@@ -63,7 +63,7 @@ pub(super) fn find_foreign_holder(
     owner_shard: OwnerShard<'_>,
     state: &FileState,
 ) -> Option<ClientId> {
-    match state.data.as_ref()?.sharing {
+    match state.data.as_ref()?.lease.sharing {
         Sharing::Exclusive(holder) if holder != owner_shard.service.holder => Some(holder),
         _ => None,
     }

@@ -180,7 +180,7 @@ impl FileBackend for InProcessFile {
     }
 
     fn has_writer(&self) -> bool {
-        self.shared.get_data().sharing != Sharing::None
+        self.shared.get_data().lease.sharing != Sharing::None
     }
 
     fn has_seen_other_writer(&self) -> bool {

@@ -165,7 +165,7 @@ pub(crate) async fn create_file(
     let created = changed.into_file()?;
     let time = created.time;
     let data = new_file.create_data_state(policy, time).expect("the file is regular");
-    let contents = ContentState::Stable(data.generation);
+    let contents = ContentState::Stable(data.lease.generation);
     let data = Some(data);
     let file_state =
         FileState { size: 0, link_count: 1, modify_time: time, change_time: time, data };

@@ -115,7 +115,7 @@ impl OpenFile {
             {
                 let mut state = self.state.lock();
                 let mode = state.get_access_mode(intent, self.get_time()).or_else(|| {
-                    (unresponsive_generation == Some(state.get_data().generation))
+                    (unresponsive_generation == Some(state.get_data().lease.generation))
                         .then_some(AccessMode::UnresponsiveHolder)
                 });
                 if let Some(mode) = mode {
@@ -146,10 +146,10 @@ impl OpenFile {
         let reply =
             use_file(self.get_owner_shard(client), intent, self.requires_sharing(), deadline).await;
         let data = self.merge_reply(reply, start)?;
-        if data.sharing.is_shared() {
+        if data.lease.sharing.is_shared() {
             self.state.lock().cache.record_usage_report(intent, self.get_time());
         }
-        Ok(self.get_owner_shard(client).has_foreign_lease(&data).then_some(data.generation))
+        Ok(self.get_owner_shard(client).has_foreign_lease(&data).then_some(data.lease.generation))
     }
 
     /// Waits until an unresponsive client's exclusive lease has ended. It leaves that of a running client,
@@ -214,7 +214,7 @@ impl OpenFile {
             match state.get_access_mode(FileIntent::Write, self.get_time()) {
                 Some(AccessMode::ReadOnly) => {
                     let data = state.get_data();
-                    (data.generation, data.compute_content_digest(state.get_size()))
+                    (data.lease.generation, data.compute_content_digest(state.get_size()))
                 }
                 _ => return Ok(()),
             }

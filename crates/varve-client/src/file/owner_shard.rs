@@ -28,7 +28,7 @@ impl<'a> OwnerShard<'a> {
 
     /// Returns whether another client has the exclusive lease in `data`.
     pub(super) fn has_foreign_lease(self, data: &DataState) -> bool {
-        matches!(data.sharing, Sharing::Exclusive(holder) if holder != self.service.holder)
+        matches!(data.lease.sharing, Sharing::Exclusive(holder) if holder != self.service.holder)
     }
 
     pub async fn get_state(self) -> Result<FileState, Error> {

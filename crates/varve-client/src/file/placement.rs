@@ -126,7 +126,7 @@ pub(super) async fn plan_segment(
             && data.layout.clone().add_segment(&segment, size, written_end);
     let revision = data.layout.revision;
     is_useful.then_some(DataChange::AddSegment {
-        generation: data.generation,
+        generation: data.lease.generation,
         revision,
         segment,
         written_end,

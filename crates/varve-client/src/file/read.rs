@@ -44,7 +44,7 @@ impl ReadPlan {
         let parts = state.get_buffers().flat_map(|it| it.find_extents(range.start, range.end));
         let data = state.get_data().clone();
         let holds_lease =
-            state.get_lease().is_some_and(|it| it.get_generation() == data.generation);
+            state.get_lease().is_some_and(|it| it.get_generation() == data.lease.generation);
         let committed_size = state.cache.get_size();
         Self { data, buffered_parts: parts.collect(), range, committed_size, holds_lease }
     }
@@ -85,7 +85,7 @@ impl OpenFile {
             };
             if mode == AccessMode::ReadOnly
                 && validation_failure_count < MAX_VALIDATION_FAILURE_COUNT
-                && self.refresh_state(client).await?.generation != data.generation
+                && self.refresh_state(client).await?.lease.generation != data.lease.generation
             {
                 validation_failure_count += 1;
             } else if let Some(bytes) = result? {
@@ -158,7 +158,7 @@ impl OpenFile {
         if plan.range.end < range.end {
             self.refresh_state(client).await?;
             let state = self.state.lock();
-            if state.get_data().generation != plan.data.generation {
+            if state.get_data().lease.generation != plan.data.lease.generation {
                 return Ok(None);
             }
             plan = ReadPlan::new(&state, range);
@@ -167,7 +167,7 @@ impl OpenFile {
         if plan.range.is_empty() {
             return Ok(Some(Bytes::new()));
         }
-        let has_appends = plan.data.sharing == Sharing::SharedAppend;
+        let has_appends = plan.data.lease.sharing == Sharing::SharedAppend;
         // A write that overlaps the end of the file is returned whole or not at all.
         plan.range.end = range.end.min(known_end.next_multiple_of(STRIPE_UNIT_BYTES));
         let mut earlier_bytes = None::<Bytes>;
@@ -205,8 +205,8 @@ impl OpenFile {
         let mut delay = MIN_APPEND_POLL_DELAY;
         loop {
             let data = self.refresh_state(client).await?;
-            if data.epoch > read_data.epoch
-                || data.pending_appends.iter().all(|append| append.start >= end)
+            if data.fencing.epoch > read_data.fencing.epoch
+                || data.lease.pending_appends.iter().all(|append| append.start >= end)
             {
                 return Ok(());
             }
@@ -269,7 +269,7 @@ impl OpenFile {
             parts.push((offset, bytes));
             writes.merge_summary(&unit_writes);
         }
-        if !data.sharing.is_shared() {
+        if !data.lease.sharing.is_shared() {
             writes.size = 0;
         }
         let is_committed = (writes.size == 0 && writes.copy_versions.is_empty())
@@ -278,7 +278,7 @@ impl OpenFile {
     }
 
     /// Commits the `writes` that a read has seen, unless their writer has. An old disk or a later
-    /// stat could otherwise contradict the read. Returns false if `data.epoch` is old.
+    /// stat could otherwise contradict the read. Returns false if `data.fencing.epoch` is old.
     async fn commit_read_writes(
         &self,
         client: &Client,
@@ -287,7 +287,8 @@ impl OpenFile {
     ) -> Result<bool, Error> {
         let is_committed = || {
             let state = self.state.lock();
-            state.get_data().epoch == data.epoch && state.cache.includes_writes(writes)
+            state.get_data().fencing.epoch == data.fencing.epoch
+                && state.cache.includes_writes(writes)
         };
         if !is_committed() {
             self.refresh_state(client).await?;
@@ -297,7 +298,7 @@ impl OpenFile {
         }
         // With the reader's credentials, the commit would clear setuid.
         let client = client.with_credentials(Credentials::default());
-        self.commit_shared(&client, data.epoch, writes, 0, false)
+        self.commit_shared(&client, data.fencing.epoch, writes, 0, false)
             .await
             .map_err(Error::into_not_applied)
     }

@@ -141,7 +141,7 @@ impl DataService {
         let mut files = self.files.lock();
         known_file = files.get(&inode).and_then(Weak::upgrade);
         if let (Some(file), Some(data)) = (&known_file, &file_state.data)
-            && file.get_data().first_epoch != data.first_epoch
+            && file.get_data().fencing.first_epoch != data.fencing.first_epoch
         {
             // A restored shard has discarded that file, and used its inode number again.
             file.mark_stale();

@@ -44,9 +44,9 @@ async fn end_exclusive_lease(
     let mut first_generation = None;
     loop {
         let Some(data) = owner_shard.get_state().await?.data else { return Ok(()) };
-        let Sharing::Exclusive(holder) = data.sharing else { return Ok(()) };
-        match first_generation.replace(data.generation) {
-            Some(generation) if generation != data.generation => return Ok(()),
+        let Sharing::Exclusive(holder) = data.lease.sharing else { return Ok(()) };
+        match first_generation.replace(data.lease.generation) {
+            Some(generation) if generation != data.lease.generation => return Ok(()),
             Some(_) => {
                 owner_shard.check_deadline(deadline)?;
                 owner_shard.service.engine.sleep(RETRY_DELAY).await;
@@ -56,7 +56,7 @@ async fn end_exclusive_lease(
         if holder == owner_shard.service.holder {
             owner_shard
                 .service
-                .return_lease(owner_shard.client, owner_shard.inode, data.generation)
+                .return_lease(owner_shard.client, owner_shard.inode, data.lease.generation)
                 .await;
         } else if query_file_use(owner_shard, FileIntent::Read, true, HolderWait::Skip, deadline)
             .await?

@@ -78,7 +78,7 @@ impl<'a> SharedWrite<'a> {
         let mut order = None;
         let mut write = Self::new(file, client, bytes);
         loop {
-            if data.sharing == Sharing::SharedAppend && order.is_none() {
+            if data.lease.sharing == Sharing::SharedAppend && order.is_none() {
                 order = Some(file.append_order.lock().await);
                 data = match file.gain_write_access(client, write.deadline).await? {
                     (AccessMode::Shared, data) => data,
@@ -94,7 +94,7 @@ impl<'a> SharedWrite<'a> {
 
     /// Keeps appends out of the write's range. Returns false if that must be repeated.
     async fn reserve_range(&mut self, data: &DataState, start: u64) -> Result<bool, Error> {
-        if data.sharing != Sharing::SharedAppend {
+        if data.lease.sharing != Sharing::SharedAppend {
             return Ok(true);
         }
         let service = &self.file.service;
@@ -102,7 +102,7 @@ impl<'a> SharedWrite<'a> {
         self.abandonment.append_sequence = sequence;
         let change = DataChange::ReserveWrite {
             holder: service.holder,
-            epoch: data.epoch,
+            epoch: data.fencing.epoch,
             sequence,
             start,
             end,
@@ -160,7 +160,8 @@ impl<'a> SharedWrite<'a> {
         write.is_append = true;
         write.abandonment.append_sequence = sequence;
         let (holder, length) = (file.service.holder, bytes.len() as u64);
-        let change = DataChange::ReserveAppend { holder, epoch: data.epoch, sequence, length };
+        let change =
+            DataChange::ReserveAppend { holder, epoch: data.fencing.epoch, sequence, length };
         let expiry = AtomicU64::new((file.get_time() + file.service.get_open_lease_term()).0);
         match file.change_data(client, change).await {
             Ok(ChangeOutput::AppendReserved { offset }) => {
@@ -191,7 +192,7 @@ impl<'a> SharedWrite<'a> {
         offset: u64,
         expiry: &AtomicU64,
     ) -> Result<(), Error> {
-        let DataState { epoch, generation, .. } = *data;
+        let (epoch, generation) = (data.fencing.epoch, data.lease.generation);
         let reservation = (self.file.service.holder, self.abandonment.append_sequence);
         // The append is ordered at its reservation, so later truncations apply to it.
         loop {
@@ -199,8 +200,12 @@ impl<'a> SharedWrite<'a> {
             let size = data.get_surviving_size(epoch).unwrap_or(0);
             self.bytes.truncate(size.saturating_sub(offset) as usize);
             // Within one generation, the owner shard gives even an expired range to no other append.
-            let is_reserved = data.generation == generation
-                || data.pending_appends.iter().any(|it| (it.holder, it.sequence) == reservation);
+            let is_reserved = data.lease.generation == generation
+                || data
+                    .lease
+                    .pending_appends
+                    .iter()
+                    .any(|it| (it.holder, it.sequence) == reservation);
             // After the expiry, the truncation may be the fence of an aborted lease instead.
             let expiry = MonotonicTime(expiry.load(Relaxed));
             if !is_reserved && (!self.bytes.is_empty() || self.file.get_time() >= expiry) {
@@ -217,10 +222,10 @@ impl<'a> SharedWrite<'a> {
             .create_error(self.file.inode.get_owner_shard(), Cause::Timeout))
     }
 
-    /// Writes and commits the bytes in `data.epoch`. Returns false if that must be repeated.
+    /// Writes and commits the bytes in `data.fencing.epoch`. Returns false if that must be repeated.
     async fn try_write(&mut self, data: &DataState, start: u64) -> Result<bool, Error> {
         self.starvation_guard.record_attempt(self.file.get_owner_shard(self.client), data).await;
-        let mut commit = SharedCommit { epoch: data.epoch, ..SharedCommit::default() };
+        let mut commit = SharedCommit { epoch: data.fencing.epoch, ..SharedCommit::default() };
         self.abandonment.raises_epoch = true;
         match self.write_units(data, start, &mut commit.writes).await {
             Ok(true) => commit.append_sequence = self.abandonment.append_sequence,
@@ -257,7 +262,7 @@ impl<'a> SharedWrite<'a> {
             return Ok(());
         }
         let writes = WriteSummary::default();
-        self.file.commit_shared(self.client, data.epoch, &writes, sequence, true).await?;
+        self.file.commit_shared(self.client, data.fencing.epoch, &writes, sequence, true).await?;
         self.abandonment.append_sequence = 0;
         self.run_barrier().await
     }

@@ -35,7 +35,9 @@ pub(super) async fn use_file(
             // `state` precedes the recall timeout, during which the holder may have committed.
             let current_state = owner_shard.get_state().await?;
             let current_data = get_data(&current_state)?;
-            if current_data.generation == data.generation && current_data.barrier.is_none() {
+            if current_data.lease.generation == data.lease.generation
+                && current_data.fencing.barrier.is_none()
+            {
                 return Ok(current_state);
             }
         }
@@ -57,11 +59,11 @@ pub(super) async fn query_file_use(
     loop {
         let file_use = query_confirmed_use(owner_shard, intent, holder_wait, deadline).await?;
         let data = get_data(&file_use.state)?;
-        let result = if data.barrier.is_some() {
+        let result = if data.fencing.barrier.is_some() {
             starvation_guard.record_attempt(owner_shard, data).await;
             confirm_epoch(owner_shard, data, deadline).await
-        } else if file_use.can_end_writing && !(keeps_sharing && data.sharing.is_shared()) {
-            keeps_sharing |= data.sharing.is_shared();
+        } else if file_use.can_end_writing && !(keeps_sharing && data.lease.sharing.is_shared()) {
+            keeps_sharing |= data.lease.sharing.is_shared();
             end_writing(owner_shard, data).await
         } else {
             return Ok(file_use);
@@ -76,7 +78,8 @@ pub(super) async fn end_writing(
     data: &DataState,
 ) -> Result<(), Error> {
     // The barrier would make the file's other stripes wait for a server that is down.
-    if data.sharing.is_shared() && !is_connected(owner_shard.get_engine(), &data.layout).await {
+    if data.lease.sharing.is_shared() && !is_connected(owner_shard.get_engine(), &data.layout).await
+    {
         return Ok(());
     }
     // An append whose reservation expired during an outage can finish only in the same generation.
@@ -84,23 +87,28 @@ pub(super) async fn end_writing(
         let status = owner_shard.get_engine().get_status(copy.server);
         status.is_ok_and(|it| it.uptime_milliseconds < APPEND_RETRY_MILLISECONDS)
     };
-    if data.sharing == Sharing::SharedAppend && data.layout.list_copies().any(has_just_started) {
+    if data.lease.sharing == Sharing::SharedAppend
+        && data.layout.list_copies().any(has_just_started)
+    {
         return Ok(());
     }
-    match owner_shard.change_data(DataChange::EndWriting { generation: data.generation }).await {
+    match owner_shard
+        .change_data(DataChange::EndWriting { generation: data.lease.generation })
+        .await
+    {
         Err(error) if error != Errno::ESTALE => Err(error),
         _ => Ok(()),
     }
 }
 
-/// Applies `data.epoch` on all data servers and records that, unless there is a later epoch.
+/// Applies `data.fencing.epoch` on all data servers and records that, unless there is a later epoch.
 pub async fn confirm_epoch(
     owner_shard: OwnerShard<'_>,
     data: &DataState,
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
     if let Some(writes) = StripeIo::new(owner_shard, data, deadline).apply_epoch().await? {
-        let change = DataChange::ConfirmEpoch { epoch: data.epoch, writes };
+        let change = DataChange::ConfirmEpoch { epoch: data.fencing.epoch, writes };
         owner_shard.change_data_until(change, deadline).await?;
     }
     Ok(())

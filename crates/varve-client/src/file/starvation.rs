@@ -30,13 +30,14 @@ impl StarvationGuard {
     /// For a repair, a new lease with a new epoch counts as one.
     /// From the second such attempt on, the owner shard defers truncations for twice the loop's age.
     pub async fn record_attempt(&mut self, owner_shard: OwnerShard<'_>, data: &DataState) -> bool {
-        let epoch = data.truncations.last().map(|it| it.epoch).unwrap_or_default();
+        let epoch = data.fencing.truncations.last().map(|it| it.epoch).unwrap_or_default();
         let get_time = || owner_shard.get_engine().get_time();
         let (start_time, known_epoch) = self.history.get_or_insert_with(|| (get_time(), epoch));
-        let previous_state = self.previous_state.replace((data.generation, data.epoch));
+        let previous_state =
+            self.previous_state.replace((data.lease.generation, data.fencing.epoch));
         let has_new_lease = self.is_repair
             && previous_state.is_some_and(|(generation, epoch)| {
-                generation != data.generation && epoch != data.epoch
+                generation != data.lease.generation && epoch != data.fencing.epoch
             });
         if std::mem::replace(known_epoch, epoch) == epoch && !has_new_lease {
             return false;

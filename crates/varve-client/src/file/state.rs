@@ -86,7 +86,7 @@ impl State {
         let mut cache = InodeCache::default();
         cache.merge_file_state(file_state, QueryStart::default());
         Self {
-            open_lease: OpenLease::new(open_lease_expiry, cache.get_data().eviction_count),
+            open_lease: OpenLease::new(open_lease_expiry, cache.get_data().lease.eviction_count),
             cache,
             page_hold: None,
             publication: PublicationState::default(),
@@ -134,7 +134,7 @@ impl State {
     }
 
     pub(super) fn has_open_lease(&self, now: MonotonicTime) -> bool {
-        self.open_lease.is_valid(now, self.get_data().eviction_count)
+        self.open_lease.is_valid(now, self.get_data().lease.eviction_count)
     }
 
     /// Holds the exclusive lease for pages. Returns false while an earlier lease is held.
@@ -179,20 +179,21 @@ impl State {
         }
         let data = self.get_data();
         if let Some(lease) = &self.lease {
-            let is_usable = lease.get_end().is_none() && lease.get_generation() == data.generation;
+            let is_usable =
+                lease.get_end().is_none() && lease.get_generation() == data.lease.generation;
             return is_usable.then_some(AccessMode::Exclusive);
         }
-        match data.sharing {
+        match data.lease.sharing {
             Sharing::None => Some(AccessMode::ReadOnly),
             // The owner shard granted a lease to a request that this client had abandoned.
             Sharing::Exclusive(writer) => (writer == self.holder).then_some(AccessMode::ReadOnly),
-            _ => (data.barrier.is_none() && !self.cache.is_usage_report_due(intent, now))
+            _ => (data.fencing.barrier.is_none() && !self.cache.is_usage_report_due(intent, now))
                 .then_some(AccessMode::Shared),
         }
     }
 
     pub(super) fn get_write_report(&self) -> Option<WriteReport> {
-        let generation = self.get_data().generation;
+        let generation = self.get_data().lease.generation;
         let lease = self.lease.as_ref().filter(|lease| lease.get_generation() == generation)?;
         let time = lease.get_write_time().unwrap_or_default();
         let has_buffered_writes = self.get_buffered_bytes() > 0 || self.page_hold.is_some();
@@ -201,9 +202,9 @@ impl State {
 
     /// Merges a reply of the owner shard.
     pub(super) fn merge_file_state(&mut self, file_state: FileState, start: QueryStart) {
-        let known_generation = self.get_data().generation;
+        let known_generation = self.get_data().lease.generation;
         self.cache.merge_file_state(file_state, start);
-        let generation = self.get_data().generation;
+        let generation = self.get_data().lease.generation;
         let lease_generation = self.lease.as_ref().map(ExclusiveLease::get_generation);
         if generation > known_generation {
             self.read_ahead.clear();
@@ -235,7 +236,7 @@ impl State {
     /// Records the grant of the exclusive lease of `generation`, unless it is known to have ended.
     pub(super) fn accept_lease(&mut self, generation: FileGeneration) {
         assert!(self.lease.is_none(), "lease {generation} was acquired over another");
-        if self.get_data().generation <= generation {
+        if self.get_data().lease.generation <= generation {
             self.lease = Some(ExclusiveLease::new(generation));
         }
         if self.writer_count == 0 || self.open_lease.is_stale() {
@@ -333,7 +334,7 @@ impl State {
     ) -> Option<Arc<OnceLock<Error>>> {
         self.accept_lease(generation);
         let (lease, data) = (self.lease.as_mut()?, self.cache.get_data());
-        let error = (lease.get_end().is_none() && data.generation == generation).then(|| {
+        let error = (lease.get_end().is_none() && data.lease.generation == generation).then(|| {
             self.flush_queue.add_write(caller, now);
             lease.start_move(data.contents.bytes.clone(), usage)
         });

@@ -90,7 +90,7 @@ impl<'a> StripeIo<'a> {
         holds_lease: bool,
     ) -> Result<Option<(Bytes, WriteSummary)>, Error> {
         let stripe = self.open_stripe(stripe_index);
-        let has_other_writer = self.data.sharing != Sharing::None && !holds_lease;
+        let has_other_writer = self.data.lease.sharing != Sharing::None && !holds_lease;
         // What a read has returned must survive the loss of any copy, and of the write's client.
         let read = async {
             match self.data.may_differ || has_other_writer {
@@ -158,7 +158,11 @@ impl<'a> StripeIo<'a> {
         };
         let is_applied = result.is_ok();
         let object_size = self.data.layout.get_object_size(stripe_index, stripe.get_summary().size);
-        if is_applied && object_size > 0 && self.data.may_differ && self.data.sharing.is_shared() {
+        if is_applied
+            && object_size > 0
+            && self.data.may_differ
+            && self.data.lease.sharing.is_shared()
+        {
             // The size may be from an unfinished write, whose bytes must not be lost once it is
             // committed.
             range = ObjectRange { offset: object_size - 1, length: 1 };
@@ -250,7 +254,8 @@ impl<'a> StripeIo<'a> {
         }
         // Another client may have handled the failure, or the file may have been reclaimed.
         let is_newer = |current: &DataState| {
-            current.epoch > data.epoch || current.layout.revision > data.layout.revision
+            current.fencing.epoch > data.fencing.epoch
+                || current.layout.revision > data.layout.revision
         };
         let is_outdated =
             owner_shard.get_state().await.and_then(|state| Ok(is_newer(get_data(&state)?)));
@@ -261,7 +266,7 @@ impl<'a> StripeIo<'a> {
         }
         match error.failure {
             CopyFailure::StaleEpoch => {
-                let (epoch, inode) = (data.epoch, owner_shard.inode);
+                let (epoch, inode) = (data.fencing.epoch, owner_shard.inode);
                 let message = format!("data epoch {epoch} of inode {inode} was refused as old");
                 Err(Error::Rejected(message.into()))
             }

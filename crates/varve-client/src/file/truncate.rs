@@ -78,7 +78,7 @@ impl OpenFile {
                 }
                 Err(error) if error == Errno::EBUSY => {
                     let data = self.refresh_state(client).await?;
-                    if data.confirmed_epoch == data.epoch {
+                    if data.fencing.confirmed_epoch == data.fencing.epoch {
                         self.service.engine.sleep(RETRY_DELAY).await;
                     } else {
                         let result = confirm_epoch(owner_shard, &data, deadline).await;
@@ -97,7 +97,9 @@ impl OpenFile {
         }
         // The truncation has succeeded. If this fails, the next access repeats it.
         let Ok(data) = self.refresh_state(client).await else { return Ok(()) };
-        if old_size.saturating_sub(size) >= STRIPE_UNIT_BYTES && data.confirmed_epoch < data.epoch {
+        if old_size.saturating_sub(size) >= STRIPE_UNIT_BYTES
+            && data.fencing.confirmed_epoch < data.fencing.epoch
+        {
             // Frees the space sooner than the reclaim worker, which repeats this if it fails.
             let (service, inode) = (self.service.clone(), self.inode);
             let client = client.with_timeout(self.service.get_open_lease_term() / 3);
@@ -170,9 +172,9 @@ impl OpenFile {
                 // While `lease_order` is held, only this truncation gives the client a later lease.
                 self.expire_state();
                 result = self.refresh_state(client).await.and_then(|data| {
-                    let is_applied = data.sharing == Sharing::Exclusive(self.service.holder)
-                        && data.generation > generation;
-                    let output = ChangeOutput::Leased { generation: data.generation };
+                    let is_applied = data.lease.sharing == Sharing::Exclusive(self.service.holder)
+                        && data.lease.generation > generation;
+                    let output = ChangeOutput::Leased { generation: data.lease.generation };
                     if is_applied { Ok(output) } else { Err(Errno::ESTALE.into()) }
                 });
             }
@@ -199,8 +201,9 @@ impl OpenFile {
             if state.is_lease_ending() {
                 continue;
             }
-            let (holder, generation) = (self.service.holder, state.get_data().generation);
-            if state.get_lease().is_none() && state.get_data().sharing == Sharing::Exclusive(holder)
+            let (holder, generation) = (self.service.holder, state.get_data().lease.generation);
+            if state.get_lease().is_none()
+                && state.get_data().lease.sharing == Sharing::Exclusive(holder)
             {
                 // The owner shard may have refused an abort, whose writes are on only some copies.
                 break (DataChange::AbortLease { holder, generation }, None, false);
@@ -226,7 +229,7 @@ impl OpenFile {
                 size,
                 acquires_lease: state.has_writable_file(),
             };
-            break (change, lease_generation, state.get_data().sharing.is_shared());
+            break (change, lease_generation, state.get_data().lease.sharing.is_shared());
         };
         let is_abort = matches!(change, DataChange::AbortLease { .. });
         let _replacement = LeaseReplacement(self);

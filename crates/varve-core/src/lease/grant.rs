@@ -46,7 +46,8 @@ fn create_file_grant(
         let is_inline = inode.get_data().is_some_and(DataState::is_inline);
         return Some(inode.create_grant(id, includes_contents || !is_inline));
     }
-    let is_writer = inode.link_count > 0 && inode.get_data()?.sharing == Sharing::Exclusive(client);
+    let is_writer =
+        inode.link_count > 0 && inode.get_data()?.lease.sharing == Sharing::Exclusive(client);
     is_writer.then(|| inode.create_grant(id, false))
 }
 

@@ -31,7 +31,7 @@ impl RecentAdditions {
         now: MonotonicTime,
     ) {
         let mut additions = self.0.lock();
-        for change in changes.iter().filter(|_| data.sharing != Sharing::None) {
+        for change in changes.iter().filter(|_| data.lease.sharing != Sharing::None) {
             let CopyChange::Add { server, incarnation, .. } = *change else { continue };
             let delay = match additions.get(&(inode, server)) {
                 Some(known) if known.incarnation != incarnation => MIN_DELAY,

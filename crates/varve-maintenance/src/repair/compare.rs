@@ -109,7 +109,7 @@ pub(super) async fn synchronize_stripe(
                 units.map(|it| it.map_or(UnitStamp::default(), |it| it.stamp));
             let [is_primary_damaged, is_damaged] =
                 units.map(|it| it.is_some_and(|it| it.has_bad_blocks));
-            let is_covered = stamp.covers_stamp(primary_stamp, data.epoch);
+            let is_covered = stamp.covers_stamp(primary_stamp, data.fencing.epoch);
             if is_covered && !is_primary_damaged && !is_damaged {
                 return Ok(());
             }

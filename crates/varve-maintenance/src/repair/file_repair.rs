@@ -181,7 +181,7 @@ impl<'a> FileRepair<'a> {
         let obsolete_copies =
             Vec::from_iter(obsolete_copies.map(|it| (it.stripe_index.into(), it.id)));
         // A writer could otherwise commit a disk version that a restarted server has lost.
-        let has_writer = data.sharing != Sharing::None && data.layout.is_mirrored();
+        let has_writer = data.lease.sharing != Sharing::None && data.layout.is_mirrored();
         let verifies_copies = !extra_copies.is_empty()
             || (self.scope != Scope::Reconfigure && !obsolete_copies.is_empty());
         if has_writer || verifies_copies || !changes.is_empty() || stripe_indexes.is_some() {
@@ -214,7 +214,8 @@ impl<'a> FileRepair<'a> {
         tracing::debug!(inode = %self.owner_shard.inode, ?changes, "changing a file's copies");
         // A copy that joins again, or whose server has restarted, is verified again.
         self.worker.verified_units.remove_file(self.owner_shard.inode);
-        let change = DataChange::ChangeCopies { epoch: data.epoch, changes: changes.clone() };
+        let change =
+            DataChange::ChangeCopies { epoch: data.fencing.epoch, changes: changes.clone() };
         self.owner_shard.change_data(change).await?;
         let now = self.owner_shard.get_engine().get_time();
         self.worker.recent_additions.record_changes(self.owner_shard.inode, data, &changes, now);
@@ -259,7 +260,8 @@ impl<'a> FileRepair<'a> {
                     now,
                 )
             };
-            data.sharing != Sharing::None && servers.get_status(*server).is_some_and(is_recent)
+            data.lease.sharing != Sharing::None
+                && servers.get_status(*server).is_some_and(is_recent)
         };
         let removed_servers = data.removed_copies.iter().map(|copy| copy.id.server);
         // The inode forgets a removed copy once its object is deleted.
@@ -283,7 +285,7 @@ impl<'a> FileRepair<'a> {
         let stripes = &data.layout.stripes;
         let is_joining = |index: &usize| stripes[*index].copies.iter().any(|copy| copy.is_joining);
         let joining_indexes = Vec::from_iter((0..stripes.len()).filter(is_joining));
-        let can_clear_flag = data.may_differ && !data.sharing.is_shared();
+        let can_clear_flag = data.may_differ && !data.lease.sharing.is_shared();
         match self.scope {
             Scope::Reconfigure => None,
             Scope::Synchronize if joining_indexes.is_empty() && !can_clear_flag => None,
@@ -313,7 +315,7 @@ impl<'a> FileRepair<'a> {
         let is_joining = data.layout.list_copies().any(|(_, copy)| copy.is_joining);
         if is_joining || data.may_differ {
             self.owner_shard
-                .change_data(DataChange::FinishRepair { epoch: data.epoch, versions })
+                .change_data(DataChange::FinishRepair { epoch: data.fencing.epoch, versions })
                 .await?;
         }
         self.worker.counts.lock().repaired_file_count += u64::from(is_joining);
@@ -406,7 +408,11 @@ impl<'a> FileRepair<'a> {
             let incarnation = servers.get_status(server)?.incarnation;
             let objects = ObjectClient::new(owner_shard.client);
             objects
-                .delete_copy((server, incarnation), id.to_object_id(owner_shard.inode), data.epoch)
+                .delete_copy(
+                    (server, incarnation),
+                    id.to_object_id(owner_shard.inode),
+                    data.fencing.epoch,
+                )
                 .await
                 .ok()
                 .and(Some(id))
@@ -416,7 +422,9 @@ impl<'a> FileRepair<'a> {
         if copies.is_empty() {
             return Ok(false);
         }
-        owner_shard.change_data(DataChange::ForgetCopies { epoch: data.epoch, copies }).await?;
+        owner_shard
+            .change_data(DataChange::ForgetCopies { epoch: data.fencing.epoch, copies })
+            .await?;
         Ok(true)
     }
 }

@@ -243,7 +243,7 @@ fn lacks_domain(data: &DataState, servers: &ServerView) -> bool {
 }
 
 fn needs_change(data: &DataState, servers: &ServerView) -> bool {
-    let has_writer = data.sharing != Sharing::None && data.layout.is_mirrored();
+    let has_writer = data.lease.sharing != Sharing::None && data.layout.is_mirrored();
     let is_affected = |(_, copy): (usize, &DataCopy)| match servers.get_condition(copy.server) {
         Condition::Draining => true,
         Condition::Failed => data.layout.is_mirrored(),
@@ -266,7 +266,8 @@ fn list_expected_objects(
 ) -> BTreeMap<DataServerId, Vec<ExpectedObject>> {
     let mut objects = BTreeMap::<_, Vec<_>>::new();
     for &(inode, ref data) in files {
-        let confirmed_epoch = Some(data.confirmed_epoch).filter(|epoch| *epoch > DataEpoch(0));
+        let confirmed_epoch =
+            Some(data.fencing.confirmed_epoch).filter(|epoch| *epoch > DataEpoch(0));
         for (_, copy) in data.layout.list_copies().filter(|(_, copy)| !copy.is_joining) {
             let version = data.copy_versions.get_version(copy.get_id());
             if (version.is_some() || confirmed_epoch.is_some())
@@ -360,7 +361,7 @@ async fn repair_damaged_objects(
         let copy = CopyId { server, object_index: object.id.index };
         if !data.layout.is_empty() && !list_object_ids(&data).contains(&copy) {
             // The next pass repeats a deletion that fails.
-            let _ = client.delete_copy((server, incarnation), object.id, data.epoch).await;
+            let _ = client.delete_copy((server, incarnation), object.id, data.fencing.epoch).await;
         } else if data == DataState::default() {
             // An old disk has brought back an object of a reclaimed file.
             let _ = client.delete_objects(server, vec![object.id]).await;

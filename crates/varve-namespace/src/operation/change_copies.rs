@@ -9,7 +9,7 @@ use varve_proto::{
 const MAX_LISTED_COPY_COUNT: usize = 2 * MAX_DATA_COPY_COUNT as usize;
 
 fn check_epoch(data: &DataState, epoch: DataEpoch) -> Result<(), Errno> {
-    if epoch == data.epoch { Ok(()) } else { Err(Errno::ESTALE) }
+    if epoch == data.fencing.epoch { Ok(()) } else { Err(Errno::ESTALE) }
 }
 
 pub(super) fn change_copies(
@@ -34,7 +34,7 @@ pub(super) fn change_copies(
         }
     }
     // The generation stays, and with it the exclusive lease and the readers' caches.
-    data.epoch = epoch.get_next();
+    data.fencing.epoch = epoch.get_next();
     data.layout.revision += 1;
     Ok(())
 }
@@ -78,7 +78,7 @@ fn add_copy(
         copy.object_index = removed.id.object_index;
     }
     stripe.copies.push(copy);
-    data.may_differ |= data.sharing.is_shared();
+    data.may_differ |= data.lease.sharing.is_shared();
     Ok(())
 }
 
@@ -92,7 +92,7 @@ pub(super) fn finish_repair(
     for copy in data.layout.stripes.iter_mut().flat_map(|stripe| &mut stripe.copies) {
         copy.is_joining = false;
     }
-    data.may_differ &= data.sharing.is_shared();
+    data.may_differ &= data.lease.sharing.is_shared();
     data.layout.revision += 1;
     Ok(())
 }

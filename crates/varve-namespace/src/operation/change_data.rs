@@ -43,7 +43,7 @@ impl Namespace {
         inode.permissions.check_access(caller, access)?;
         let mut state = inode.get_file_state();
         if let Some(data) = &mut state.data {
-            self.holds.remove_expired_appends(id, &mut data.pending_appends);
+            self.holds.remove_expired_appends(id, &mut data.lease.pending_appends);
         }
         Ok(state)
     }
@@ -100,16 +100,16 @@ impl Namespace {
         let data = state.data.as_ref().ok_or(Errno::EBADF)?;
         let now = self.holds.get_time();
         let is_foreign =
-            data.sharing != Sharing::None && data.sharing != Sharing::Exclusive(client);
+            data.lease.sharing != Sharing::None && data.lease.sharing != Sharing::Exclusive(client);
         if is_foreign && intent != FileIntent::Stat {
             self.file_usage.record_use(id, client, intent, now);
         }
-        let can_end_writing = match data.sharing {
+        let can_end_writing = match data.lease.sharing {
             Sharing::None | Sharing::Ending => false,
             // Only a writer evicts, so that reading a paused job's output does not end the job.
             Sharing::Exclusive(_) if intent != FileIntent::Write => false,
             Sharing::Exclusive(holder) => is_foreign && !self.holds.is_holder_alive(holder),
-            _ if data.pending_appends.iter().any(|append| append.holder != client) => false,
+            _ if data.lease.pending_appends.iter().any(|append| append.holder != client) => false,
             _ if intent == FileIntent::Write => !self.file_usage.is_contended(id, client, now),
             _ => !self.file_usage.has_writer(id, now),
         };
@@ -148,7 +148,7 @@ impl Planner<'_> {
             }
             (None, _) => return Err(Errno::EBADF.into()),
         };
-        let (old_epoch, was_shared) = (data.epoch, data.sharing.is_shared());
+        let (old_epoch, was_shared) = (data.fencing.epoch, data.lease.sharing.is_shared());
         let mut update = FileUpdate {
             id,
             inode: &mut inode,
@@ -164,8 +164,8 @@ impl Planner<'_> {
         let time_epoch = DataEpoch::from_time(self.context.time);
         let start_epoch = *self.namespace.start_epoch.get_or_insert(time_epoch);
         if (old_epoch < start_epoch || matches!(change, DataChange::InvalidateObjects { .. }))
-            && (data.epoch > old_epoch
-                || (data.sharing.is_shared() && !was_shared)
+            && (data.fencing.epoch > old_epoch
+                || (data.lease.sharing.is_shared() && !was_shared)
                 || matches!(change, DataChange::PrepareHole { .. }))
         {
             // Shared writes may have extended the objects, and await their commit.
@@ -177,8 +177,14 @@ impl Planner<'_> {
         {
             self.namespace.record_domain_count(layout, data.layout.get_copy_count());
         }
-        assert!(data.barrier.is_none() || data.sharing.is_shared(), "{id} has a stray barrier");
-        assert!(!data.is_inline() || !data.sharing.is_shared(), "{id} is inline and write-shared");
+        assert!(
+            data.fencing.barrier.is_none() || data.lease.sharing.is_shared(),
+            "{id} has a stray barrier"
+        );
+        assert!(
+            !data.is_inline() || !data.lease.sharing.is_shared(),
+            "{id} is inline and write-shared"
+        );
         inode.extension.get_or_insert_default().data = Some(data);
         self.replace_inode(file, inode)?;
         Ok(output)
@@ -213,7 +219,7 @@ struct FileUpdate<'a> {
 
 impl FileUpdate<'_> {
     fn apply_change(&mut self, change: &DataChange) -> Result<ChangeOutput, Errno> {
-        self.open_leases.remove_expired_appends(self.id, &mut self.data.pending_appends);
+        self.open_leases.remove_expired_appends(self.id, &mut self.data.lease.pending_appends);
         match *change {
             DataChange::Initialize { ref layout } if !layout.is_valid() => {
                 return Err(Errno::EINVAL);
@@ -225,7 +231,8 @@ impl FileUpdate<'_> {
                 }
             }
             DataChange::AddSegment { generation, revision, ref segment, written_end } => {
-                if generation != self.data.generation || revision != self.data.layout.revision {
+                if generation != self.data.lease.generation || revision != self.data.layout.revision
+                {
                     return Err(Errno::ESTALE);
                 }
                 self.add_segment(segment, written_end)?;
@@ -237,8 +244,8 @@ impl FileUpdate<'_> {
                 is_append,
                 requires_sharing,
             } => {
-                if self.data.time_floor.is_some() && self.has_contents(content_digest) {
-                    generation = self.data.generation;
+                if self.data.lease.time_floor.is_some() && self.has_contents(content_digest) {
+                    generation = self.data.lease.generation;
                 }
                 return self.acquire_lease(holder, generation, is_append, requires_sharing);
             }
@@ -252,7 +259,7 @@ impl FileUpdate<'_> {
             } => {
                 self.check_lease(holder, generation)?;
                 if let Some(writes) = writes {
-                    if epoch != self.data.epoch {
+                    if epoch != self.data.fencing.epoch {
                         return Ok(ChangeOutput::StaleEpoch);
                     }
                     let (contents, size) = (contents.as_deref(), self.inode.size);
@@ -277,10 +284,10 @@ impl FileUpdate<'_> {
                 append_sequence,
                 is_from_writer,
             } => {
-                if *writes != WriteSummary::default() && epoch != self.data.epoch {
+                if *writes != WriteSummary::default() && epoch != self.data.fencing.epoch {
                     return Ok(ChangeOutput::StaleEpoch);
                 }
-                let appends = &mut self.data.pending_appends;
+                let appends = &mut self.data.lease.pending_appends;
                 appends
                     .retain(|append| append.holder != holder || append.sequence > append_sequence);
                 // The writer's clock may be behind that of an earlier write to another stripe.
@@ -288,8 +295,8 @@ impl FileUpdate<'_> {
                 if is_from_writer
                     && writes.size > 0
                     && writes.time <= time_floor
-                    && self.data.sharing.is_shared()
-                    && self.data.time_floor.is_none()
+                    && self.data.lease.sharing.is_shared()
+                    && self.data.lease.time_floor.is_none()
                 {
                     self.set_write_time(Timestamp(time_floor.0.saturating_add(1)));
                 }
@@ -306,13 +313,14 @@ impl FileUpdate<'_> {
                 acquires_lease,
             } => {
                 let is_unchanged =
-                    generation == self.data.generation || self.has_contents(content_digest);
+                    generation == self.data.lease.generation || self.has_contents(content_digest);
                 if !is_unchanged
-                    || eviction_count != self.data.eviction_count
-                    || (self.data.sharing.is_shared() && self.get_time_floor() > max_write_time)
+                    || eviction_count != self.data.lease.eviction_count
+                    || (self.data.lease.sharing.is_shared()
+                        && self.get_time_floor() > max_write_time)
                 {
                     return Err(Errno::ESTALE);
-                } else if let Sharing::Exclusive(_) = self.data.sharing {
+                } else if let Sharing::Exclusive(_) = self.data.lease.sharing {
                     self.check_lease(holder, generation)?;
                 }
                 if !self.deferrals.admit_truncation(self.id, holder, self.open_leases.get_time()) {
@@ -343,16 +351,16 @@ impl FileUpdate<'_> {
                 if needs_repair && !self.deferrals.admit_truncation(self.id, holder, now) {
                     return Err(Errno::EAGAIN);
                 }
-                self.data.epoch = self.data.epoch.get_next();
+                self.data.fencing.epoch = self.data.fencing.epoch.get_next();
             }
             DataChange::RaiseEpoch => {
                 // The end of sharing has raised it otherwise.
-                if self.data.sharing.is_shared() {
+                if self.data.lease.sharing.is_shared() {
                     self.data.raise_epoch();
                 }
             }
             DataChange::RaiseBarrier => {
-                if self.data.sharing.is_shared() {
+                if self.data.lease.sharing.is_shared() {
                     self.data.raise_barrier(Barrier::KeepsWriteTimes);
                 }
             }
@@ -383,13 +391,15 @@ impl FileUpdate<'_> {
                 return Err(Errno::EPERM);
             }
             DataChange::TrimObjects { generation } => {
-                if (self.data.sharing, self.data.generation) != (Sharing::None, generation) {
+                if (self.data.lease.sharing, self.data.lease.generation)
+                    != (Sharing::None, generation)
+                {
                     return Err(Errno::ESTALE);
                 }
                 self.data.truncate_objects(self.inode.size);
             }
             DataChange::InvalidateObjects { epoch } => {
-                if epoch <= self.data.epoch {
+                if epoch <= self.data.fencing.epoch {
                     return Err(Errno::ESTALE);
                 }
                 self.data.invalidate_objects(epoch, self.inode.size);
@@ -404,20 +414,22 @@ impl FileUpdate<'_> {
 
     /// Returns whether the file has no writer, and the contents of `content_digest`.
     fn has_contents(&self, content_digest: u64) -> bool {
-        self.data.sharing == Sharing::None
+        self.data.lease.sharing == Sharing::None
             && content_digest == self.data.compute_content_digest(self.inode.size)
     }
 
     fn check_lease(&self, holder: ClientId, generation: FileGeneration) -> Result<(), Errno> {
-        let is_current =
-            self.data.sharing == Sharing::Exclusive(holder) && self.data.generation == generation;
+        let is_current = self.data.lease.sharing == Sharing::Exclusive(holder)
+            && self.data.lease.generation == generation;
         if is_current { Ok(()) } else { Err(Errno::ESTALE) }
     }
 
     fn add_segment(&mut self, segment: &LayoutProposal, written_end: u64) -> Result<(), Errno> {
         let object_end = self.data.get_object_end(self.inode.size);
         let written_end = check_size(written_end)?.max(self.inode.size);
-        let DataState { layout, sharing, generation, .. } = self.data;
+        let DataState {
+            layout, lease: varve_proto::WriteLease { sharing, generation, .. }, ..
+        } = self.data;
         if sharing.is_shared() || layout.is_empty() || segment.is_empty() || !segment.is_valid() {
             return Err(Errno::EINVAL);
         } else if !layout.add_segment(segment, object_end, written_end) {
@@ -437,14 +449,16 @@ impl FileUpdate<'_> {
     fn grant_lease(&mut self, holder: ClientId) -> ChangeOutput {
         self.open_leases.renew_open_leases(holder, &[]);
         self.data.set_sharing(Sharing::Exclusive(holder));
-        ChangeOutput::Leased { generation: self.data.generation }
+        ChangeOutput::Leased { generation: self.data.lease.generation }
     }
 
     /// Checks that the file of `generation` has no writer but `holder`, whose old lease it aborts.
     fn prepare_lease(&mut self, holder: ClientId, generation: FileGeneration) -> Result<(), Errno> {
         if self.check_lease(holder, generation).is_ok() {
             self.data.abort_lease(self.inode.size);
-        } else if self.data.sharing != Sharing::None || self.data.generation != generation {
+        } else if self.data.lease.sharing != Sharing::None
+            || self.data.lease.generation != generation
+        {
             return Err(Errno::ESTALE);
         }
         Ok(())
@@ -464,13 +478,13 @@ impl FileUpdate<'_> {
         } else if self.data.is_inline() {
             record_mark("inline_file_contended");
             self.grant_lease(holder);
-            return Ok(ChangeOutput::LeasedForMove { generation: self.data.generation });
+            return Ok(ChangeOutput::LeasedForMove { generation: self.data.lease.generation });
         }
         self.usage.record_use(self.id, holder, FileIntent::Write, self.open_leases.get_time());
-        self.data.reserved_size = 0;
+        self.data.lease.reserved_size = 0;
         if self.inode.size > 0 {
             // Shared writes send no `PrepareOverwrite`.
-            self.data.epoch = self.data.epoch.get_next();
+            self.data.fencing.epoch = self.data.fencing.epoch.get_next();
         }
         self.data.set_sharing(if is_append { Sharing::SharedAppend } else { Sharing::Shared });
         Ok(ChangeOutput::Done)
@@ -486,7 +500,7 @@ impl FileUpdate<'_> {
     }
 
     fn set_write_time(&mut self, time: Timestamp) {
-        self.data.time_floor = None;
+        self.data.lease.time_floor = None;
         self.inode.times.modify = time;
         self.inode.times.change = self.inode.times.change.max(time);
     }
@@ -499,7 +513,7 @@ impl FileUpdate<'_> {
         if writes.size > 0 {
             self.clear_privilege_bits();
         }
-        if self.data.sharing.is_shared() {
+        if self.data.lease.sharing.is_shared() {
             return self.commit_writes(writes);
         }
         // A reader that has made the copies equal commits their versions without write-sharing.
@@ -508,12 +522,14 @@ impl FileUpdate<'_> {
     }
 
     fn end_writing(&mut self, generation: FileGeneration) -> Result<(), Errno> {
-        match self.data.sharing {
-            _ if generation != self.data.generation => return Err(Errno::ESTALE),
+        match self.data.lease.sharing {
+            _ if generation != self.data.lease.generation => return Err(Errno::ESTALE),
             Sharing::Exclusive(holder) if !self.open_leases.is_holder_alive(holder) => {
                 self.data.evict_holder(holder, self.inode.size);
             }
-            Sharing::Shared | Sharing::SharedAppend if self.data.pending_appends.is_empty() => {
+            Sharing::Shared | Sharing::SharedAppend
+                if self.data.lease.pending_appends.is_empty() =>
+            {
                 self.data.set_sharing(Sharing::Ending);
                 self.data.raise_barrier(Barrier::KeepsWriteTimes);
             }
@@ -530,17 +546,17 @@ impl FileUpdate<'_> {
         let old_size = std::mem::replace(&mut self.inode.size, check_size(size)?);
         self.inode.times.modify = self.time;
         self.inode.times.change = self.time;
-        self.data.time_floor = None;
+        self.data.lease.time_floor = None;
         self.clear_privilege_bits();
-        let is_shared = self.data.sharing.is_shared();
-        self.data.epoch.0 += u64::from(size < old_size);
+        let is_shared = self.data.lease.sharing.is_shared();
+        self.data.fencing.epoch.0 += u64::from(size < old_size);
         // A failed exclusive writer may have left bytes beyond `old_size`, which must not appear.
         self.data.truncate_objects(if is_shared { size } else { size.min(old_size) });
         self.data.contents.bytes.truncate(size as usize);
-        if self.data.truncations.len() > MAX_TRUNCATION_COUNT {
+        if self.data.fencing.truncations.len() > MAX_TRUNCATION_COUNT {
             return Err(Errno::EBUSY);
         } else if is_shared {
-            self.data.barrier = Some(Barrier::ReplacesWriteTimes);
+            self.data.fencing.barrier = Some(Barrier::ReplacesWriteTimes);
             return Ok(ChangeOutput::BarrierRaised);
         }
         self.data.set_sharing(Sharing::None);
@@ -551,31 +567,35 @@ impl FileUpdate<'_> {
     }
 
     fn confirm_epoch(&mut self, epoch: DataEpoch, writes: &WriteSummary) -> Result<(), Errno> {
-        if epoch > self.data.epoch {
+        if epoch > self.data.fencing.epoch {
             return Err(Errno::EINVAL);
-        } else if epoch <= self.data.confirmed_epoch {
+        } else if epoch <= self.data.fencing.confirmed_epoch {
             return Ok(());
         }
-        if self.data.sharing.is_shared() {
+        if self.data.lease.sharing.is_shared() {
             // `writes` may include bytes that a later epoch has truncated.
-            if epoch < self.data.epoch {
+            if epoch < self.data.fencing.epoch {
                 return Ok(());
             }
-            if self.data.barrier == Some(Barrier::ReplacesWriteTimes) {
-                self.data.time_floor = Some(self.get_time_floor().max(writes.time));
+            if self.data.fencing.barrier == Some(Barrier::ReplacesWriteTimes) {
+                self.data.lease.time_floor = Some(self.get_time_floor().max(writes.time));
             }
             self.commit_writes(writes)?;
-            if self.data.barrier.take().is_some() {
+            if self.data.fencing.barrier.take().is_some() {
                 // No earlier write can still arrive, so the ranges of failed appends are free.
-                if self.data.pending_appends.is_empty() {
-                    self.data.reserved_size = 0;
+                if self.data.lease.pending_appends.is_empty() {
+                    self.data.lease.reserved_size = 0;
                 }
-                let is_ending = self.data.sharing == Sharing::Ending;
-                self.data.set_sharing(if is_ending { Sharing::None } else { self.data.sharing });
+                let is_ending = self.data.lease.sharing == Sharing::Ending;
+                self.data.set_sharing(if is_ending {
+                    Sharing::None
+                } else {
+                    self.data.lease.sharing
+                });
             }
         }
-        self.data.confirmed_epoch = epoch;
-        self.data.skipped_epochs.retain(|epochs| epochs.end > epoch);
+        self.data.fencing.confirmed_epoch = epoch;
+        self.data.fencing.skipped_epochs.retain(|epochs| epochs.end > epoch);
         Ok(())
     }
 
@@ -588,20 +608,20 @@ impl FileUpdate<'_> {
     ) -> Result<ChangeOutput, Errno> {
         self.check_reservation(holder, epoch, sequence)?;
         let data = &mut *self.data;
-        if data.sharing == Sharing::Shared {
+        if data.lease.sharing == Sharing::Shared {
             // The barrier commits the size, and makes all clients learn of the appends.
             data.set_sharing(Sharing::SharedAppend);
             data.raise_barrier(Barrier::KeepsWriteTimes);
             return Ok(ChangeOutput::BarrierRaised);
-        } else if data.sharing != Sharing::SharedAppend {
+        } else if data.lease.sharing != Sharing::SharedAppend {
             return Err(Errno::ESTALE);
         } else if has_undecided_end(data, holder) {
             return Err(Errno::EBUSY);
         }
-        let start = self.inode.size.max(data.reserved_size);
-        data.reserved_size = check_size(start.saturating_add(length))?;
-        data.pending_appends.retain(|append| append.holder != holder);
-        data.pending_appends.push(PendingAppend { holder, sequence, start });
+        let start = self.inode.size.max(data.lease.reserved_size);
+        data.lease.reserved_size = check_size(start.saturating_add(length))?;
+        data.lease.pending_appends.retain(|append| append.holder != holder);
+        data.lease.pending_appends.push(PendingAppend { holder, sequence, start });
         self.open_leases.renew_appends(self.id, holder);
         Ok(ChangeOutput::AppendReserved { offset: start })
     }
@@ -613,9 +633,13 @@ impl FileUpdate<'_> {
         sequence: u64,
     ) -> Result<(), Errno> {
         let data = &*self.data;
-        let is_delayed_copy =
-            data.pending_appends.iter().any(|it| it.holder == holder && it.sequence >= sequence);
-        let is_stale = epoch != data.epoch || data.barrier.is_some() || is_delayed_copy;
+        let is_delayed_copy = data
+            .lease
+            .pending_appends
+            .iter()
+            .any(|it| it.holder == holder && it.sequence >= sequence);
+        let is_stale =
+            epoch != data.fencing.epoch || data.fencing.barrier.is_some() || is_delayed_copy;
         if is_stale { Err(Errno::ESTALE) } else { Ok(()) }
     }
 
@@ -629,24 +653,24 @@ impl FileUpdate<'_> {
     ) -> Result<(), Errno> {
         self.check_reservation(holder, epoch, sequence)?;
         let data = &mut *self.data;
-        if data.sharing != Sharing::SharedAppend {
+        if data.lease.sharing != Sharing::SharedAppend {
             return Err(Errno::ESTALE);
         }
-        data.pending_appends.retain(|append| append.holder != holder);
-        if (range.start < data.reserved_size
-            && data.pending_appends.iter().any(|it| it.start < range.end))
-            || (range.end > self.inode.size.max(data.reserved_size)
+        data.lease.pending_appends.retain(|append| append.holder != holder);
+        if (range.start < data.lease.reserved_size
+            && data.lease.pending_appends.iter().any(|it| it.start < range.end))
+            || (range.end > self.inode.size.max(data.lease.reserved_size)
                 && has_undecided_end(data, holder))
         {
             return Err(Errno::EBUSY);
         } else if range.end > self.inode.size {
             let mut start = range.start.max(self.inode.size);
-            if may_be_applied && check_size(range.end)? > data.reserved_size {
-                start = start.max(data.reserved_size);
+            if may_be_applied && check_size(range.end)? > data.lease.reserved_size {
+                start = start.max(data.lease.reserved_size);
             } else {
-                data.reserved_size = data.reserved_size.max(check_size(range.end)?);
+                data.lease.reserved_size = data.lease.reserved_size.max(check_size(range.end)?);
             }
-            data.pending_appends.push(PendingAppend { holder, sequence, start });
+            data.lease.pending_appends.push(PendingAppend { holder, sequence, start });
             self.open_leases.renew_appends(self.id, holder);
         }
         Ok(())
@@ -666,7 +690,10 @@ impl FileUpdate<'_> {
 /// Returns whether a client other than `holder` has a pending write that may or may not extend the
 /// file. Only such a write starts at or beyond the reserved size.
 fn has_undecided_end(data: &DataState, holder: ClientId) -> bool {
-    data.pending_appends.iter().any(|it| it.holder != holder && it.start >= data.reserved_size)
+    data.lease
+        .pending_appends
+        .iter()
+        .any(|it| it.holder != holder && it.start >= data.lease.reserved_size)
 }
 
 fn check_size(size: u64) -> Result<u64, Errno> {
@@ -681,12 +708,13 @@ pub(super) fn replace_write_times(
     write_time: Option<Timestamp>,
 ) -> ChangeOutput {
     // The writes below the previous floor may still be buffered.
-    let previous_floor = data.time_floor.filter(|_| matches!(data.sharing, Sharing::Exclusive(_)));
+    let previous_floor =
+        data.lease.time_floor.filter(|_| matches!(data.lease.sharing, Sharing::Exclusive(_)));
     let time_floor = [write_time, previous_floor].into_iter().flatten().fold(time, Timestamp::max);
-    data.time_floor = Some(time_floor);
-    match data.sharing {
+    data.lease.time_floor = Some(time_floor);
+    match data.lease.sharing {
         // Fails an `AcquireLease` whose sender does not know `time_floor`.
-        Sharing::None => data.generation = data.generation.get_next(),
+        Sharing::None => data.lease.generation = data.lease.generation.get_next(),
         Sharing::Exclusive(_) if write_time.is_some() => {
             return ChangeOutput::TimeReplaced { time_floor };
         }

@@ -28,7 +28,7 @@ pub(super) fn commit_contents(
     } else if is_full && contents.bytes.len() > data.contents.bytes.len() {
         record_mark("inline_commit_refused");
         // A delayed copy of this commit could otherwise release the lease during the move.
-        data.epoch = data.epoch.get_next();
+        data.fencing.epoch = data.fencing.epoch.get_next();
         return Ok(false);
     }
     record_mark("inline_file_committed");

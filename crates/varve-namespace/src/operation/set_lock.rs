@@ -20,7 +20,7 @@ impl Planner<'_> {
         let data = self.namespace.get_inode(file)?.get_data().ok_or(Errno::EBADF)?;
         if data.is_reclaiming {
             return Err(Errno::ENOENT.into());
-        } else if request.mode.is_some() && eviction_count != data.eviction_count {
+        } else if request.mode.is_some() && eviction_count != data.lease.eviction_count {
             // A new lock would hide the loss of earlier ones from their holder.
             return Err(Errno::ESTALE.into());
         }

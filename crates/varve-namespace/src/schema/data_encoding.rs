@@ -54,9 +54,10 @@ impl RegularStripes {
     }
 }
 
-/// The order of the variants is part of the disk format.
+/// The order of the variants is part of the disk format. One without a field is from formats 3
+/// and 4, and is dropped.
 macro_rules! define_fields {
-    ($($variant:ident($type:ty) = $($field:ident).+,)*) => {
+    ($($variant:ident($type:ty) $(= $($field:ident).+)?,)*) => {
         #[derive(Serialize, Deserialize)]
         pub(super) enum DataField<'a> {
             RegularStripes(RegularStripes),
@@ -72,10 +73,10 @@ macro_rules! define_fields {
                 None if stripes.is_empty() => {}
                 None => fields.push(DataField::Stripes(stripes.into())),
             }
-            $(if data.$($field).+ != <$type>::default() {
+            $($(if data.$($field).+ != <$type>::default() {
                 fields.push(DataField::$variant(Cow::Borrowed(&data.$($field).+)));
-            })*
-            fields.retain(|it| !matches!(it, DataField::Epoch(_)) || data.epoch > data.first_epoch);
+            })?)*
+            fields.retain(|it| !matches!(it, DataField::Epoch(_)) || data.fencing.epoch > data.fencing.first_epoch);
             fields
         }
 
@@ -88,10 +89,10 @@ macro_rules! define_fields {
                         data.layout.stripes = stripes.into_stripes()?
                     }
                     DataField::Stripes(stripes) => data.layout.stripes = stripes.into_owned(),
-                    $(DataField::$variant(value) => data.$($field).+ = value.into_owned(),)*
+                    $(DataField::$variant(_value) => { $(data.$($field).+ = _value.into_owned())? })*
                 }
             }
-            data.epoch = data.epoch.max(data.first_epoch);
+            data.fencing.epoch = data.fencing.epoch.max(data.fencing.first_epoch);
             data.layout.stripes.iter().all(|stripe| !stripe.copies.is_empty()).then_some(data)
         }
     };
@@ -105,22 +106,22 @@ define_fields! {
     CopyVersions(CopyVersions) = copy_versions,
     RemovedCopies(Vec<RemovedCopy>) = removed_copies,
     MayDiffer(bool) = may_differ,
-    Epoch(DataEpoch) = epoch,
-    ConfirmedEpoch(DataEpoch) = confirmed_epoch,
-    ForgottenEpoch(DataEpoch) = forgotten_epoch,
-    Truncations(Vec<Truncation>) = truncations,
-    ReservedSize(u64) = reserved_size,
-    PendingAppends(Vec<PendingAppend>) = pending_appends,
+    Epoch(DataEpoch) = fencing.epoch,
+    ConfirmedEpoch(DataEpoch) = fencing.confirmed_epoch,
+    ForgottenEpoch(DataEpoch) = fencing.forgotten_epoch,
+    Truncations(Vec<Truncation>) = fencing.truncations,
+    ReservedSize(u64) = lease.reserved_size,
+    PendingAppends(Vec<PendingAppend>) = lease.pending_appends,
     IsReclaiming(bool) = is_reclaiming,
-    Sharing(Sharing) = sharing,
-    Barrier(Option<Barrier>) = barrier,
-    Generation(FileGeneration) = generation,
-    TimeFloor(Option<Timestamp>) = time_floor,
-    MappingHolder(Option<ClientId>) = mapping_holder,
-    EvictionCount(u64) = eviction_count,
-    AbortedGeneration(Option<FileGeneration>) = aborted_generation,
-    PromotedCopies(Vec<CopyId>) = promoted_copies,
+    Sharing(Sharing) = lease.sharing,
+    Barrier(Option<Barrier>) = fencing.barrier,
+    Generation(FileGeneration) = lease.generation,
+    TimeFloor(Option<Timestamp>) = lease.time_floor,
+    MappingHolder(Option<ClientId>),
+    EvictionCount(u64) = lease.eviction_count,
+    AbortedGeneration(Option<FileGeneration>) = lease.aborted_generation,
+    PromotedCopies(Vec<CopyId>),
     Contents(InlineContents) = contents,
-    FirstEpoch(DataEpoch) = first_epoch,
-    SkippedEpochs(Vec<std::ops::Range<DataEpoch>>) = skipped_epochs,
+    FirstEpoch(DataEpoch) = fencing.first_epoch,
+    SkippedEpochs(Vec<std::ops::Range<DataEpoch>>) = fencing.skipped_epochs,
 }

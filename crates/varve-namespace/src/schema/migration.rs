@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use varve_proto::{
     Barrier, ClientId, DataCopy, DataEpoch, DataLayout, DataServerId, DataState, DataStripe,
-    DiskId, DiskVersion, FileGeneration, LayoutSegment, MAX_FILE_BYTES, PendingAppend, Sharing,
-    Timestamp, Truncation,
+    DiskId, DiskVersion, Fencing, FileGeneration, LayoutSegment, MAX_FILE_BYTES, PendingAppend,
+    Sharing, Timestamp, Truncation, WriteLease,
 };
 
 use super::encoding::StripeField;
@@ -58,7 +58,7 @@ pub(super) struct Format2DataState {
     barrier: Option<Barrier>,
     generation: FileGeneration,
     time_floor: Option<Timestamp>,
-    mapping_holder: Option<ClientId>,
+    _mapping_holder: Option<ClientId>,
     eviction_count: u64,
     aborted_generation: Option<FileGeneration>,
 }
@@ -107,20 +107,24 @@ impl From<Format2DataState> for DataState {
         };
         let mut data = Self {
             layout,
-            epoch: stored.epoch,
-            confirmed_epoch: stored.confirmed_epoch,
-            forgotten_epoch: stored.forgotten_epoch,
-            truncations: stored.truncations,
-            reserved_size: stored.reserved_size,
-            pending_appends: stored.pending_appends,
             is_reclaiming: stored.is_reclaiming,
-            sharing: stored.sharing,
-            barrier: stored.barrier,
-            generation: stored.generation,
-            time_floor: stored.time_floor,
-            mapping_holder: stored.mapping_holder,
-            eviction_count: stored.eviction_count,
-            aborted_generation: stored.aborted_generation,
+            lease: WriteLease {
+                sharing: stored.sharing,
+                generation: stored.generation,
+                aborted_generation: stored.aborted_generation,
+                eviction_count: stored.eviction_count,
+                time_floor: stored.time_floor,
+                reserved_size: stored.reserved_size,
+                pending_appends: stored.pending_appends,
+            },
+            fencing: Fencing {
+                epoch: stored.epoch,
+                confirmed_epoch: stored.confirmed_epoch,
+                forgotten_epoch: stored.forgotten_epoch,
+                truncations: stored.truncations,
+                barrier: stored.barrier,
+                ..Fencing::default()
+            },
             ..Self::default()
         };
         for (stripe_index, version) in stored.stripe_versions {
@@ -130,9 +134,11 @@ impl From<Format2DataState> for DataState {
         }
         // These formats queue every unconfirmed epoch. A truncation that discards nothing keeps
         // the inode consistent with its queue entry.
-        if data.confirmed_epoch < data.epoch && data.get_queue_reason().is_none() {
-            data.truncations.retain(|truncation| truncation.size < MAX_FILE_BYTES);
-            data.truncations.push(Truncation { epoch: data.epoch, size: MAX_FILE_BYTES });
+        if data.fencing.confirmed_epoch < data.fencing.epoch && data.get_queue_reason().is_none() {
+            data.fencing.truncations.retain(|truncation| truncation.size < MAX_FILE_BYTES);
+            data.fencing
+                .truncations
+                .push(Truncation { epoch: data.fencing.epoch, size: MAX_FILE_BYTES });
         }
         data
     }

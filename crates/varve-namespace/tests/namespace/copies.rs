@@ -48,7 +48,7 @@ impl Fixture {
     }
 
     fn get_epoch(&mut self, index: u64) -> DataEpoch {
-        DataEpoch(self.read_state().0.first_epoch.0 + index * DataEpoch::STEP)
+        DataEpoch(self.read_state().0.fencing.first_epoch.0 + index * DataEpoch::STEP)
     }
 
     fn change_copies(&mut self, epoch: u64, change: CopyChange) -> Result<ChangeOutput, PlanError> {
@@ -113,14 +113,17 @@ fn changes_of_copies_compare_and_raise_the_epoch_and_keep_the_lease() {
     );
     assert_eq!(fixture.release_lease(1, Some(WriteSummary::default())), ChangeOutput::StaleEpoch);
     let (data, reason) = fixture.read_state();
-    assert_eq!((data.sharing, data.generation), (Sharing::Exclusive(HOLDER), FileGeneration(0)));
+    assert_eq!(
+        (data.lease.sharing, data.lease.generation),
+        (Sharing::Exclusive(HOLDER), FileGeneration(0))
+    );
     assert_eq!(Vec::from_iter(data.layout.stripes[0].list_in_sync_copies()), [&secondary]);
     assert_eq!((data.removed_copies.len(), reason), (0, Some(QueueReason::MissingCopy)));
 
     let mut versions = CopyVersions::default();
     versions.raise_version(primary.get_id(), DiskVersion { position: 9, incarnation: 5 });
     let finish_repair = |index| DataChange::FinishRepair {
-        epoch: DataEpoch(data.first_epoch.0 + index * DataEpoch::STEP),
+        epoch: DataEpoch(data.fencing.first_epoch.0 + index * DataEpoch::STEP),
         versions: versions.clone(),
     };
     assert_eq!(fixture.change_data(finish_repair(1)), Err(Errno::ESTALE.into()));

@@ -118,7 +118,7 @@ impl Mirroring {
             let is_joining = data.layout.list_copies().any(|(_, copy)| copy.is_joining);
             for (name, is_reached) in [
                 ("copy_removed", !data.removed_copies.is_empty()),
-                ("copy_joining_under_writes", is_joining && data.sharing != Sharing::None),
+                ("copy_joining_under_writes", is_joining && data.lease.sharing != Sharing::None),
                 (
                     "copies_may_differ_without_a_writer",
                     data.get_queue_reason() == Some(QueueReason::Comparison),

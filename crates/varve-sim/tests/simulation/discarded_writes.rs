@@ -57,7 +57,8 @@ fn repair_file(cluster: &mut Cluster, accepts_discarded_writes: bool) -> usize {
     cluster.run_task(0, async move |client| {
         let inode = client.stat("/file").await.unwrap().node.get_inode();
         let get_data = async || client.get_file_state(inode, 0).await.unwrap().data.unwrap();
-        let change = DataChange::InvalidateObjects { epoch: get_data().await.epoch.get_next() };
+        let change =
+            DataChange::InvalidateObjects { epoch: get_data().await.fencing.epoch.get_next() };
         client.change(Change::Data { inode, change }).await.unwrap();
         let checker = CopyChecker {
             client: &client,

@@ -78,7 +78,10 @@ fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
         other_file.sync().await.unwrap();
         other_file.read_at(0, 1).await.unwrap();
         let state = client.get_file_state(other_file.get_handle().inode, 0).await.unwrap();
-        assert!(state.data.unwrap().aborted_generation.is_some(), "the lease was not aborted");
+        assert!(
+            state.data.unwrap().lease.aborted_generation.is_some(),
+            "the lease was not aborted"
+        );
     });
     cluster.apply_fault(set_free_space(None));
     cluster.run_for(100 * MILLISECOND);

@@ -151,7 +151,7 @@ fn shared_write_that_one_copy_has_no_space_for_changes_nothing() {
             client.get_file_state(inode, 0).await.unwrap()
         });
         let data = state.data.unwrap();
-        assert!(!data.sharing.is_shared() && data.removed_copies.is_empty(), "{data:?}");
+        assert!(!data.lease.sharing.is_shared() && data.removed_copies.is_empty(), "{data:?}");
         assert_eq!(state.size, (write_count * LENGTH) as u64);
     }
 }

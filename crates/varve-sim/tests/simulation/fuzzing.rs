@@ -388,6 +388,10 @@ fn inapplicable_log_records_fail_the_start_without_a_panic() {
             let records = [LogRecord::Transaction(transaction), generator.generate_variant()];
             match replay.apply_records(&encode_value(&records), store) {
                 Ok(()) => applied_count += 1,
+                Err(StartError::UnknownVersion(version)) => {
+                    assert_eq!(records[1], LogRecord::ActiveVersion(version.0));
+                    break;
+                }
                 Err(error) => {
                     assert!(matches!(error, StartError::InapplicableRecord { .. }), "{error}");
                     rejected_count += 1;

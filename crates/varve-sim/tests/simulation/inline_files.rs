@@ -71,12 +71,12 @@ fn send_commit(
     data: &DataState,
     bytes: &'static [u8],
 ) -> Result<ChangeOutput, varve_client::Error> {
-    let Sharing::Exclusive(holder) = data.sharing else { panic!("no lease in {data:?}") };
+    let Sharing::Exclusive(holder) = data.lease.sharing else { panic!("no lease in {data:?}") };
     let contents = InlineContents { revision: data.contents.revision + 1, bytes: bytes.into() };
     let change = DataChange::CommitExclusive {
         holder,
-        generation: data.generation,
-        epoch: data.epoch,
+        generation: data.lease.generation,
+        epoch: data.fencing.epoch,
         writes: Some(WriteSummary { size: bytes.len() as u64, ..WriteSummary::default() }),
         contents: Some(contents.into()),
         releases_lease: false,
@@ -108,7 +108,7 @@ fn file_moves_when_it_becomes_write_shared() {
         append_bytes(&mut cluster, &files, client, bytes);
     }
     let data = read_data_state(&mut cluster, &files[0]);
-    assert!(data.sharing.is_shared() && !data.is_inline(), "{data:?}");
+    assert!(data.lease.sharing.is_shared() && !data.is_inline(), "{data:?}");
     assert_eq!(read_bytes(&mut cluster, &files, 0), b"firstabcd");
 }
 

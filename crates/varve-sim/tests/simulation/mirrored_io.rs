@@ -119,7 +119,7 @@ impl Scenario {
 
     fn add_joining_copy(&mut self, server: DataServerId) {
         let changes = vec![CopyChange::Add { stripe_index: 0, server, incarnation: 0 }];
-        self.change_data(|data| DataChange::ChangeCopies { epoch: data.epoch, changes });
+        self.change_data(|data| DataChange::ChangeCopies { epoch: data.fencing.epoch, changes });
     }
 
     /// Leaves the first stripe with only its primary.
@@ -127,7 +127,7 @@ impl Scenario {
         self.change_data(|data| {
             let copies = &data.layout.stripes[0].copies[1..];
             let changes = copies.iter().map(|copy| CopyChange::Remove(copy.get_id())).collect();
-            DataChange::ChangeCopies { epoch: data.epoch, changes }
+            DataChange::ChangeCopies { epoch: data.fencing.epoch, changes }
         });
     }
 
@@ -135,7 +135,7 @@ impl Scenario {
     fn add_empty_copy(&mut self, server: DataServerId) {
         self.add_joining_copy(server);
         let versions = Default::default();
-        self.change_data(|data| DataChange::FinishRepair { epoch: data.epoch, versions });
+        self.change_data(|data| DataChange::FinishRepair { epoch: data.fencing.epoch, versions });
     }
 }
 
@@ -197,7 +197,7 @@ fn bytes_that_were_read_survive_the_loss_of_their_writer_and_the_primary() {
             scenario.cluster.run_for(2 * SECOND);
         }
         assert_eq!(scenario.read_bytes()[..5], *b"later");
-        let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).sharing;
+        let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).lease.sharing;
         assert_eq!(sharing == Sharing::None, ends_sharing);
         scenario.stop_server(scenario.primary);
         assert_eq!(scenario.read_bytes()[..5], *b"later");
@@ -233,7 +233,7 @@ fn shared_write_that_is_repeated_after_the_end_of_sharing_is_applied_once() {
     assert_eq!(scenario.read_bytes(), b"older");
     scenario.cluster.run_for(2 * SECOND);
     scenario.write_bytes(1, b"newer");
-    let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).sharing;
+    let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).lease.sharing;
     assert!(matches!(sharing, Sharing::Exclusive(_)) && !write.is_finished());
     scenario.cluster.run_for(2 * SECOND);
     scenario.block_writer(scenario.get_owner_shard(), false);
@@ -378,7 +378,7 @@ fn bytes_that_were_read_under_a_dead_clients_lease_survive_the_loss_of_the_prima
     let mut scenario = Scenario::new(&[0]);
     scenario.leave_write_on_primary(b"later");
     assert_eq!(scenario.read_bytes(), b"later");
-    let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).sharing;
+    let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).lease.sharing;
     assert!(matches!(sharing, Sharing::Exclusive(_)), "{sharing:?}");
     scenario.stop_server(scenario.primary);
     assert_eq!(scenario.read_bytes(), b"later");
@@ -471,7 +471,10 @@ fn full_copies_that_each_lack_an_unfinished_write_both_stay() {
         scenario.change_data(|data| {
             let copies = &data.layout.stripes[0].copies;
             let id = copies.iter().find(|copy| copy.server == servers[index]).unwrap().get_id();
-            DataChange::ChangeCopies { epoch: data.epoch, changes: vec![CopyChange::Promote(id)] }
+            DataChange::ChangeCopies {
+                epoch: data.fencing.epoch,
+                changes: vec![CopyChange::Promote(id)],
+            }
         });
         // The client learns the epoch and obtains grants, so that the next write reaches the primary.
         assert!(scenario.start_write(0, 3 * STRIPE_UNIT_BYTES, b"grant").is_finished());
@@ -510,7 +513,8 @@ fn unfinished_write_is_reverted_if_a_copy_has_no_space_for_it() {
         scenario.block_writer(Machine::DataServer(scenario.secondary), false);
         if uses_worker {
             scenario.cluster.run_for(2 * OPEN_LEASE_TERM);
-            scenario.change_data(|data| DataChange::EndWriting { generation: data.generation });
+            scenario
+                .change_data(|data| DataChange::EndWriting { generation: data.lease.generation });
             scenario.start_repair_worker();
             scenario.cluster.run_for(SECOND);
             assert!(!read_data_state(&mut scenario.cluster, &scenario.files[1]).may_differ);
@@ -597,12 +601,12 @@ fn truncation_aborts_a_lease_that_only_the_owner_shard_lists() {
         file.sync().await.unwrap();
         let state = client.get_file_state(file.get_handle().inode, 0).await.unwrap();
         file.close().await.unwrap();
-        state.data.unwrap().sharing
+        state.data.unwrap().lease.sharing
     });
     let Sharing::Exclusive(holder) = sharing else { panic!("the file has {sharing:?}") };
     let files = open_on_both_clients(&mut cluster);
     // A refused abort leaves the same state: the owner shard lists a lease that its holder lacks.
-    let generation = read_data_state(&mut cluster, &files[1]).generation;
+    let generation = read_data_state(&mut cluster, &files[1]).lease.generation;
     let change = DataChange::AcquireLease {
         content_digest: 0,
         holder,
@@ -612,11 +616,14 @@ fn truncation_aborts_a_lease_that_only_the_owner_shard_lists() {
     };
     change_data(&mut cluster, &files[1], change);
     let leased = read_data_state(&mut cluster, &files[1]);
-    assert_eq!((leased.sharing, leased.may_differ), (sharing, false));
+    assert_eq!((leased.lease.sharing, leased.may_differ), (sharing, false));
     let file = files[1].clone();
     cluster.run_task(1, async move |_| file.truncate(3).await.unwrap());
     let data = read_data_state(&mut cluster, &files[1]);
-    assert_eq!((data.aborted_generation, data.may_differ), (Some(leased.generation), true));
+    assert_eq!(
+        (data.lease.aborted_generation, data.may_differ),
+        (Some(leased.lease.generation), true)
+    );
     assert_eq!(read_bytes(&mut cluster, &files, 0), b"fir");
 }
 
@@ -657,7 +664,8 @@ fn slow_writer_that_alone_is_cut_off_from_a_server_completes_its_sync() {
     scenario.cluster.run_for(10 * SECOND);
     let data = read_data_state(&mut scenario.cluster, &scenario.files[0]);
     // One epoch is that of the lease's first overwrite.
-    let change_count = (data.epoch.0 - data.first_epoch.0) / varve_proto::DataEpoch::STEP - 1;
+    let change_count =
+        (data.fencing.epoch.0 - data.fencing.first_epoch.0) / varve_proto::DataEpoch::STEP - 1;
     assert!(change_count <= 6, "the copies were changed {change_count} times");
     assert_eq!(scenario.list_in_sync_servers(), [scenario.primary, scenario.get_third_server()]);
 }

@@ -115,11 +115,12 @@ fn lease_holder_fails_over_to_a_copy_that_it_knows_as_joining() {
     change_data(
         &mut cluster,
         &file,
-        DataChange::ChangeCopies { epoch: data.epoch, changes: changes.collect() },
+        DataChange::ChangeCopies { epoch: data.fencing.epoch, changes: changes.collect() },
     );
     let writer = file.clone();
     cluster.run_task(0, async move |_| write_stripes(&writer, 1).await);
-    let DataState { epoch, copy_versions: versions, .. } = read_data_state(&mut cluster, &file);
+    let DataState { fencing: varve_proto::Fencing { epoch, .. }, copy_versions: versions, .. } =
+        read_data_state(&mut cluster, &file);
     change_data(&mut cluster, &file, DataChange::FinishRepair { epoch, versions });
 
     cluster.apply_fault(create_crash(false));

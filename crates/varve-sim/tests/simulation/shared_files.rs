@@ -24,7 +24,7 @@ pub(crate) fn open_write_shared_file(copy_count: u8) -> (Cluster, [Rc<File>; 2],
         cluster.run_task(index, async move |_| file.write_at(0, b"first").await.unwrap());
     }
     let data = read_data_state(&mut cluster, &files[0]);
-    assert!(data.sharing.is_shared());
+    assert!(data.lease.sharing.is_shared());
     (cluster, files, data)
 }
 
@@ -79,7 +79,7 @@ fn write_changes_the_time_after_a_write_from_a_faster_clock() {
     };
     let time = Timestamp(get_time(&mut cluster).0 + 60_000_000_000);
     let writes = WriteSummary { size: 5, time, ..WriteSummary::default() };
-    let (holder, epoch) = (ClientId(1), data.epoch);
+    let (holder, epoch) = (ClientId(1), data.fencing.epoch);
     let commit = DataChange::CommitShared {
         holder,
         epoch,

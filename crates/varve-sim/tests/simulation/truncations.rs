@@ -23,7 +23,7 @@ fn write_bytes(cluster: &mut Cluster, files: &[Rc<File>], index: usize, bytes: &
 
 fn start_sharing(cluster: &mut Cluster, files: &[Rc<File>]) {
     [0, 1, 0, 1, 0].into_iter().for_each(|index| write_bytes(cluster, files, index, b"first"));
-    assert!(read_data_state(cluster, &files[0]).sharing.is_shared());
+    assert!(read_data_state(cluster, &files[0]).lease.sharing.is_shared());
 }
 
 fn get_owner_shard(file: &File) -> Machine {
@@ -139,7 +139,11 @@ fn repair_file_under_load(start_load: impl FnOnce(&mut Cluster, Rc<File>)) -> Cl
     let data = read_data_state(&mut cluster, &file);
     let copies = data.layout.stripes.iter().map(|stripe| stripe.copies[1].get_id());
     let changes = copies.map(CopyChange::Remove).collect();
-    change_data(&mut cluster, &file, DataChange::ChangeCopies { epoch: data.epoch, changes });
+    change_data(
+        &mut cluster,
+        &file,
+        DataChange::ChangeCopies { epoch: data.fencing.epoch, changes },
+    );
     let writer = file.clone();
     cluster.run_task(0, async move |_| {
         writer.write_at(0, &vec![1; FILE_BYTES as usize]).await.unwrap();

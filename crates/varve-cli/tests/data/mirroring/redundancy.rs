@@ -259,7 +259,7 @@ async fn read_of_a_write_shared_file_ends_while_its_primary_hangs_on_reads() {
     let inode = client.stat("/file").await.unwrap().node.get_inode();
     let change = DataChange::AcquireLease {
         holder: client.get_client_id(),
-        generation: data.generation,
+        generation: data.lease.generation,
         content_digest: 0,
         is_append: false,
         requires_sharing: true,

@@ -208,7 +208,7 @@ impl OpenFile {
             {
                 // `verify_locks` has missed this grant for the evictions that are already known.
                 let mut owners = self.lock_owners.lock();
-                let known_count = self.get_data().eviction_count;
+                let known_count = self.get_data().lease.eviction_count;
                 if known_count == eviction_count {
                     owners.record_change(owner, &request);
                     return Ok(());

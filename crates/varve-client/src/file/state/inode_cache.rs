@@ -30,10 +30,10 @@ impl QueryStart {
     /// loses data causes that.
     pub(crate) fn is_rolled_back(&self, reply: &FileState) -> bool {
         reply.data.as_ref().is_some_and(|data| {
-            data.generation < self.generation
-                || self.first_epoch.is_some_and(|epoch| epoch != data.first_epoch)
+            data.lease.generation < self.generation
+                || self.first_epoch.is_some_and(|epoch| epoch != data.fencing.first_epoch)
                 || data.layout.revision < self.layout_revision
-                || (data.epoch, reply.size) < (self.epoch, self.size)
+                || (data.fencing.epoch, reply.size) < (self.epoch, self.size)
                 || (data.is_inline() && data.contents.revision < self.contents_revision)
         })
     }
@@ -42,7 +42,7 @@ impl QueryStart {
 #[derive(Default)]
 pub(crate) struct InodeCache {
     data: Arc<DataState>,
-    /// A lower bound on the size in `data.epoch`, without the buffers.
+    /// A lower bound on the size in `data.fencing.epoch`, without the buffers.
     size: u64,
     /// The next write gets a later time, whatever this client's clock reads.
     latest_time: Timestamp,
@@ -80,9 +80,9 @@ impl InodeCache {
     pub(crate) fn start_query(&self) -> QueryStart {
         QueryStart {
             expiration_count: self.expiration_count,
-            first_epoch: Some(self.data.first_epoch),
-            generation: self.data.generation,
-            epoch: self.data.epoch,
+            first_epoch: Some(self.data.fencing.first_epoch),
+            generation: self.data.lease.generation,
+            epoch: self.data.fencing.epoch,
             size: self.size,
             layout_revision: self.data.layout.revision,
             contents_revision: self.data.contents.revision,
@@ -111,15 +111,17 @@ impl InodeCache {
         self.refreshed_count = self.refreshed_count.max(start.expiration_count);
         self.raise_latest_time(data.get_time_floor(file_state.modify_time, file_state.change_time));
         let known = &self.data;
-        if (data.generation, data.epoch) < (known.generation, known.epoch) {
+        if (data.lease.generation, data.fencing.epoch)
+            < (known.lease.generation, known.fencing.epoch)
+        {
             return;
         }
-        if data.generation == known.generation
+        if data.lease.generation == known.lease.generation
             && (known.uses_objects(self.size) || known.contents.revision > data.contents.revision)
         {
             data.contents = known.contents.clone();
         }
-        if data.epoch == known.epoch {
+        if data.fencing.epoch == known.fencing.epoch {
             self.size = self.size.max(file_state.size);
             data.copy_versions.merge_versions(&known.copy_versions);
         } else {
@@ -128,7 +130,7 @@ impl InodeCache {
         if data.layout.is_empty() || data.layout.revision < known.layout.revision {
             data.layout = known.layout.clone();
         }
-        data.eviction_count = data.eviction_count.max(known.eviction_count);
+        data.lease.eviction_count = data.lease.eviction_count.max(known.lease.eviction_count);
         if data != **known {
             self.data = Arc::new(data);
         }
@@ -136,7 +138,7 @@ impl InodeCache {
 
     /// Repeats a transition that the owner shard has made from `generation`, which saves a query.
     pub(crate) fn apply_transition(&mut self, generation: FileGeneration, sharing: Sharing) {
-        if self.data.generation == generation {
+        if self.data.lease.generation == generation {
             Arc::make_mut(&mut self.data).set_sharing(sharing);
         }
     }
@@ -168,7 +170,7 @@ impl InodeCache {
         generation: FileGeneration,
         contents: Option<InlineContents>,
     ) {
-        if self.data.generation == generation {
+        if self.data.lease.generation == generation {
             let known = &mut Arc::make_mut(&mut self.data).contents;
             *known = contents.unwrap_or(InlineContents { bytes: Bytes::new(), ..*known });
         }
@@ -176,7 +178,7 @@ impl InodeCache {
 
     /// Records that the owner shard has committed `writes` in `epoch`.
     pub(crate) fn record_commit(&mut self, epoch: DataEpoch, writes: &WriteSummary) {
-        if self.data.epoch == epoch {
+        if self.data.fencing.epoch == epoch {
             self.size = self.size.max(writes.size);
             Arc::make_mut(&mut self.data).copy_versions.merge_versions(&writes.copy_versions);
         }

@@ -1,20 +1,19 @@
-//! Every kind of log record of disk format 1 decodes with its original meaning.
-//!
-//! `fixtures/format-1-records.hex` holds the encoding of `list_expected_records` in that format,
-//! one record per line. It never changes.
+//! Golden encodings. A file in `fixtures` has one value per line, and never changes once its format
+//! is released. `VARVE_SAVE_FIXTURE=1` rewrites those of the current format.
 
-use varve_core::{LogRecord, LogVersion, RequestRecord, TransactionRecord};
+use std::io;
+
+use varve_core::{
+    Config, LogRecord, LogVersion, Replay, RequestRecord, StartError, TransactionRecord,
+    create_initial_writes,
+};
 use varve_namespace::{
-    Action, DirectoryChanges, Inode, InodeExtension, NewDirectory, ParentLink, Repair, Step,
-    Stripe, StripeCounts, Times, Xattrs,
+    Action, DirectoryChanges, Inode, InodeExtension, NewDirectory, ParentLink, Repair,
+    ReservedFields, ScanVisitor, Step, StoreReader, Stripe, StripeCounts, Times, WriteBatch,
+    Xattrs,
 };
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{
-    ChangeOutput, Credentials, DataCopy, DataEpoch, DataLayout, DataServerId, DataState,
-    DataStripe, DirectoryEntry, DirectoryHandle, DiskVersion, Errno, FileHandle, FileKind, InodeId,
-    LogPosition, Name, Node, Permissions, QueueReason, RequestId, SessionId, ShardId, ShardSet,
-    Timestamp, TransactionId, Truncation,
-};
+use varve_proto::*;
 use varve_txn::{Ballot, EngineRecord, Header, Outcome, SettledRange};
 
 const ID: TransactionId = TransactionId { coordinator: ShardId(1), sequence: 300 };
@@ -38,11 +37,14 @@ fn create_data_state() -> DataState {
     let stripes = vec![DataStripe { copies: vec![copy].into() }];
     let mut data = DataState {
         layout: DataLayout { stripes, default_copy_count: 1, ..DataLayout::default() },
-        epoch: DataEpoch(9),
-        confirmed_epoch: DataEpoch(8),
-        forgotten_epoch: DataEpoch(2),
-        truncations: vec![Truncation { epoch: DataEpoch(9), size: 4000 }],
-        reserved_size: 5000,
+        fencing: Fencing {
+            epoch: DataEpoch(9),
+            confirmed_epoch: DataEpoch(8),
+            forgotten_epoch: DataEpoch(2),
+            truncations: vec![Truncation { epoch: DataEpoch(9), size: 4000 }],
+            ..Fencing::default()
+        },
+        lease: WriteLease { reserved_size: 5000, ..WriteLease::default() },
         is_reclaiming: true,
         ..DataState::default()
     };
@@ -219,4 +221,183 @@ fn records_of_format_1_keep_their_meaning_when_decoded_and_encoded_again() {
         assert_eq!(decode_value(&parse_hexadecimal(line)).as_ref(), Ok(&expected));
         assert_eq!(decode_value(&encode_value(&expected)), Ok(expected));
     }
+}
+
+/// Returns a state with every field of its lease and its fencing.
+fn create_shared_data_state() -> DataState {
+    let copy = DataCopy::new(0, DataServerId(1), 2);
+    let stripes = vec![DataStripe { copies: vec![copy].into() }];
+    let mut data = DataState {
+        layout: DataLayout { stripes, default_copy_count: 1, revision: 3, ..Default::default() },
+        may_differ: true,
+        is_reclaiming: true,
+        contents: InlineContents { revision: 0, bytes: b"inline".to_vec().into() },
+        lease: WriteLease {
+            sharing: Sharing::SharedAppend,
+            reserved_size: 21,
+            pending_appends: vec![PendingAppend { holder: ClientId(22), sequence: 23, start: 24 }],
+            generation: FileGeneration(25),
+            time_floor: Some(Timestamp(26)),
+            eviction_count: 27,
+            aborted_generation: Some(FileGeneration(28)),
+        },
+        fencing: Fencing {
+            first_epoch: DataEpoch(11),
+            forgotten_epoch: DataEpoch(12),
+            confirmed_epoch: DataEpoch(13),
+            epoch: DataEpoch(14),
+            truncations: vec![Truncation { epoch: DataEpoch(14), size: 15 }],
+            skipped_epochs: vec![DataEpoch(16)..DataEpoch(17)],
+            barrier: Some(Barrier::ReplacesWriteTimes),
+        },
+        ..DataState::default()
+    };
+    data.copy_versions.raise_version(copy.get_id(), DiskVersion { position: 4, incarnation: 2 });
+    data
+}
+
+/// The inode also has the two fields that format 5 has dropped.
+#[test]
+fn data_state_of_format_4_keeps_its_meaning() {
+    let bytes = parse_hexadecimal(include_str!("fixtures/format-4-inode.hex").trim());
+    let inode: Inode = decode_value(&bytes).unwrap();
+    assert_eq!(inode.get_data(), Some(&create_shared_data_state()));
+}
+
+#[track_caller]
+fn check_encodings<T>(file_name: &str, values: &[T])
+where
+    T: serde::Serialize + serde::de::DeserializeOwned + PartialEq + std::fmt::Debug,
+{
+    let path = format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("VARVE_SAVE_FIXTURE").is_some() {
+        let format_line = |value| {
+            String::from_iter(encode_value(value).iter().map(|byte| format!("{byte:02x}"))) + "\n"
+        };
+        std::fs::write(&path, String::from_iter(values.iter().map(format_line))).unwrap();
+    }
+    let lines =
+        Vec::from_iter(std::fs::read_to_string(path).unwrap().lines().map(parse_hexadecimal));
+    assert_eq!(lines.len(), values.len());
+    for (bytes, value) in lines.iter().zip(values) {
+        assert_eq!(encode_value(value), *bytes, "{value:?}");
+        assert_eq!(decode_value(bytes).as_ref(), Ok(value));
+    }
+}
+
+fn create_filter() -> AttributeFilter {
+    AttributeFilter {
+        uid: Some(1),
+        gid: Some(2),
+        min_size: Some(3),
+        max_size: Some(4),
+        modified_after: Some(Timestamp(5)),
+        modified_before: Some(Timestamp(6)),
+        changed_before: Some(Timestamp(7)),
+    }
+}
+
+#[test]
+fn records_of_format_5_have_their_golden_encoding() {
+    let reserved =
+        Some(Box::new(ReservedFields { project_id: 1, acl: vec![2], snapshot_epoch: 3 }));
+    let (directory, data) = (create_directory_handle(), Some(create_shared_data_state()));
+    let extension = InodeExtension { data, reserved: reserved.clone(), ..Default::default() };
+    let inode = Inode { extension: Some(extension.into()), ..list_inodes().pop().unwrap() };
+    let stripe = Stripe { reserved, ..Stripe::new(directory, PERMISSIONS, TIME) };
+    let actions = [
+        Action::PutInode { id: FILE.inode, inode, is_new: false },
+        Action::Repair(Box::new(Repair::CreateStripe(stripe))),
+        Action::RequirePath { path: vec![(directory, Name::new("a").unwrap())], directory: PARENT },
+        Action::RaiseChangeTime { inode: PARENT, is_directory: true },
+        Action::RequireAttributes { file: FILE, filter: create_filter().into() },
+    ];
+    let mut records = list_expected_records();
+    records.extend(actions.map(|action| create_transaction(None, Some(action))));
+    records.extend([
+        LogRecord::LeaseHolder { client: ClientId(8), is_registered: true },
+        LogRecord::LostLocks { may_be_held: true },
+        LogRecord::ActiveVersion(5),
+    ]);
+    check_encodings("format-5-records.hex", &records);
+}
+
+#[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+struct SavedChange(#[serde(with = "saved_change")] Change);
+
+#[test]
+fn changes_of_format_5_have_their_golden_encodings() {
+    let (parent, name) = (create_directory_handle(), Name::new("a").unwrap());
+    let preconditions = Some(Box::new(Preconditions {
+        node: Some(Node::File(FILE)),
+        path: vec![(parent, name.clone())],
+        filter: Some(create_filter()),
+    }));
+    let sources = [
+        LinkSource::File(FILE),
+        LinkSource::Entry(parent, name.clone()),
+        LinkSource::Symlink(b"b".into()),
+    ];
+    let modes = [
+        RenameMode::Replace,
+        RenameMode::NoReplace,
+        RenameMode::Exchange,
+        RenameMode::ReplaceDirectory(PARENT),
+    ];
+    let mut changes = Vec::new();
+    for preconditions in [None, preconditions] {
+        changes.extend(sources.clone().map(|source| Change::Link {
+            source,
+            parent,
+            name: name.clone(),
+            replaces_file: true,
+            preconditions: preconditions.clone(),
+        }));
+        changes.extend(modes.map(|mode| Change::Rename {
+            source_parent: parent,
+            source_name: name.clone(),
+            target_parent: DirectoryHandle::create_root(2),
+            target_name: Name::new("b").unwrap(),
+            mode,
+            preconditions: preconditions.clone(),
+        }));
+        changes.push(Change::Remove {
+            parent,
+            name: name.clone(),
+            is_directory: false,
+            preconditions,
+        });
+    }
+    check_encodings("format-5-changes.hex", &changes);
+    check_encodings(
+        "format-5-saved-changes.hex",
+        &Vec::from_iter(changes.into_iter().map(SavedChange)),
+    );
+}
+
+/// A newly formatted store of a shard without a replica of the root.
+struct NewStore(WriteBatch);
+
+impl StoreReader for NewStore {
+    fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.iter().find(|write| write.0 == key).and_then(|write| write.1).map(Vec::from))
+    }
+
+    /// It has no sessions and no locks.
+    fn scan_range(&self, _: &[u8], _: &[u8], _: &mut ScanVisitor<'_>) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn records_of_a_later_version_are_not_taken_for_damage() {
+    let (shard, version) = (ShardId(2), DISK_VERSION + 1);
+    let store = NewStore(create_initial_writes(shard, 3, TIME));
+    let config = Config { shard, shard_count: 3, settings: Default::default() };
+    let records = [encode_value(&LogRecord::ActiveVersion(version)), vec![0x7f]].concat();
+    let result = Replay::load_checkpoint(config, &store).unwrap().apply_records(&records, &store);
+    assert!(
+        matches!(result, Err(StartError::UnknownVersion(UnknownVersion(actual))) if actual == version),
+        "{result:?}"
+    );
 }
