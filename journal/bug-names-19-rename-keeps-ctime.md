@@ -13,9 +13,19 @@ It ignores an absent inode, so that a dangling entry can still be moved. It is a
 | Log bytes | 386 | 391 |
 | Bytes of frames from shards | 599 | 614 |
 
-No transaction or participant is added. A temporary file's inode is on the shard of its first entry, which coordinates its rename, and a directory that changes its parent already had a step on its owner shard.
+`varve bench climate` on 4 servers with one replica, for 5 s on a busy machine:
+
+| Per change | 613eebc | After |
+|---|---|---|
+| Cross-server changes | 0.612 | 0.612 |
+| Prepares | 0.709 | 0.715 |
+| Client requests | 1.18 | 1.16 |
+| Revocations | 0.055 | 0.039 |
+
+The rate on an idle machine is not measured. No transaction or participant is added. A temporary file's inode is on the shard of its first entry, which coordinates its rename, and a directory that changes its parent already had a step on its owner shard.
 The client releases its lease on the moved inode with the request, and the reply grants it again. Without that grant, requests per operation in `varve-sim overload slow-network` rose from 1.5 to 2.1.
 
 **Cost elsewhere.** A second rename of a file, or the rename of a directory within its parent, can have one more participant, and waits while that shard is down. P5 allows that: the operation changes the inode.
+The mounts' `check_isolation` required such a rename to succeed. It now requires `EAGAIN`, no effect, and success after the restart.
 
 **Tests.** `preconditions::rename_*`, `purge::rename_changes_the_change_time_that_another_client_has_cached`, the history check `change_times.rs` with the seeded bug `rename_keeps_the_change_time`, and the audit's `SoleName`.

@@ -12,4 +12,5 @@ start with their version. Nothing raises it above 5 yet. Transaction records sta
 **A marginal test.** `slow_network_costs_only_waiting_at_the_default_size` had a margin of 0.5% for seed 3 (3,194 bytes per operation against 3,210), and the step of names-19 made that
 3,217 against 3,187. Its 3-second reference varies from 2,460 to 2,970 bytes with the phase of the checkpoints. Bytes by message type showed up to 240 KB/s of ballots in the slow window,
 of 2,500 KB/s: each server rewrites the map 11 s after its start, and each promise carried the whole map. A promise now omits a vote that the proposer has.
+The test passes again with its limits and seeds; its reference still depends on that phase.
 A table of the members' incarnations was a wrong guess: each replica has its own.
