@@ -36,10 +36,11 @@ a page whose READ waited for that lease, its own truncation waited for it, or it
 
 The first version let a READ finish and then repeated it, and doubled the 20 ms for each repetition. But a READ that waits for the lease always overlaps its holder's notice, so with untraceable
 appenders it starved, and the writers waited for seconds: `appends_of_untraceable_callers_match_the_model` ran for over 7 minutes. A READ now restarts when the notice is handled, and only every
-2^n-th timeout is 2^n times as long, from 4 ms. The probe of the file's lock that precedes a confirmation can wait for such a READ too, so it then gets 20 ms instead of 1 s.
+2^n-th timeout is 2^n times as long, from 4 ms. The probe of the file's lock that precedes a confirmation waited for such a READ too, in the permission check of its `open`. A timeout of
+20 ms made `io_uring_writes_are_not_refused_beside_readers` fail under load, so the kernel now discards that check's attributes.
 
 With unknown kernel symbols, the raise once overtook the reply to the subscriber's own truncation, which then replaced it (`truncations_match_the_model_with_unknown_symbols`). The fallback now waits for a
-later request under the file's lock, or for 1 s after that reply. The latter is no proof: a probe of the lock would be one, but can wait for the writer's lease.
+later request under the file's lock, or for 1 s after that reply. The latter is no proof: a probe of the lock would be one, but that truncation can wait for a READ, and so for the writer's lease.
 
 That fallback cannot lower a size, because the `statx` that does so would zero the end of a page after its READ. A size that is too large affects no read or `stat`, only an append's offset and a
 `SEEK_END` lock. The subscriber accepts it during its own truncation, after 100 ms for a mapped file, and after 1 s with a running READ.
@@ -53,9 +54,14 @@ record would lose the subscriptions that a cut-off leader accepts during its las
 A write waits for every mount that has the file open, also for writing only: that kernel still uses its size for offsets and lock ranges. A subscription now ends 10 ms after the close instead of 500 ms.
 
 **Costs.** An `open` waits for one log write, unless that mount has the file open, and its `close` logs a record. While the shard's log hangs, opens wait too. A mount sends one more renewal
-per 3 s to each shard on which it has a subscription.
+per 3 s to each shard on which it has a subscription. On a loaded machine, the median `open` and `close` of a small file took 0.14, 0.28 and 0.27 ms at 613eebc, and 1.18, 1.11 and 1.26 ms
+afterwards. The latter is a development build with other changes too.
 
 **Tests.** `unresponsive_mounts::*`, `byte_model::tail_reads_follow_truncations_of_a_mapped_file_without_a_stat`, and `subscriptions::*` in the simulator.
 
 `nodes_that_append_truncate_and_read_all_finish` twice got `EOPNOTSUPP` for an `io_uring` append, at an offset that the mount had not logged. By reading, another refresh could confirm a lower size
 just before the fallback's raise arrived. No lower size is confirmed during that raise now.
+
+**A write that returns after a later truncation.** `truncations_of_untraceable_callers_match_the_model` found zeros beyond the end of a file. While a write waited for its subscribers, another node's truncation lowered
+its kernel's size, and the confirmation of that size forgot the write. Its reply then raised the size over a padded page. Until that reply is applied, no lower size is confirmed, and a short READ below
+the write's end waits. Without a later request as proof, that lasts for 1 s after the reply. The test is `write_that_returns_after_a_later_truncation_shows_no_zeros`.

@@ -34,3 +34,6 @@ notice per 1.1 s. Afterwards it reads the committed state, and takes no lease.
 
 **Tests.** In the simulator, `unresponsive_nodes::reads_wait_for_a_writer_that_is_paused_for_less_than_the_term` and `marker_of_a_paused_client_follows_its_earlier_write`. On mounts,
 `unresponsive_mounts::only_reads_and_stat_wait_for_a_paused_writer`.
+
+**Regression.** A command that failed with buffered writes exited with their leases, so its repetition timed out in `stat` (`interrupted_import_resumes_and_equals_its_source`). A closing client now aborts the leases
+that it could not flush. That was not enough, because the command also abandons running creates, whose leases it never learns. So a shard takes a client's last message, `ReleaseLeases`, as its expiry.

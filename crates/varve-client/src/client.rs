@@ -254,6 +254,7 @@ impl Client {
 
     /// Flushes the buffered writes of all files, for at most this handle's timeout, or 30 s if it
     /// has none. Only [`crate::File::sync`] and [`crate::File::close`] report whether that succeeds.
+    /// Writes that remain are discarded, so that other clients do not wait for them.
     ///
     /// Then fails the calls of all handles, releases the leases, and closes each session that has no
     /// unacknowledged [`crate::Request`], for which it waits at most half a second.

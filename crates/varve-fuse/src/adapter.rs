@@ -223,7 +223,8 @@ impl Filesystem for Adapter {
         } else if number == RequestLimit::PROBE_NUMBER {
             return reply.send_value(RequestLimit::get_probe_attributes());
         } else if is_own_thread(thread_id) && files.page_cache.find_open_file(number).is_some() {
-            let operation = files.page_cache.read_own_attributes(number, false);
+            let is_discarded = files.page_cache.context.inode_directory.is_discarding_thread(thread_id);
+            let operation = files.page_cache.read_own_attributes(number, is_discarded);
             return self.dispatcher.run_operation(request, MetadataRead, reply, operation);
         }
         observe_request(thread_id);

@@ -34,6 +34,8 @@ pub struct OpenFileLeases {
     lost_lock_holders: Option<LostLockHolders>,
     file_expiries: FxHashMap<InodeId, MonotonicTime>,
     holder_expiries: FxHashMap<ClientId, MonotonicTime>,
+    /// The clients that have closed, each until no request of it can still have renewed a lease.
+    closed_holders: FxHashMap<ClientId, MonotonicTime>,
     append_expiries: FxHashMap<(InodeId, ClientId), MonotonicTime>,
 }
 
@@ -122,6 +124,7 @@ impl OpenFileLeases {
             self.next_purge = expiry;
             self.file_expiries.retain(|_, expiry| now < *expiry);
             self.holder_expiries.retain(|_, expiry| now < *expiry);
+            self.closed_holders.retain(|_, expiry| now < *expiry);
             self.append_expiries.retain(|_, expiry| now < *expiry);
             self.local_holders.retain(|holder| self.holder_expiries.contains_key(holder));
         }
@@ -137,6 +140,14 @@ impl OpenFileLeases {
         }
         self.holder_expiries.insert(holder, expiry);
         self.file_expiries.extend(inodes.iter().map(|&inode| (inode, expiry)));
+    }
+
+    /// Ends the locks and exclusive leases of `holder`, which has stated that it makes no further call.
+    /// That includes those which it was granted for requests that it had abandoned.
+    pub fn record_close(&mut self, holder: ClientId) {
+        // This removes the expired entries.
+        self.renew_open_leases(holder, &[]);
+        self.closed_holders.insert(holder, self.get_time() + 2 * self.term);
     }
 
     /// Makes readers of `inode` wait one term for the appends of `holder`. Only a running append
@@ -193,6 +204,7 @@ impl OpenFileLeases {
         let is_local = self.local_holders.contains(&holder);
         let time = if is_local { self.get_time() } else { self.clock.get_confirmed_time() };
         self.is_valid(self.holder_expiries.get(&holder), time)
+            && !self.closed_holders.contains_key(&holder)
     }
 
     /// Returns whether the term of `holder` has passed, and only its time to reconnect is running.

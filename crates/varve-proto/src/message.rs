@@ -60,8 +60,8 @@ pub enum ClientMessage<'a> {
     ConfirmRevocation {
         sequence: u64,
     },
-    /// States that the client uses no grant of this connection any more. Without it, a closed
-    /// connection delays revocations until its timer runs out. Answered by `LeasesReleased`.
+    /// States that the client has closed, and so uses no grant, exclusive lease or lock any more.
+    /// Without it, other clients wait until these expire. Answered by `LeasesReleased`.
     ReleaseLeases,
     CloseListing {
         listing: ListingId,

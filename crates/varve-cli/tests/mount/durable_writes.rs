@@ -4,7 +4,7 @@
 
 use varve_cluster::testing::require_root;
 
-use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS, require_writable_mappings};
+use crate::fixture::{WRITABLE_MAPPINGS, require_writable_mappings};
 
 /// Under this command, a mount takes any kernel for one that sends no SYNCFS.
 const BARRIER_LAUNCHER: &str = "setarch --uname-2.6";
@@ -12,7 +12,9 @@ const LAUNCHERS: [&str; 2] = ["", BARRIER_LAUNCHER];
 
 /// Runs `script` in a third mount that `launcher` starts, and asserts that its loop device is freed.
 fn run_on_mount(launcher: &str, options: &str, script: &str) -> Option<String> {
-    let mounts = require_root().then(|| MountedCluster::start_without_inline_files(&[]))??;
+    // Reads of a killed mount's files wait for the open lease term.
+    let mounts =
+        require_root().then(|| crate::unresponsive_mounts::start_with_inline_limit(Some(0)))??;
     let program = env!("CARGO_BIN_EXE_varve");
     Some(mounts.run_contents_script(&format!(
         "{}\nwith use_mount({program:?}, {launcher:?}, {options:?}) as mount:\n{}",

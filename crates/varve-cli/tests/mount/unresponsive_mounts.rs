@@ -6,12 +6,17 @@ use crate::fixture::{MountedCluster, get_default_specification};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_varve");
 
-/// The cluster's open lease term is 5 s.
 pub(crate) fn start_with_short_open_lease_term() -> Option<MountedCluster> {
+    start_with_inline_limit(None)
+}
+
+/// The cluster's open lease term is 5 s.
+pub(crate) fn start_with_inline_limit(inline_file_bytes: Option<u64>) -> Option<MountedCluster> {
     require_fuse().then(|| {
         let cluster = TestCluster::create(PROGRAM, get_default_specification());
         let mut config = cluster.load_config().unwrap();
         config.hold_term_seconds = 5.try_into().ok();
+        config.inline_file_bytes = inline_file_bytes;
         config.save_file(&cluster.get_config_path()).unwrap();
         cluster.start_all().unwrap();
         MountedCluster::mount_cluster(cluster, &[])
@@ -122,6 +127,43 @@ with pause_processes([find_mount_process(FIRST)]):
 assert {os.pread(reader, 9, 0) for reader in readers} == {b"new"}
 "#;
     run_script(start_with_short_open_lease_term(), script);
+}
+
+/// The reply to a write raises the kernel's size to the write's end.
+#[test]
+fn write_that_returns_after_a_later_truncation_shows_no_zeros() {
+    let script = r#"
+third = f"{os.environ['LOCAL']}/third"
+os.mkdir(third)
+subprocess.check_call([PROGRAM, "mount", "--config", f"{os.environ['CLUSTER']}/cluster.toml", third])
+write_file("file", b"x" * 100)
+reader, writer, is_open = os.open("file", os.O_RDONLY), os.open("file", os.O_WRONLY), mmap.mmap(-1, 1)
+def keep_open():
+    os.open(f"{SECOND}/file", os.O_RDONLY)
+    is_open[0] = 1
+    wait_until(lambda: is_open[0] == 2)
+def write_and_read():
+    os.pwrite(writer, b"y", 9000)
+    check_equal(lambda: read_cached_pages(reader, 0), b"x" * 100)
+def read_repeatedly():
+    assert read_cached_pages(reader, 0) == b"x" * 100
+subscriber = start_process(keep_open)
+wait_until(lambda: is_open[0])
+with contextlib.ExitStack() as readers, pause_processes([find_mount_process(SECOND)]):
+    write = start_process(write_and_read)
+    wait_until(lambda: os.stat(f"{third}/file").st_size == 9001)
+    truncation = start_process(os.truncate, f"{third}/file", 100)
+    wait_until(lambda: os.fstat(reader).st_size == 100)
+    time.sleep(1)
+    readers.enter_context(repeat_calls(read_repeatedly))
+    time.sleep(1)
+is_open[0] = 2
+assert {call.wait_for_result() for call in (write, truncation, subscriber)} == {"ok"}
+subprocess.check_call(["umount", "--lazy", third])
+"#;
+    if varve_cluster::testing::require_root() {
+        run_script(MountedCluster::start(), script);
+    }
 }
 
 /// Both kinds of append keep the file's exclusive lease until their call has returned.

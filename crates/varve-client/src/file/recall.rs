@@ -56,6 +56,19 @@ impl PendingCreates {
     }
 }
 
+impl super::OpenFile {
+    /// Discards the buffered writes of a client that is closing, and ends its exclusive lease. Other
+    /// clients would otherwise wait for these writes for the open lease term.
+    pub(super) async fn abort_lease(&self, client: &Client) {
+        let Some(generation) = self.state.lock().get_lease().map(|it| it.get_generation()) else {
+            return;
+        };
+        self.mark_stale();
+        let change = DataChange::AbortLease { holder: self.service.holder, generation };
+        let _ = self.change_data(client, change).await;
+    }
+}
+
 impl DataService {
     /// Handles a `notice` from `shard`, or with `None` the end of the connection to it.
     pub(super) async fn handle_notice(

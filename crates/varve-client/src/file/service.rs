@@ -191,6 +191,7 @@ impl DataService {
             );
             if let Err(error) = flush.await {
                 tracing::warn!(inode = file.inode.0, %error, "closing with an unfinished flush");
+                file.abort_lease(&client.with_timeout(self.lease_term / 2)).await;
             }
         };
         join_all(self.list_files().into_iter().map(flush_file)).await;

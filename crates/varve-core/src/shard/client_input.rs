@@ -138,6 +138,9 @@ impl ClientInput {
                 context.leases.confirm_revocation(connection, sequence, &mut context.tasks.woken)
             }
             ClientMessage::ReleaseLeases => {
+                if let Some(client) = context.leases.find_client(connection) {
+                    context.database.namespace.holds.record_close(client);
+                }
                 context.leases.release_all(connection, &mut context.tasks.woken);
                 let reply = ShardMessage::LeasesReleased;
                 context.outbox.send_to_client(connection, &reply, SendPolicy::Immediate);

@@ -70,9 +70,12 @@ impl AppendState {
 impl CachedFile {
     /// Precedes a WRITE, which runs until the result is dropped.
     pub(crate) fn begin_write_request(&self) -> impl Drop {
-        let count_event = || self.state.lock().append.event_count += 1;
-        count_event();
-        DropGuard(count_event)
+        self.state.lock().append.event_count += 1;
+        DropGuard(|| {
+            let mut state = self.state.lock();
+            state.append.event_count += 1;
+            state.size.set_write_waiting(false);
+        })
     }
 
     /// Releases `lease` if it is recalled while its caller sends no request. It never completes.

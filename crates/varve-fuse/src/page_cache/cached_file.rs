@@ -74,6 +74,12 @@ pub(super) struct FileState {
 }
 
 impl FileState {
+    /// Notes that the callers of all earlier writes and truncations have released the file's lock.
+    pub(super) fn record_released_lock(&mut self) {
+        (self.truncation_lease, self.truncation_reply_time) = (None, None);
+        self.size.record_applied_write();
+    }
+
     /// Notes a request of `thread_id` that is no write or truncation.
     pub(super) fn record_request(&mut self, thread_id: u32) {
         self.size.record_request(thread_id);
@@ -378,6 +384,7 @@ impl CachedFile {
         {
             return Ok(false);
         }
+        state.record_released_lock();
         state.size.record_write(end, thread_id);
         Ok(true)
     }
@@ -406,7 +413,9 @@ impl CachedFile {
             barrier.drop_all_pages().await?;
             byte_count = write.await?;
         }
-        self.state.lock().size.record_write(range.start + byte_count, thread_id);
+        let size = &mut self.state.lock().size;
+        size.record_write(range.start + byte_count, thread_id);
+        size.set_write_waiting(true);
         Ok(byte_count)
     }
 
@@ -420,8 +429,7 @@ impl CachedFile {
 
     /// Precedes a request that may wait while the kernel holds the file's lock.
     pub(crate) fn begin_change(&self) -> impl Drop {
-        self.state.lock().truncation_lease = None;
-        self.state.lock().truncation_reply_time = None;
+        self.state.lock().record_released_lock();
         self.begin_locked_request(true)
     }
 

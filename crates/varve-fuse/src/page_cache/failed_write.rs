@@ -47,7 +47,9 @@ impl CachedFile {
         thread_id: u32,
         byte_count: u32,
     ) -> Result<u32, Error> {
-        let _change = self.begin_change();
+        let _change = self.begin_locked_request(true);
+        self.state.lock().size.set_write_waiting(true);
+        let _reply = DropGuard(|| self.state.lock().size.set_write_waiting(false));
         let publication = self.publish_change().map_ok(|()| byte_count);
         self.guard_against_rollback(thread_id, publication).await
     }

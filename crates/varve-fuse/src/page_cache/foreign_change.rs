@@ -15,7 +15,6 @@ use tokio::time::{Instant, timeout};
 use varve_client::Error;
 use varve_proto::{Errno, MAX_FILE_BYTES};
 
-use super::OPTIONAL_REFRESH_TIMEOUT;
 use super::cached_file::{CachedFile, DropGuard};
 use super::leased_pages::get_time_slice;
 
@@ -41,10 +40,7 @@ impl CachedFile {
             Err(error) if error == Errno::ESTALE => return Ok(()),
             result => result?,
         }
-        // It prevents needless refusals only, and may wait for the lease through a READ.
-        let has_reads = self.running_reads.find_max_repeat_count().is_some();
-        let retirement_timeout = if has_reads { REFRESH_TIMEOUT } else { OPTIONAL_REFRESH_TIMEOUT };
-        _ = timeout(retirement_timeout, self.retire_earlier_sizes()).await;
+        self.retire_earlier_sizes().await;
         Ok(())
     }
 

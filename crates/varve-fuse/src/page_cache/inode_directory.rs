@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use fuser::{FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno as SystemErrno;
 use varve_proto::{Errno, MODE_MASK, Permissions};
@@ -20,8 +21,9 @@ use crate::own_thread::{
     is_own_thread, move_to_own_thread, run_on_own_thread, run_with_descriptor,
 };
 
-/// The lookup of a name with this suffix does not change the kernel's attributes.
-const CACHED_SUFFIX: &str = ".cached";
+/// The lookup and the open of a name with this suffix do not change the kernel's attributes, and so
+/// wait for no READ.
+pub(super) const CACHED_SUFFIX: &str = ".cached";
 
 pub(crate) struct InodeDirectory {
     /// Random, so that it hides no real entry.
@@ -29,6 +31,8 @@ pub(crate) struct InodeDirectory {
     mount_point: OnceLock<MountPoint>,
     /// From `MountPoint::clone_mount`. It keeps the file system alive, so it is dropped when no file is open.
     cloned_mount: Mutex<Option<Arc<OwnedFd>>>,
+    /// The threads that use a name with `CACHED_SUFFIX`.
+    discarding_thread_ids: Arc<Mutex<FxHashSet<u32>>>,
     is_unreachable: AtomicBool,
 }
 
@@ -53,6 +57,7 @@ impl InodeDirectory {
             name,
             mount_point: OnceLock::new(),
             cloned_mount: Mutex::default(),
+            discarding_thread_ids: Arc::default(),
             is_unreachable: false.into(),
         }
     }
@@ -119,6 +124,11 @@ impl InodeDirectory {
         is_own_thread(thread_id).then_some(entry)
     }
 
+    /// Returns whether the kernel must discard the reply to a GETATTR of the mount's own `thread_id`.
+    pub(crate) fn is_discarding_thread(&self, thread_id: u32) -> bool {
+        self.discarding_thread_ids.lock().contains(&thread_id)
+    }
+
     /// Returns the kernel's size of the file `number`, or `None` if the mount cannot reach itself.
     /// With `sends_request`, the kernel first asks for the attributes, as for any `stat`. If they
     /// change the size, it then waits for a running READ of the last page.
@@ -173,6 +183,7 @@ impl InodeDirectory {
         let mount_point = self.get_mount_point().clone();
         let path = Path::new(&self.name).join(format!("{}{suffix}", number.0));
         let cloned_mount = self.cloned_mount.lock().clone();
+        let thread_ids = (suffix == CACHED_SUFFIX).then(|| self.discarding_thread_ids.clone());
         let open_and_call = move |cloned_mount: Option<&OwnedFd>| {
             let (root, path) = match cloned_mount {
                 Some(mount) => (mount.as_fd(), path),
@@ -183,8 +194,12 @@ impl InodeDirectory {
         };
         let task = tokio::task::spawn_blocking(move || {
             let mount = cloned_mount.as_deref();
-            let result =
-                run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |_| open_and_call(mount));
+            let result = run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |thread_id| {
+                thread_ids.as_ref().map(|ids| ids.lock().insert(thread_id));
+                let result = open_and_call(mount);
+                thread_ids.map(|ids| ids.lock().remove(&thread_id));
+                result
+            });
             Self::close_mount(cloned_mount);
             result
         });

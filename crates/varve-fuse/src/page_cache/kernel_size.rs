@@ -1,8 +1,19 @@
 //! What the mount knows of the size that the kernel has cached for a file.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::size_history::SizeHistory;
+
+/// Without a later request as proof, a caller is taken to apply the reply to its write within this time.
+const WRITE_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The kernel raises its size to `end` after the reply, even if the file has been truncated since.
+struct UnappliedWrite {
+    end: u64,
+    thread_id: u32,
+    /// `None` while the request waits.
+    reply_time: Option<Instant>,
+}
 
 #[derive(Default)]
 pub(super) struct KernelSize {
@@ -18,6 +29,7 @@ pub(super) struct KernelSize {
     own_reply_size: Option<u64>,
     /// A notification may raise the size to this at any time, so no lower size can be confirmed.
     pub(super) running_raise_size: Option<u64>,
+    unapplied_write: Option<UnappliedWrite>,
     pub(super) history: SizeHistory,
 }
 
@@ -52,6 +64,25 @@ impl KernelSize {
         self.own_reply_size
     }
 
+    /// Returns whether the reply to a write may still raise the kernel's size above `size`.
+    pub(super) fn has_unapplied_write_beyond(&self, size: u64) -> bool {
+        self.unapplied_write.as_ref().is_some_and(|write| {
+            write.end > size && write.reply_time.is_none_or(|it| it.elapsed() < WRITE_REPLY_TIMEOUT)
+        })
+    }
+
+    /// Notes whether the latest write's reply is delayed, or follows now.
+    pub(super) fn set_write_waiting(&mut self, is_waiting: bool) {
+        if let Some(write) = &mut self.unapplied_write {
+            write.reply_time = (!is_waiting).then(Instant::now);
+        }
+    }
+
+    /// Notes that the caller of the latest write has released the file's lock.
+    pub(super) fn record_applied_write(&mut self) {
+        self.unapplied_write = None;
+    }
+
     /// Call this only while no call can use an earlier size, as during a request under the file's lock.
     pub(super) fn forget_earlier_sizes(&mut self) {
         self.expected.inspect(|size| self.history.keep_size(*size));
@@ -73,6 +104,7 @@ impl KernelSize {
 
     /// A thread has applied its previous reply before its next request. The ID 0 is no thread.
     pub(super) fn record_request(&mut self, thread_id: u32) {
+        self.unapplied_write.take_if(|write| write.thread_id == thread_id && thread_id != 0);
         if self.pending_thread_id.take_if(|it| *it == thread_id && thread_id != 0).is_some() {
             self.lower_upper_bound();
         }
@@ -105,6 +137,8 @@ impl KernelSize {
         if self.expected.is_none_or(|expected| end > expected) {
             self.record_change(self.expected.map(|_| end), thread_id);
         }
+        self.unapplied_write =
+            Some(UnappliedWrite { end, thread_id, reply_time: Some(Instant::now()) });
         self.history.record_write(end);
         self.forget_earlier_sizes();
     }
@@ -112,6 +146,7 @@ impl KernelSize {
     /// Notes a write that gives an error, whether or not [`Self::record_write`] has been called.
     pub(super) fn record_failed_write(&mut self, thread_id: u32) {
         self.history.record_gap();
+        self.unapplied_write = None;
         self.record_change(None, thread_id);
     }
 
@@ -127,7 +162,7 @@ impl KernelSize {
     /// Notes that the kernel had the file's `size` at some time since `change_count` was read.
     /// Returns false if a reply may have changed it since.
     pub(super) fn confirm_size(&mut self, size: u64, change_count: u64) -> bool {
-        if self.running_raise_size > Some(size) {
+        if self.running_raise_size > Some(size) || self.has_unapplied_write_beyond(size) {
             return false;
         } else if self.change_count != change_count {
             return self.get_applied() == Some(size);

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::OPTIONAL_REFRESH_TIMEOUT;
 use super::cached_file::CachedFile;
+use super::inode_directory::CACHED_SUFFIX;
 
 const CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const OPEN_FLAGS: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK);
@@ -34,15 +35,18 @@ impl CachedFile {
 
     /// Returns when the running call has released the file's lock, or at once if the mount is detached.
     pub(super) async fn probe_file_lock(&self) {
-        _ = self.context.inode_directory.use_file(self.number, "", OPEN_FLAGS, wait_for_lock).await;
+        _ = self
+            .context
+            .inode_directory
+            .use_file(self.number, CACHED_SUFFIX, OPEN_FLAGS, wait_for_lock)
+            .await;
     }
 
     /// Notes that no write or truncation is running in the kernel.
     pub(crate) fn record_idle_lock(&self) {
         let mut state = self.state.lock();
         state.append.end_call();
-        state.truncation_lease = None;
-        state.truncation_reply_time = None;
+        state.record_released_lock();
         state.size.forget_earlier_sizes();
     }
 
@@ -57,7 +61,7 @@ impl CachedFile {
             wait_for_lock(file).map(|()| size)
         };
         let directory = &self.context.inode_directory;
-        let result = directory.use_file(self.number, "", OPEN_FLAGS, read_size).await;
+        let result = directory.use_file(self.number, CACHED_SUFFIX, OPEN_FLAGS, read_size).await;
         if let Ok(Some(size)) = result {
             self.state.lock().size.history.record_probe(size, start_time);
         }

@@ -137,6 +137,10 @@ impl CachedFile {
                 return Ok(true);
             }
         }
+        if self.state.lock().size.has_unapplied_write_beyond(end) {
+            sleep(size_timeout).await;
+            return Ok(false);
+        }
         let directory = &self.context.inode_directory;
         // With a lower size, the `statx` waits for this READ.
         _ = timeout(size_timeout, directory.read_size(self.number, true)).await;
