@@ -172,6 +172,11 @@ pub(crate) fn is_link_source_lookup(thread_id: u32) -> bool {
     read_stack(thread_id, is_source_lookup).unwrap_or(false)
 }
 
+/// Returns false unless the stack of the sleeping `thread_id` is readable, and contains one of `names`.
+pub(crate) fn has_any_function(thread_id: u32, names: &[&str]) -> bool {
+    read_stack(thread_id, |stack| names.iter().any(|name| stack.contains(name))).unwrap_or(false)
+}
+
 /// Returns whether `thread_id` waits for a lock in a function that runs under another lock.
 pub(crate) fn waits_for_nested_lock(thread_id: u32) -> bool {
     let is_nested_wait = |stack: &str| {

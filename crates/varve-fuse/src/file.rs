@@ -84,6 +84,7 @@ impl OpenFile {
 #[derive(Clone, Copy)]
 pub(crate) struct WriteMode {
     is_append: bool,
+    is_direct: bool,
     is_synchronous: bool,
     is_writeback: bool,
     thread_id: u32,
@@ -98,6 +99,7 @@ impl WriteMode {
         let has_flag = |flag| !is_writeback && flags.0 & flag != 0;
         Self {
             is_append: has_flag(libc::O_APPEND),
+            is_direct: has_flag(libc::O_DIRECT),
             is_synchronous: has_flag(libc::O_DSYNC),
             is_writeback,
             thread_id: caller.thread_id,
@@ -380,8 +382,13 @@ impl OpenFiles {
         let _change = cached_file.begin_change();
         let _request = cached_file.begin_write_request();
         let (thread_id, byte_count) = (mode.thread_id, data.len() as u64);
-        let request =
-            WriteRequest { thread_id, offset, byte_count, has_append_flag: mode.is_append };
+        let request = WriteRequest {
+            thread_id,
+            offset,
+            byte_count,
+            has_append_flag: mode.is_append,
+            is_direct: mode.is_direct,
+        };
         let write = async {
             let position = cached_file.choose_write_position(file, request).await?;
             mode.is_append = position.is_append;

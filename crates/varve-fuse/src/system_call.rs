@@ -5,6 +5,7 @@
 
 mod access;
 mod compat;
+mod ring;
 mod transfer;
 
 use std::fs::File;

@@ -1,7 +1,7 @@
 //! Writes whose system call does not show their flags. They are refused where that matters.
 
 use crate::fixture::MountedCluster;
-use crate::other_kernels::{UNTRACEABLE_CALLERS, start_with_filter};
+use crate::other_kernels::{UNKNOWN_SYMBOLS, UNTRACEABLE_CALLERS, start_with_filter};
 
 /// Follows the definition of `append_record(descriptor, record)`, which returns a count or a negated
 /// errno. Both mounts append, and repeat the calls that are refused.
@@ -37,27 +37,80 @@ fn io_uring_appends_keep_another_mounts_appends() {
     run_ring_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
 }
 
-/// The thread that has submitted the append makes it at the return of an unrelated `write`.
-#[test]
-fn linked_io_uring_appends_keep_another_mounts_appends() {
-    let function = r#"
-def append_record(descriptor, record):
+/// The thread that has submitted the append makes it at the return of `other_call`.
+const LINKED_APPEND_FUNCTION: &str = r#"
+def append_after_call(descriptor, record, other_call, address=None):
     OPCODE_TIMEOUT, OPCODE_WRITE, HARD_LINK, parameters = 11, 23, 8, (ctypes.c_uint32 * 30)()
-    ring, output = LIBC.syscall(425, 2, parameters), os.open("/dev/urandom", os.O_WRONLY)
+    ring = LIBC.syscall(425, 2, parameters)
     tail_offset, array_offset, completion_tail_offset, completions_offset = (parameters[index] for index in (11, 16, 21, 25))
-    buffer, delay, filler = ctypes.create_string_buffer(record), (ctypes.c_int64 * 2)(0, 1000000), bytes(1 << 20)
+    buffer, delay = ctypes.create_string_buffer(record), (ctypes.c_int64 * 2)(0, 1000000)
     with mmap.mmap(ring, PAGE_BYTES) as queues, mmap.mmap(ring, 128, offset=0x10000000) as entries:
         struct.pack_into("BBHiQQI", entries, 0, OPCODE_TIMEOUT, HARD_LINK, 0, -1, 0, ctypes.addressof(delay), 1)
-        struct.pack_into("BBHiQQII", entries, 64, OPCODE_WRITE, 0, 0, descriptor, 0, ctypes.addressof(buffer), len(record), os.RWF_APPEND)
+        struct.pack_into("BBHiQQII", entries, 64, OPCODE_WRITE, 0, 0, descriptor, 0, address or ctypes.addressof(buffer), len(record), os.RWF_APPEND)
         struct.pack_into("II", queues, array_offset, 0, 1), struct.pack_into("I", queues, tail_offset, 2)
         assert LIBC.syscall(426, ring, 2, 0, 0, None, ctypes.c_long(0)) == 2
         while struct.unpack_from("I", queues, completion_tail_offset)[0] < 2:
-            os.write(output, filler)
+            other_call()
         result = struct.unpack_from("Qi", queues, completions_offset + 16)[1]
-    os.close(ring), os.close(output)
+    os.close(ring)
     return result
 "#;
-    run_ring_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
+
+/// Runs `script` on mounts that recognize the kernel's function names, and on mounts that do not.
+fn run_linked_script(script: &str) {
+    for filter in [&[], UNKNOWN_SYMBOLS] {
+        let Some(mounts) = start_with_filter(filter) else { return };
+        mounts.run_contents_script(&[LINKED_APPEND_FUNCTION, script].concat());
+    }
+}
+
+#[test]
+fn linked_io_uring_appends_keep_another_mounts_appends() {
+    let function = r#"
+output, filler = os.open("/dev/urandom", os.O_WRONLY), bytes(1 << 20)
+append_record = lambda descriptor, record: append_after_call(descriptor, record, lambda: os.write(output, filler))
+"#;
+    run_linked_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
+}
+
+#[test]
+fn linked_io_uring_append_does_not_get_the_flags_of_a_write_to_its_file() {
+    run_linked_script(
+        r#"
+def append_records(root, name):
+    appender, writer = (os.open(f"{root}/log", os.O_WRONLY | flags) for flags in (os.O_DIRECT, 0))
+    for _ in range(50):
+        while (result := append_after_call(appender, name, lambda: os.pwrite(writer, b".", 0))) != 1:
+            assert result == -errno.EBUSY, result
+write_file("log", b".")
+for call in [start_process(append_records, FIRST, b"A"), start_process(append_records, SECOND, b"B")]:
+    join_process(call)
+assert bytes(sorted(data := read_file("log"))) == b"." + b"A" * 50 + b"B" * 50, data
+"#,
+    );
+}
+
+#[test]
+fn rollback_at_the_return_of_another_files_truncation_keeps_another_mounts_write() {
+    run_linked_script(
+        r#"
+FILE_COUNT, barrier = 50, __import__("multiprocessing").Barrier(2, timeout=60)
+truncate_local_file = lambda: os.close(os.open(f"{os.environ['LOCAL']}/file", os.O_WRONLY | os.O_CREAT | os.O_TRUNC))
+def fail_appends(descriptor):
+    for _ in range(5):
+        assert append_after_call(descriptor, b"A", truncate_local_file, address=PAGE_BYTES) == -errno.EFAULT
+def write_byte(descriptor):
+    time.sleep(0.001), os.write(descriptor, b"B")
+def use_files(root, use_file):
+    for index in range(FILE_COUNT):
+        descriptor = os.open(f"{root}/{index}", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+        barrier.wait(), use_file(descriptor), os.close(descriptor)
+for call in [start_process(use_files, FIRST, fail_appends), start_process(use_files, SECOND, write_byte)]:
+    join_process(call)
+contents = [read_file(str(index)) for index in range(FILE_COUNT)]
+assert contents == [b"B"] * FILE_COUNT, contents
+"#,
+    );
 }
 
 #[test]

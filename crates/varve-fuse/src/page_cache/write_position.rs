@@ -20,6 +20,8 @@ pub(crate) struct WriteRequest {
     pub(crate) byte_count: u64,
     /// The descriptor has `O_APPEND`.
     pub(crate) has_append_flag: bool,
+    /// The descriptor has `O_DIRECT`.
+    pub(crate) is_direct: bool,
 }
 
 /// Keeps the lease that the write needs, until it is dropped.
@@ -63,7 +65,7 @@ impl CachedFile {
         file: &File,
         request: WriteRequest,
     ) -> Result<WritePosition<'_>, Error> {
-        let WriteRequest { thread_id, offset, byte_count, has_append_flag } = request;
+        let WriteRequest { thread_id, offset, byte_count, has_append_flag, is_direct } = request;
         let (continuation, may_append) = {
             let mut state = self.state.lock();
             let continuation = state.append.continuation.take();
@@ -72,6 +74,7 @@ impl CachedFile {
             (continuation, continuation.is_some() || state.size.history.may_contain(offset))
         };
         let call = SystemCall::read_call(thread_id).await;
+        let call = call.filter(|call| !(is_direct && call.may_hide_ring_request()));
         let flag = match &call {
             Some(call) => call.find_append_flag(self.get_identity()).await,
             None => None,

@@ -188,6 +188,6 @@ impl SystemCall {
             libc::SYS_openat => size == 0 && third as i32 & libc::O_TRUNC != 0,
             _ => false,
         };
-        is_requested.then_some(false)
+        (is_requested && !self.may_hide_ring_request()).then_some(false)
     }
 }
