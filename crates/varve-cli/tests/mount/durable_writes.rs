@@ -2,7 +2,8 @@
 //!
 //! No test here calls `sync`, which would wait for the paused mounts of other tests.
 
-use varve_cluster::testing::require_root;
+use anyhow::ensure;
+use varve_cluster::testing::{expect_failure, require_root};
 
 use crate::fixture::{WRITABLE_MAPPINGS, require_writable_mappings};
 
@@ -108,6 +109,25 @@ with ThreadPoolExecutor() as pool, pause_servers("data-0", "data-1"):
     for launcher in LAUNCHERS {
         run_on_mount(launcher, "", script);
     }
+}
+
+#[test]
+fn kill_during_a_flush_fails_all_waiting_syncfs_calls() {
+    let script = r#"
+descriptor = open_buffering_file("file")
+with ThreadPoolExecutor(8) as pool, pause_servers("data-0", "data-1"):
+    os.pwrite(descriptor, b"new", 0)
+    calls = [pool.submit(call_syncfs, descriptor) for _ in range(8)]
+    wait_until(lambda: all(call.running() for call in calls))
+    time.sleep(3)
+    mount.kill()
+    print(any(call.result(30) == "ok" for call in calls))
+"#;
+    let Some(output) = run_on_mount(BARRIER_LAUNCHER, "", script) else { return };
+    expect_failure("bytes-12", || {
+        ensure!(output == "False\n", "a syncfs has confirmed a write that the kill discarded");
+        Ok(())
+    });
 }
 
 /// The kernel unmounts the namespace during the exit of the mount's process.

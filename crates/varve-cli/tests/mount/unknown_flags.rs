@@ -194,6 +194,25 @@ def append_record(descriptor, record):
 }
 
 #[test]
+fn append_is_not_refused_as_the_rest_of_an_earlier_io_uring_write() {
+    run_ring_script(
+        r#"
+def append_records(root):
+    appender, writer = (os.open(f"{root}/log", os.O_WRONLY | flags) for flags in (os.O_APPEND, os.O_DIRECT))
+    for index in range(400):
+        assert write_with_ring(writer, b"x" * 300, 0, os.RWF_APPEND) in (300, -errno.EBUSY)
+        for _ in range(index % 3):
+            assert submit_ring_io(True, writer, PAGE_BYTES, 300, 0, os.RWF_APPEND) == -errno.EFAULT
+        assert os.write(appender, b"y") == 1
+write_file("log", b"")
+for call in [start_process(append_records, root) for root in (FIRST, SECOND)]:
+    join_process(call)
+assert read_file("log").count(b"y") == 800
+"#,
+    );
+}
+
+#[test]
 fn io_uring_write_with_rwf_noappend_is_refused() {
     run_ring_script(
         r#"

@@ -21,7 +21,9 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 pub(super) struct Continuation {
     pub(super) thread_id: u32,
     pub(super) offset: u64,
-    pub(super) file_size: u64,
+    /// `None` after a write with unknown flags at the end of the file. Its next request compares its own
+    /// offset with the size, and a later append must not be taken for that request.
+    pub(super) file_size: Option<u64>,
 }
 
 #[derive(Default)]

@@ -47,8 +47,8 @@ impl WritePosition<'_> {
         let may_continue = self.may_continue && byte_count == self.request.byte_count;
         self.cached_file.record_written_contents(file, !may_continue);
         self.keeps_lease = may_continue && self.is_append;
-        let continuation =
-            Continuation { thread_id, offset: offset + byte_count, file_size: file.get_size() };
+        let file_size = self.is_append.then(|| file.get_size());
+        let continuation = Continuation { thread_id, offset: offset + byte_count, file_size };
         self.cached_file.state.lock().append.continuation = may_continue.then_some(continuation);
     }
 }
@@ -79,7 +79,7 @@ impl CachedFile {
             Some(call) => call.find_append_flag(self.get_identity()).await,
             None => None,
         };
-        let continued_size = continuation.map(|it| it.file_size);
+        let continued_size = continuation.and_then(|it| it.file_size);
         let (is_append, required_size) = match (flag, has_append_flag) {
             (Some(AppendFlag::NoAppend), _) | (Some(AppendFlag::Absent), false) => (false, None),
             (Some(_), _) => (true, continued_size),
