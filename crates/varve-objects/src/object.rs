@@ -171,6 +171,14 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         }
     }
 
+    /// Returns whether the object was written in a foreign epoch, and no truncation bounds it. The
+    /// inode is then write-shared, so a barrier would commit the size of the discarded writes.
+    fn keeps_discarded_bytes(&self, reference: &ObjectReference) -> bool {
+        reference.foreign_epochs.iter().any(|epochs| epochs.contains(&self.row.epoch))
+            && self.row.status.version != reference.version
+            && get_size_after_truncations(&reference.truncations, self.row.epoch).is_none()
+    }
+
     /// Returns false if the disk or the row is from before `version`.
     fn contains_version(&self, version: Option<DiskVersion>) -> bool {
         let own_version = self.row.status.version;
@@ -209,7 +217,7 @@ impl<'a, D: Disk> LockedObject<'a, D> {
             _ if size == 0 || self.row.is_deleted() => ObjectHistory::NoOverwrite,
             // The repair replaces each unit that differs from the primary's.
             _ if reference.is_joining => ObjectHistory::Overwritten { epoch: reference.epoch },
-            _ if self.has_discarded_writes(reference) => {
+            _ if self.has_discarded_writes(reference) || self.keeps_discarded_bytes(reference) => {
                 tracing::error!(object = %self.id, "an object has discarded writes");
                 ObjectHistory::DiscardedWrites
             }

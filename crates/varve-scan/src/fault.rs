@@ -238,7 +238,7 @@ impl fmt::Display for Fault {
                 format!("the copies of inode {inode} on data servers {first} and {second} differ")
             }
             Self::DiscardedWrites { inode, .. } => format!(
-                "the contents of inode {inode} were overwritten after the state to which it was recovered"
+                "the contents of inode {inode} were written after the state to which it was recovered"
             ),
             Self::LostData { inode, server, .. } => {
                 format!("data server {server} lacks the bytes of inode {inode}")

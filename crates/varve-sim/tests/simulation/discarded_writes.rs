@@ -7,7 +7,7 @@ use varve_maintenance::{CopyChecker, ObjectClient};
 use varve_proto::{Change, DataChange, DataServerId, Errno};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
-use crate::file_support::{OPEN_LEASE_TERM, create_config, open_on_both_clients};
+use crate::file_support::{OPEN_LEASE_TERM, create_config, open_on_both_clients, read_data_state};
 use crate::support::SECOND;
 
 /// `/file` has two copies of five bytes, and no writer.
@@ -104,6 +104,27 @@ fn discarded_appends_leave_the_file_readable() {
     });
     assert_eq!(repair_file(&mut cluster, false), 0);
     assert_eq!(read_file(&mut cluster).unwrap(), b"saved");
+}
+
+#[test]
+fn read_commits_no_discarded_append_to_a_file_that_was_closed_while_write_shared() {
+    let mut cluster = create_closed_file();
+    let files = open_on_both_clients(&mut cluster);
+    for client in [0, 1, 0, 1] {
+        write_bytes(&mut cluster, &files, client, 0);
+    }
+    assert!(read_data_state(&mut cluster, &files[0]).lease.sharing.is_shared());
+    for (client, file) in files.into_iter().enumerate() {
+        cluster.run_task(client, async |_| Rc::into_inner(file).unwrap().close().await.unwrap());
+    }
+    discard_changes(&mut cluster, |cluster| {
+        cluster.run_for(2 * SECOND);
+        let files = open_on_both_clients(cluster);
+        write_bytes(cluster, &files, 0, 5);
+    });
+    assert_eq!(read_file(&mut cluster).map_err(|it| it.to_errno()), Err(Errno::EIO));
+    assert_eq!(repair_file(&mut cluster, true), 2);
+    assert_eq!(read_file(&mut cluster).unwrap(), b"later");
 }
 
 #[test]

@@ -33,6 +33,21 @@ fn read_ends_while_another_clients_buffered_write_lacks_space() {
 }
 
 #[test]
+fn writer_reads_its_file_while_its_recalled_write_lacks_space() {
+    let (mut cluster, [file, reader]) = open_shared_file();
+    let writer = file.clone();
+    cluster.run_task(0, async move |_| writer.write_at(STRIPE_UNIT_BYTES, b"kept").await.unwrap());
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(true)));
+    cluster.spawn_task(1, async move |_| reader.read_at(0, 100).await);
+    cluster.run_for(SECOND);
+    let result = cluster.run_task(0, async move |_| file.read_at(STRIPE_UNIT_BYTES, 4).await);
+    expect_failure("files-26", || {
+        ensure!(result.as_deref() == Ok(&b"kept"[..]), "the read gives {result:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn read_ends_soon_after_the_death_of_an_appender() {
     let (mut cluster, files, _) = open_write_shared_file(1);
     let [writer, reader] = files;
