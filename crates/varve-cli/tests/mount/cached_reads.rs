@@ -1,5 +1,8 @@
 //! A default mount serves `O_RDONLY` descriptors from the kernel's pages, and maps only those.
 
+use anyhow::ensure;
+use varve_cluster::testing::expect_failure;
+
 use crate::fixture::MountedCluster;
 
 #[test]
@@ -114,4 +117,44 @@ with repeat_calls(*create_calls(FIRST), *create_calls(SECOND)):
     time.sleep(6)
 "#,
     );
+}
+
+/// These truncations keep no lease, so the mount has to end their deadlock with a READ.
+#[test]
+fn reads_end_beside_truncations_by_path() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+import random
+write_file("file", b"")
+def create_calls(root):
+    path = f"{root}/file"
+    reader = os.open(path, os.O_RDONLY)
+    read = lambda: os.pread(reader, 20000, 0)
+    return read, read, lambda: os.truncate(path, random.randrange(20000))
+with repeat_calls(*create_calls(FIRST), *create_calls(SECOND)):
+    time.sleep(6)
+"#,
+    );
+}
+
+#[test]
+fn read_only_mapping_follows_another_mounts_store_at_once() {
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+write_file("file", bytes(1 << 16))
+writer = mmap.mmap(os.open("file", os.O_RDWR), 0)
+reader = mmap.mmap(os.open(f"{SECOND}/file", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+for value in range(200):
+    writer[0] = value
+    if reader[0] != value:
+        print("stale")
+        break
+"#,
+    );
+    expect_failure("bytes-44", || {
+        ensure!(output.is_empty(), "the mapping has an earlier byte");
+        Ok(())
+    });
 }

@@ -19,6 +19,7 @@ use super::kernel_size::KernelSize;
 use super::leased_pages::LeaseState;
 use super::page_table::{ALL_PAGES, PageTable};
 use super::running_reads::RunningReads;
+use super::size_change::DeadlockDetector;
 
 /// An invalidation that lasts this long may be waiting for the pages of a READ that it delays.
 const MIN_ADMISSION_DELAY: Duration = Duration::from_millis(2);
@@ -66,6 +67,10 @@ pub(super) struct FileState {
     /// The caller of the latest change of attributes or create, which may not have applied its reply.
     pub(super) change_thread_id: Option<u32>,
     pub(super) change_reply_count: u64,
+    /// The size in that reply, unless it is a truncation's or create's.
+    pub(super) change_reply_size: Option<u64>,
+    /// The live results of `freeze_kernel_size`.
+    pub(super) size_freeze_count: usize,
     /// Those of the running calls of `prepare_short_read`.
     pub(super) short_read_ends: Vec<u64>,
     pub(super) append: AppendState,
@@ -91,11 +96,20 @@ impl FileState {
         self.lease_state.as_ref().is_some_and(|state| state.mapping_token.is_some())
     }
 
-    /// Returns whether a kernel with `size` could show the zeros that pad an unleased page.
+    /// Returns whether a kernel with `size` could show zeros in an unleased page: its padding, or the
+    /// bytes that it clears when the reply to a change lowers its size again.
     pub(super) fn would_show_padding(&self, size: u64) -> bool {
         self.lease_state.is_none()
             && (self.pages.has_padding_below(size)
+                || self.would_overtake_change_reply(size)
                 || self.short_read_ends.iter().any(|end| *end < size))
+    }
+
+    /// Returns whether the reply to a change of attributes could replace `size` with an earlier one.
+    pub(super) fn would_overtake_change_reply(&self, size: u64) -> bool {
+        let reply_size = self.change_thread_id.and(self.change_reply_size);
+        self.size_freeze_count > 0
+            || (self.pages.has_had_read() && reply_size.is_some_and(|it| it < size))
     }
 
     /// Notes a reply with `attributes`. With automatic invalidation, a new size or time makes its caller
@@ -218,6 +232,8 @@ impl CachedFile {
             unpublished_write_backs: 0..0,
             change_thread_id: None,
             change_reply_count: 0,
+            change_reply_size: None,
+            size_freeze_count: 0,
             short_read_ends: Vec::new(),
             append: AppendState::default(),
             sized_contents: None,
@@ -333,7 +349,7 @@ impl CachedFile {
                 result = Box::pin(self.prepare_reads()) => result?,
             }
         }
-        let mut size_timeout = MIN_ADMISSION_DELAY;
+        let (mut size_timeout, mut detector) = (MIN_ADMISSION_DELAY, DeadlockDetector::default());
         loop {
             let attempt = async {
                 self.state.lock().pages.record_contents(file.get_content_state());
@@ -341,7 +357,7 @@ impl CachedFile {
                 running_read.wait_for_pause_end().await;
                 let end = offset + data.len() as u64;
                 let is_usable = data.len() == length
-                    || Box::pin(self.prepare_short_read(end, size_timeout)).await?;
+                    || Box::pin(self.prepare_short_read(end, size_timeout, &mut detector)).await?;
                 Ok(is_usable.then_some(data))
             };
             if let Some(data) = running_read.run_attempt(attempt).await? {

@@ -108,7 +108,11 @@ impl CachedFile {
         let mut kernel_size = self.context.inode_directory.read_size(self.number, false).await?;
         if kernel_size < Some(size) {
             {
-                let known_size = &mut self.state.lock().size;
+                let state = &mut *self.state.lock();
+                if state.lease_state.is_none() && state.would_overtake_change_reply(size) {
+                    return Ok(None);
+                }
+                let known_size = &mut state.size;
                 let is_current = known_size.get_change_count() == change_count;
                 known_size.record_reply(size);
                 known_size.running_raise_size = Some(size);

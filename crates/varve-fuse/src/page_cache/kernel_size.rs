@@ -130,6 +130,11 @@ impl KernelSize {
         self.expected.take_if(|expected| *expected != size);
     }
 
+    /// Notes that the kernel discards the reply to the mount's own `statx`.
+    pub(super) fn forget_own_reply(&mut self) {
+        self.own_reply_size = None;
+    }
+
     /// Notes a write for which the kernel chose a range up to `end`.
     pub(super) fn record_write(&mut self, end: u64, thread_id: u32) {
         self.lower_upper_bound();

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use varve_proto::Errno;
 
+use super::OPTIONAL_REFRESH_TIMEOUT;
 use super::cached_file::{CachedFile, DropGuard, FileState};
 use crate::call_stack::{ReplyProgress, read_reply_progress};
 
@@ -22,15 +23,61 @@ const MAX_RUNNING_POLL_COUNT: usize = 3;
 const MAX_SLEEPING_POLL_COUNT: usize = 100;
 const MAX_CPU_TIME: Duration = Duration::from_millis(1);
 
+/// A short READ that cannot lower the kernel's size for this long is taken to block a truncation.
+const TRUNCATION_DEADLOCK_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Detects that a truncation waits for a READ's pages. Its kernel accepts no lower size meanwhile.
+#[derive(Default)]
+pub(super) struct DeadlockDetector {
+    /// The truncation's reply time and the kernel's size, and since when both are unchanged.
+    observation: Option<((std::time::Instant, Option<u64>), Instant)>,
+}
+
+impl DeadlockDetector {
+    /// Notes that `kernel_size` is still beyond the READ's end. Returns whether that READ must fail.
+    fn record_excess_size(&mut self, state: &FileState, kernel_size: Option<u64>) -> bool {
+        let Some(reply_time) = state.truncation_reply_time else { return false };
+        let key = (reply_time, kernel_size);
+        self.observation.take_if(|(earlier_key, _)| *earlier_key != key);
+        let (_, start_time) = self.observation.get_or_insert((key, Instant::now()));
+        start_time.elapsed() >= TRUNCATION_DEADLOCK_TIMEOUT
+    }
+}
+
 impl CachedFile {
     pub(super) fn record_change_reply(&self, state: &mut FileState, thread_id: u32) {
         state.change_thread_id = Some(thread_id);
         state.change_reply_count += 1;
+        state.change_reply_size = None;
         let mut changed_files = self.context.changed_files.lock();
         if changed_files.len() >= MAX_CHANGE_THREAD_COUNT {
             changed_files.clear();
         }
         changed_files.insert(thread_id, self.number);
+    }
+
+    /// Returns the kernel's size for the reply to a change of attributes, and a guard that keeps other
+    /// replies from changing it. After a reply with any other size, the kernel zeroes the end of the last
+    /// page in place, while cached reads copy it. Returns `None` if the size is known, or is unreadable,
+    /// or if the file is not read through unleased pages.
+    pub(super) async fn freeze_kernel_size(&self) -> Option<(u64, impl Drop)> {
+        let raise_size = {
+            let state = &mut *self.state.lock();
+            if state.lease_state.is_some()
+                || !state.pages.has_had_read()
+                || state.size.get_expected().is_some()
+            {
+                return None;
+            }
+            state.size_freeze_count += 1;
+            self.discard_pending_attributes(state);
+            state.size.running_raise_size
+        };
+        let guard = DropGuard(|| self.state.lock().size_freeze_count -= 1);
+        // The caller of a LINK may hold the root's lock, which this needs.
+        let request = self.context.inode_directory.read_size(self.number, false);
+        let size = timeout(OPTIONAL_REFRESH_TIMEOUT, request).await.ok()?.ok()??;
+        Some((size.max(raise_size.unwrap_or(0)), guard))
     }
 
     /// Waits until the kernel has applied the latest reply whose size replaces even a later one.
@@ -129,6 +176,7 @@ impl CachedFile {
         self: &Arc<Self>,
         end: u64,
         size_timeout: Duration,
+        detector: &mut DeadlockDetector,
     ) -> Result<bool, Errno> {
         {
             let mut state = self.state.lock();
@@ -157,7 +205,11 @@ impl CachedFile {
         let mut state = self.state.lock();
         // Only a truncation shrinks a leased file, and no `statx` here changes its size.
         let is_leased = state.is_mapped() && !state.is_truncating;
-        if (kernel_size > Some(end) && !is_leased) || state.change_reply_count != reply_count {
+        let has_excess_size = kernel_size > Some(end) && !is_leased;
+        if has_excess_size && detector.record_excess_size(&state, kernel_size) {
+            // This unlocks the pages. The kernel repeats a read-ahead, and a caller repeats its `read`.
+            return Err(Errno::EINTR);
+        } else if has_excess_size || state.change_reply_count != reply_count {
             return Ok(false);
         } else if kernel_size.is_none() && !is_leased {
             // A detached mount can neither read nor lower a size that would show the padding.

@@ -19,6 +19,9 @@ use crate::errno::report_stale_inode;
 
 /// Each attempt fails if a write or another reply overtakes it.
 const MAX_REFRESH_ATTEMPT_COUNT: usize = 1000;
+/// Later attempts are delayed, so that they outlast a truncation that waits for a READ.
+const IMMEDIATE_ATTEMPT_COUNT: usize = 100;
+const ATTEMPT_DELAY: Duration = Duration::from_millis(20);
 const TRUNCATION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Ends the deadlock of a `statx` that needs the root's lock with an `lseek` that its holder waits for.
 const SIZE_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -107,9 +110,13 @@ impl CachedFile {
         let is_unguarded = state.is_mapped()
             && state.leased_refresh_count == 0
             && state.size.get_applied() != Some(attributes.size);
+        let would_show_zeros = state.would_show_padding(attributes.size);
+        if would_show_zeros && !is_discarded {
+            state.size.forget_own_reply();
+        }
         if is_discarded
             || is_unguarded
-            || state.would_show_padding(attributes.size)
+            || would_show_zeros
             || state.lease_state.as_ref().is_some_and(LeaseState::has_unusable_lease)
         {
             self.discard_pending_attributes(state);
@@ -124,6 +131,9 @@ impl CachedFile {
     /// Returns false if the mount has been detached.
     async fn refresh_size(self: &Arc<Self>, target: SizeTarget) -> Result<bool, Error> {
         for attempt in 0..MAX_REFRESH_ATTEMPT_COUNT {
+            if attempt >= IMMEDIATE_ATTEMPT_COUNT {
+                tokio::time::sleep(ATTEMPT_DELAY).await;
+            }
             // The kernel discards all attributes during a truncation.
             while attempt > 0 && self.state.lock().is_truncating {
                 tokio::time::sleep(TRUNCATION_POLL_INTERVAL).await;
@@ -308,14 +318,21 @@ impl CachedFile {
         drop(preparation);
         let is_change = request.kind == RequestType::Change;
         let _gate = OptionFuture::from(is_change.then(|| self.write_gate.read())).await;
+        let frozen_size = match is_change {
+            true => Box::pin(self.freeze_kernel_size()).await,
+            false => None,
+        };
         let mut state = self.state.lock();
         if is_change {
             self.record_change_reply(&mut state, request.thread_id);
             // `reply` may precede another node's write that the kernel has been given since.
             let leased_size = state.lease_state.as_ref().and_then(LeaseState::get_leased_size);
             let leased_size = leased_size.filter(|_| !state.pages.is_empty());
-            let size = state.size.get_expected().or(leased_size).unwrap_or(attributes.size);
+            let kernel_size = frozen_size.as_ref().map(|(size, _)| *size);
+            let size = state.size.get_expected().or(leased_size).or(kernel_size);
+            let size = size.unwrap_or(attributes.size);
             state.size.record_reply(size);
+            state.change_reply_size = Some(size);
             return FileAttr { size, ..attributes };
         }
         let is_unsafe = match state.is_mapped() {
