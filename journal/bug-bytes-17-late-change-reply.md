@@ -12,3 +12,9 @@
 another mount (`kernel_size::one_thread_truncates_a_file_through_both_mounts`).
 
 **Test.** The tester's script lost 0 of 224 pages. `leased_pages::stores_survive_extending_truncations_on_two_mounts_beside_chmod` has this race, but fails without the fix mainly through bytes-22.
+
+**Open: three polls or 1 ms of CPU time are no proof,** since a virtual CPU can be preempted for longer. An attempt put a random marker in the nanoseconds of the reply's access time, which no program sees,
+and read the kernel's copy back until it had that marker. Other replies waited for that too, or were discarded. The file's lock alone would not do: a CREATE does not hold it, and a truncation holds it while
+it waits for a READ. A detached mount cannot read the marker. Three tests hung with the change that contained this attempt, so it was not merged.
+
+**A related race,** found by reading, and open. After its reply, a truncation of a mapped file waits for the READs beyond its size and then zeroes their pages. Another node can extend the file before those READs get the lease.

@@ -26,4 +26,22 @@ would hide a missing notice.
 
 **A deadlock that they made likely.** `byte_model::truncations_match_the_model` hung once. A truncation waits for running READs, and its kernel accepts no size meanwhile. If another node had shrunk the
 file further, such a READ was short, and waited for a lower size so as not to show its padding. `ftruncate` of a file that was read through pages now keeps the exclusive lease until its call has ended.
-The deadlock remains possible for a truncation by path, for a file's first READ, and if that lease takes over 1 s.
+That leaves a truncation by path, a file's first READ, and a lease that takes over 1 s. No reply is right there: the old bytes are gone, and the size cannot be lowered. So a short READ
+fails with `EINTR` once the kernel's size has stayed beyond its end for 500 ms after one truncation's reply. The kernel hides a failed read-ahead; otherwise `read` gives that error, or a fault `SIGBUS`.
+`reads_end_beside_truncations_by_path` hung in 3 of 3 runs before. With that change alone, 3 of 10 runs gave `EIO`, apparently since `refresh_size` used up its 1,000 attempts within the 500 ms.
+With a delay between its later attempts, 24 of 24 passed. Not built: the lease for a truncation by path, which would make the error rarer.
+
+**Zeros beside `chmod`.** `readers_of_a_growing_log_get_no_zeros_beside_chmod` failed in 11 of 24 runs, and in 0 of 9 without its `chmod`.
+
+| Guess | Result |
+|---|---|
+| The reply raises the size over a page's padding, so drop the pages under a barrier | 6 of 12 failed |
+| The reply *lowers* a size that the kernel was given meanwhile, and `truncate_pagecache` zeroes real bytes in place | 0 of 24 failed |
+
+If the mount does not know the kernel's size, it now reads it for a SETATTR or LINK reply, which costs one `statx`. No reply or raise with a larger size passes until that reply is applied.
+
+Seen by reading, not reproduced, and not fixed:
+
+- A mount that cannot reach itself within 1 s still replies with the file's size.
+- A truncation's reply can have a size that includes another node's later append, beyond a padded page.
+- A reader that is preempted between finding a padded page and reading the size could copy that page after it was dropped and the size was raised.
