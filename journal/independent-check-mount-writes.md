@@ -13,7 +13,7 @@ The model found the first two by reading, and the others in runs.
 | The rollback of such a write, at the return of `open(O_TRUNC)` of any file, is applied as a truncation | 87 of 150 writes of another mount were deleted | 0 of 150 | Fixed |
 | An `O_APPEND` write gives `EBUSY` after its thread's `io_uring` write of 256 bytes or more with `O_DIRECT` | 38 of about 1,100 | 0 of about 1,200 | Fixed |
 | With the barrier, concurrent `syncfs` calls succeed although the mount was killed. This was listed, without a test | Confirmed bytes of 46 files were lost | None with SYNCFS, or with one caller | Expected failure |
-| `io_uring_writes_are_not_refused_beside_readers` fails under load | See the end | | Open |
+| `io_uring_writes_are_not_refused_beside_readers` fails under load | One refusal in one run on 1e18e31, with one writer at a time | | Open: 7 runs on fd46b05 passed, and the cause is unknown |
 | Squashed root: `access("directory/.", F_OK)` succeeds for mode 0700. `open` of a forbidden socket gives `ENXIO`, and `connect` to a forbidden file `ECONNREFUSED` | | `EACCES` for user 65534 | Open; none grants access |
 
 **The first two.** `/proc/TID/syscall` still shows a call while the kernel runs `io_uring` requests at its return. Only requests on `O_DIRECT` descriptors run there; others go to a worker.
@@ -39,7 +39,7 @@ Faults were kills and pauses of servers, and in the first two rows also pauses o
 | Ten confirming calls while the data servers are paused: default, barrier, two missing capabilities, a user namespace, a path with a space and a comma | None returned early |
 | 282 mounts that end with SIGKILL, SIGTERM, `umount -f` or `umount -l` under `syncfs`, 10 faults | No loss with SYNCFS |
 | Recorded history with its checker: faults of servers (94,884 calls), and after the first two fixes of clients | No violation |
-| The reproductions of the listed bugs, and 11 earlier ones | All passed, except two whose set-up failed: one needs writable mappings, and one no longer gets `ENOSPC` |
+| The reproductions of the listed bugs, and 11 earlier ones | 15 passed. `size_grows_after_refused_shared_write` no longer gets the `ENOSPC` of its set-up. `read_only_mapping_misses_store` gets `ENODEV`, and on fd46b05 with `--writable-mappings` fails in 20 of 20 rounds |
 
 Not tried: `/etc/fstab`, the global `sync`, real older kernels, `syncfs` after discarded writes, untraceable callers beyond the existing tests, and new cases of full disks and detached mounts.
 
