@@ -85,3 +85,9 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [comparison-with-0.1](comparison-with-0.1.md) | What became faster or slower since 0.1, and what do three replicas cost? |
 | | [comparison-with-format-2](comparison-with-format-2.md) | What do the defaults of format 3 cost on one machine? |
 | | [performance](figures-0.1/performance.md), [scale](figures-0.1/scale.md), [fault-tolerance](figures-0.1/fault-tolerance.md) | What were the figures of 0.1? |
+| Format 5 | [format-5](format-5.md) | What does the format hold for rolling upgrades, and how do old disks open? |
+| | [test-cycle](test-cycle.md) | Where does the time of CI go? |
+| | [client-layers](client-layers.md) | What belongs in the client library, and which names changed? |
+| | [cached-handles](cached-handles.md) | When may the kernel keep a file's pages? |
+| | [cost-of-format-5-fixes](cost-of-format-5-fixes.md) | What became faster or slower with these fixes? |
+| | Checks of the [servers](independent-check-servers.md), the [mount's writes](independent-check-mount-writes.md) and [coherence](independent-check-coherence.md) | What did independent testers find? |

@@ -24,3 +24,6 @@
 3. For a directory, the listener runs `read_and_record` and `complete_refresh` on each node number. For a file, it runs `apply_permissions` without the timeout, if a read has seen another owner.
 
 `O_PATH` descriptors and FIFOs have no handle to subscribe for.
+
+A subscription is now a logged record, which takes about 1 ms, and a change waits up to the open lease term for a dead subscriber. So step 2 would slow each `opendir` of `find`, `ls -R` and `rm -r`,
+and a `chown` that waits would hold the kernel's lock of that directory. Measure both before building it.
