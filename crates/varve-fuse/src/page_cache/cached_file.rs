@@ -473,6 +473,7 @@ impl CachedFile {
         state.size.record_change(Some(size), thread_id);
         state.truncation_reply_time = state.is_truncating.then(Instant::now);
         state.size.history.discard_replies(Instant::now());
+        state.size.history.forget_late_sizes();
         if !state.is_truncating && state.size.get_upper_bound().is_none() {
             state.size.lower_upper_bound();
         }

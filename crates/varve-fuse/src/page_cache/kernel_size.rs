@@ -151,6 +151,7 @@ impl KernelSize {
     /// Notes a write that gives an error, whether or not [`Self::record_write`] has been called.
     pub(super) fn record_failed_write(&mut self, thread_id: u32) {
         self.history.record_gap();
+        self.history.forget_late_sizes();
         self.unapplied_write = None;
         self.record_change(None, thread_id);
     }

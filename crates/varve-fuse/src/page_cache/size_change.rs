@@ -180,7 +180,10 @@ impl CachedFile {
     ) -> Result<bool, Errno> {
         {
             let mut state = self.state.lock();
-            if state.size.get_upper_bound().is_some_and(|size| size <= end) {
+            if let Some(size) = state.size.get_upper_bound().filter(|size| *size <= end) {
+                if size < end {
+                    state.size.history.record_read_beyond_end(end);
+                }
                 state.pages.record_padding(end);
                 return Ok(true);
             }
