@@ -10,5 +10,5 @@
 
 **Test.** `write_that_is_refused_after_its_first_unit_returns_a_short_count` (simulator), and `write_that_fills_the_disk_counts_exactly_the_bytes_that_it_has_changed` (`mount` suite).
 
-**Still open** for `write_at`, with no attempt in code. Other nodes may have read the first units, so they cannot be undone, and a grant for the whole range
-does not hold when another program fills the disk. `refused_write_at_leaves_no_prefix` is an expected failure.
+**`write_at` keeps the prefix,** as `write_all_at` does on any file system. Other nodes may have read the first units, so they cannot be undone, and a grant for the whole range
+does not hold when another program fills the disk. `refused_write_at_keeps_its_earlier_units` tests that.

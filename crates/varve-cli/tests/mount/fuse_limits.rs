@@ -1,5 +1,4 @@
-//! Wrong results that follow from what the kernel decides without a request. Each test is expected
-//! to fail.
+//! Results that follow from what the kernel decides without a request.
 
 use anyhow::ensure;
 
@@ -25,4 +24,29 @@ print(all(count_distinct_offsets() == 100 for _ in range(100)))
         ensure!(output == "True\n", "two appends left the same offset");
         Ok(())
     });
+}
+
+#[test]
+fn running_program_is_protected_only_on_its_own_mount() {
+    let script = r#"
+import shutil, subprocess
+subprocess.run(["cp", shutil.which("cat"), f"{SECOND}/cat"], check=True)
+with subprocess.Popen([f"{FIRST}/cat"], stdin=subprocess.PIPE):
+    print(*(capture_errno(os.open, f"{root}/cat", os.O_WRONLY) for root in (FIRST, SECOND)))
+"#;
+    let Some(mounts) = MountedCluster::start() else { return };
+    assert_eq!(mounts.run_race(script), "ETXTBSY ok\n");
+}
+
+#[test]
+fn only_statx_without_synchronization_returns_placeholder_times() {
+    let script = r#"
+import subprocess
+os.mkdir(f"{SECOND}/directory"), os.utime(f"{SECOND}/directory", (1000, 1000))
+for mode in ("always", "default"):
+    command = ["stat", f"--cached={mode}", "--format=%Y", f"{FIRST}/directory"]
+    print(int(subprocess.check_output(command)) == 1000)
+"#;
+    let Some(mounts) = MountedCluster::start() else { return };
+    assert_eq!(mounts.run_race(script), "False\nTrue\n");
 }

@@ -81,29 +81,6 @@ print(result)
 }
 
 #[test]
-fn cached_attributes_of_a_directory_are_placeholders() {
-    let Some(mounts) = start_shared_mounts() else { return };
-    let script = r#"
-import subprocess
-os.mkdir(f"{SECOND}/directory"), os.utime(f"{SECOND}/directory", (1000, 1000))
-subprocess.run(["stat", "--cached=always", "--format=%Y", "directory"], check=True)
-"#;
-    expect_failure("names-9", || check_output(&mounts, script, "1000"));
-}
-
-#[test]
-fn running_program_is_writable_on_another_mount() {
-    let Some(mounts) = start_shared_mounts() else { return };
-    let script = r#"
-import shutil, subprocess
-subprocess.run(["cp", shutil.which("cat"), f"{SECOND}/cat"], check=True)
-with subprocess.Popen([f"{FIRST}/cat"], stdin=subprocess.PIPE):
-    print(capture_errno(os.open, f"{SECOND}/cat", os.O_WRONLY))
-"#;
-    expect_failure("names-9", || check_output(&mounts, script, "ETXTBSY"));
-}
-
-#[test]
 fn path_walk_of_a_user_mount_needs_no_dead_stripe() {
     let Some(mounts) = start_unreplicated_shared_mounts().map(permit_access) else { return };
     mounts.cluster.run_successfully(["mkdir", "--servers", "2,3", "varve:/striped"]);

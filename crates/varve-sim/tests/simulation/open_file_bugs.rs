@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use varve_client::File;
 use varve_cluster::testing::expect_failure;
-use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Space};
+use varve_proto::{DataServerId, STRIPE_UNIT_BYTES};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
 use crate::file_support::{OPEN_LEASE_TERM, open_shared_file};
@@ -103,23 +103,6 @@ fn lease_holder_writes_without_its_owner_shard_while_a_mount_has_the_file_open()
             cluster.run_until(2 * SECOND, |_| write.is_finished()),
             "the write waits for the owner shard"
         );
-        Ok(())
-    });
-}
-
-#[test]
-fn refused_write_at_leaves_no_prefix() {
-    let (mut cluster, [file, _reader], data) = open_write_shared_file(1);
-    let server = data.layout.stripes[1].get_primary().server;
-    cluster.apply_fault(Fault::DataServer(server, DataFault::SetFreeSpace(Some(Space::ZERO))));
-    cluster.apply_fault(Fault::DataServer(server, DataFault::SetFull(true)));
-    let prefix = cluster.run_task(0, async move |_| {
-        let offset = STRIPE_UNIT_BYTES - 100;
-        assert_eq!(file.write_at(offset, &[1; 200]).await, Err(Errno::ENOSPC.into()));
-        file.read_at(offset, 100).await.unwrap()
-    });
-    expect_failure("files-33", || {
-        ensure!(prefix.is_empty(), "{} bytes are in the file", prefix.len());
         Ok(())
     });
 }

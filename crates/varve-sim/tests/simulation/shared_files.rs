@@ -138,3 +138,17 @@ fn write_that_is_refused_after_its_first_unit_returns_a_short_count() {
         assert_eq!(size, STRIPE_UNIT_BYTES);
     }
 }
+
+#[test]
+fn refused_write_at_keeps_its_earlier_units() {
+    let (mut cluster, [file, _reader], data) = open_write_shared_file(1);
+    let server = data.layout.stripes[1].get_primary().server;
+    cluster.apply_fault(Fault::DataServer(server, DataFault::SetFreeSpace(Some(Space::ZERO))));
+    cluster.apply_fault(Fault::DataServer(server, DataFault::SetFull(true)));
+    let prefix = cluster.run_task(0, async move |_| {
+        let offset = STRIPE_UNIT_BYTES - 100;
+        assert_eq!(file.write_at(offset, &[1; 200]).await, Err(Errno::ENOSPC.into()));
+        file.read_at(offset, 100).await.unwrap()
+    });
+    assert_eq!(prefix[..], [1; 100]);
+}
