@@ -14,3 +14,17 @@ start with their version. Nothing raises it above 5 yet. Transaction records sta
 of 2,500 KB/s: each server rewrites the map 11 s after its start, and each promise carried the whole map. A promise now omits a vote that the proposer has.
 The test passes again with its limits and seeds; its reference still depends on that phase.
 A table of the members' incarnations was a wrong guess: each replica has its own.
+
+**Snapshot epochs** follow the value of an entry, inode or stripe, and live in the cache's slot. A field among `ReservedFields` was the first plan: it would have cost an allocation
+per inode once a snapshot exists, would have travelled in `PutInode`, and entries had no room for it. Epoch 0 takes no byte, so nothing migrates.
+
+**Converters and live types.** Copying the leaf types into the converters protects little: formats 3 to 5 store the same `Sharing`, `Truncation` or `Permissions` without
+any converter, in values that may never be written again. So the converters got their own forms of the leaves that quotas and ACLs may change, inodes and stripes got
+`StoredPermissions`, and the real guard is `disk_schema.rs`. It asks each stored type's decoder for its structure, through every enum variant, and refuses to drop a saved line even
+with `VARVE_SAVE_FIXTURE`. Goldens of chosen values had missed 2 of format 4's 17 actions, 8 of 13 outputs and most `DataField`s, and those of format 5 are regenerated freely.
+The same test on 613eebc differs only by appended variants, the map's version, equal encodings under new names, and `TimeOffsets` (16 to 32 bits, both varints).
+`serde-reflection` was rejected from its documentation: it needs a call per enum, and ours are private.
+
+**Transaction records and `ChangeOutput` stay one type** for disks and messages, pinned as disk types. The coordinator encodes a record once for its log and all participants, which log the
+received bytes; a wire form would add an encoding on each of them. A second `ChangeOutput` would copy 13 variants and two conversions, for a type that can gain variants as it is.
+The price: a new field needs a new variant.

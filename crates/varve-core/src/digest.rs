@@ -4,8 +4,8 @@ use std::io;
 use std::ops::ControlFlow;
 
 use serde::Serialize;
-use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, create_decode_error};
-use varve_proto::codec::{DecodeError, decode_next, decode_value, encode_value};
+use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, Versioned, create_decode_error};
+use varve_proto::codec::{DecodeError, decode_next, encode_value};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{CheckpointSummary, LogRecord, ShardState, StartError};
@@ -49,8 +49,10 @@ pub fn compute_state_digest(store: &dyn StoreReader) -> Result<u64, StartError> 
 
 fn hash_pair(hasher: &mut Xxh3, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
     match StoreKey::decode(key) {
-        Some(StoreKey::Inode(_)) => hash_value(hasher, &(key, decode_value::<Inode>(value)?)),
-        Some(StoreKey::Stripe(_)) => hash_value(hasher, &(key, decode_value::<Stripe>(value)?)),
+        Some(StoreKey::Inode(_)) => hash_value(hasher, &(key, Versioned::<Inode>::decode(value)?)),
+        Some(StoreKey::Stripe(_)) => {
+            hash_value(hasher, &(key, Versioned::<Stripe>::decode(value)?))
+        }
         _ => hash_value(hasher, &(key, value)),
     }
     Ok(())

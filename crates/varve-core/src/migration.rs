@@ -2,7 +2,7 @@
 //! writes the present format. `Format2State` never changes.
 
 use serde::Deserialize;
-use varve_namespace::{InodeCounts, StoreKey, StoreReader};
+use varve_namespace::{StoreKey, StoreReader};
 use varve_proto::codec::{decode_next, decode_value};
 use varve_proto::{LogPosition, MonotonicTime, SessionId};
 
@@ -14,7 +14,8 @@ use crate::{ShardState, StartError};
 struct Format2State {
     _disk_version: u32,
     position: LogPosition,
-    counts: InodeCounts,
+    file_count: u64,
+    directory_count: u64,
     last_session_id: u64,
     /// Format 1 has all sessions here. In format 2, each has its own key.
     sessions: Vec<(SessionId, Slots)>,
@@ -28,7 +29,8 @@ pub(crate) fn convert_state(bytes: &[u8]) -> Result<ShardState, StartError> {
     let mut state = ShardState::create_empty();
     state.active_version = crate::checkpoint::FIRST_STATE_VERSION;
     state.position = stored.position;
-    state.counts = stored.counts;
+    state.counts.file_count = stored.file_count;
+    state.counts.directory_count = stored.directory_count;
     state.last_session_id = stored.last_session_id;
     state.incarnations = stored.incarnations;
     state.records = stored.records;

@@ -9,8 +9,8 @@ use varve_core::{
 };
 use varve_namespace::{
     Action, DirectoryChanges, Inode, InodeExtension, NewDirectory, ParentLink, Repair,
-    ReservedFields, ScanVisitor, Step, StoreReader, Stripe, StripeCounts, Times, WriteBatch,
-    Xattrs,
+    ReservedFields, ScanVisitor, Step, StoreReader, Stripe, StripeCounts, Times, Versioned,
+    WriteBatch, Xattrs,
 };
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::*;
@@ -299,8 +299,7 @@ fn create_filter() -> AttributeFilter {
 
 #[test]
 fn records_of_format_5_have_their_golden_encoding() {
-    let reserved =
-        Some(Box::new(ReservedFields { project_id: 1, acl: vec![2], snapshot_epoch: 3 }));
+    let reserved = Some(Box::new(ReservedFields { project_id: 1, acl: vec![2] }));
     let (directory, data) = (create_directory_handle(), Some(create_shared_data_state()));
     let extension = InodeExtension { data, reserved: reserved.clone(), ..Default::default() };
     let inode = Inode { extension: Some(extension.into()), ..list_inodes().pop().unwrap() };
@@ -320,6 +319,17 @@ fn records_of_format_5_have_their_golden_encoding() {
         LogRecord::ActiveVersion(5),
     ]);
     check_encodings("format-5-records.hex", &records);
+}
+
+#[test]
+fn stored_value_ends_with_its_snapshot_epoch_unless_that_is_0() {
+    let value = Node::File(FILE);
+    for (epoch, suffix) in [(0, &[][..]), (300, &[0xac, 0x02])] {
+        let bytes = [&encode_value(&value), suffix].concat();
+        let versioned = Versioned { value, epoch: SnapshotEpoch(epoch) };
+        assert_eq!(encode_value(&versioned), bytes);
+        assert_eq!(Versioned::decode(&bytes), Ok(versioned));
+    }
 }
 
 #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]

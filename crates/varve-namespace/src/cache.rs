@@ -12,11 +12,10 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use varve_proto::codec::decode_value;
-use varve_proto::{FileLock, InodeId, LockOwner, Name, Node, QueueReason};
+use varve_proto::{FileLock, InodeId, LockOwner, Name, Node, QueueReason, SnapshotEpoch};
 use varve_txn::{PrefetchStage, SlabMap};
 
-use crate::{Inode, StoreKey, Stripe, WriteBatch, create_decode_error};
+use crate::{Inode, StoreKey, Stripe, Versioned, WriteBatch, create_decode_error};
 
 /// Estimated memory of a slot, with its share of the hash table and its name.
 const SLOT_BYTES: usize = 160;
@@ -32,14 +31,26 @@ pub struct CacheLimits {
 pub(crate) struct Slot<V> {
     /// `None` if the key is absent.
     pub(crate) value: Option<V>,
+    /// That of the value's last update.
+    epoch: SnapshotEpoch,
     is_dirty: bool,
     /// The key had a value when this generation began, so its removal must reach the store.
     was_present: bool,
 }
 
 impl<V> Slot<V> {
-    fn create_clean(value: Option<V>) -> Self {
-        Self { was_present: value.is_some(), is_dirty: false, value }
+    fn create_clean(stored: Option<Versioned<V>>) -> Self {
+        let (value, epoch) = stored.map(|it| (it.value, it.epoch)).unzip();
+        Self {
+            was_present: value.is_some(),
+            is_dirty: false,
+            value,
+            epoch: epoch.unwrap_or_default(),
+        }
+    }
+
+    fn get_versioned(&self) -> Option<Versioned<&V>> {
+        self.value.as_ref().map(|value| Versioned { value, epoch: self.epoch })
     }
 }
 
@@ -67,7 +78,7 @@ impl Generation {
             let mut slots: Vec<_> = table.iter().filter(|(_, slot)| slot.is_dirty).collect();
             slots.sort_unstable_by_key(|&(key, _)| key);
             for (key, slot) in slots {
-                batch.push_write(&create_key(key), slot.value.as_ref());
+                batch.push_write(&create_key(key), slot.get_versioned().as_ref());
             }
         }
         encode_table(
@@ -270,23 +281,23 @@ impl CacheKey for EntryKey<'_> {
 /// A key and what the store holds for it, decoded.
 #[derive(Debug)]
 pub enum LoadedValue {
-    Entry(InodeId, Name, Option<Node>),
-    Inode(InodeId, Option<Inode>),
-    Stripe(InodeId, Option<Arc<Stripe>>),
+    Entry(InodeId, Name, Option<Versioned<Node>>),
+    Inode(InodeId, Option<Versioned<Inode>>),
+    Stripe(InodeId, Option<Versioned<Arc<Stripe>>>),
 }
 
 impl LoadedValue {
     pub fn decode(key: &StoreKey, value: Option<&[u8]>) -> io::Result<Self> {
         let loaded = match key {
             StoreKey::Entry(directory, name) => value
-                .map(decode_value)
+                .map(Versioned::decode)
                 .transpose()
                 .map(|node| Self::Entry(*directory, name.clone(), node)),
             StoreKey::Inode(id) => {
-                value.map(decode_value).transpose().map(|inode| Self::Inode(*id, inode))
+                value.map(Versioned::decode).transpose().map(|inode| Self::Inode(*id, inode))
             }
             StoreKey::Stripe(id) => {
-                value.map(decode_value).transpose().map(|stripe| Self::Stripe(*id, stripe))
+                value.map(Versioned::decode).transpose().map(|stripe| Self::Stripe(*id, stripe))
             }
             StoreKey::FileLocks(_)
             | StoreKey::Queue(_)
@@ -350,8 +361,9 @@ impl Cache {
     #[inline(never)]
     fn copy_frozen_slot<K: CacheKey>(&mut self, key: K) -> Result<usize, StoreKey> {
         let frozen_slot = self.frozen.iter().find_map(|generation| key.get_slot(generation));
-        let value = frozen_slot.ok_or_else(|| key.to_store_key())?.value.clone();
-        Ok(self.insert_active(key, Slot::create_clean(value)))
+        let Slot { value, epoch, .. } = frozen_slot.ok_or_else(|| key.to_store_key())?;
+        let stored = value.clone().map(|value| Versioned { value, epoch: *epoch });
+        Ok(self.insert_active(key, Slot::create_clean(stored)))
     }
 
     #[inline]
@@ -376,7 +388,7 @@ impl Cache {
         is_present: bool,
     ) {
         let index = key.find_index(&self.active).unwrap_or_else(|| {
-            self.insert_active(key, Slot { value: None, is_dirty: false, was_present: is_present })
+            self.insert_active(key, Slot { was_present: is_present, ..Slot::create_clean(None) })
         });
         let table = K::get_table_mut(&mut self.active);
         let slot = &mut table[index];
@@ -425,7 +437,7 @@ impl Cache {
     fn insert_if_missing<K: CacheKey>(
         &mut self,
         key: K,
-        value: Option<K::Value>,
+        value: Option<Versioned<K::Value>>,
         frozen_count: usize,
     ) {
         let is_frozen = self

@@ -46,6 +46,7 @@ pub use reclaim::ReclaimPlan;
 pub use repair::{Repair, StripeCounts};
 pub use schema::{
     Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, ReservedFields, Stripe, Times,
+    Versioned, decode_stored_value,
 };
 pub use serving_clock::ServingState;
 pub use store::{

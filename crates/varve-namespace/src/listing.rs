@@ -4,11 +4,10 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::{Mutex, OnceLock};
 
-use varve_proto::codec::decode_value;
 use varve_proto::{Attributes, DirectoryEntry, InodeId, ListingCursor, Name, Node};
 
 use crate::key::append_entry_key;
-use crate::{StoreKey, StoreReader, Stripe, create_decode_error};
+use crate::{StoreKey, StoreReader, Stripe, create_decode_error, decode_stored_value};
 
 impl Stripe {
     /// Returns the attributes of the directory as if this were its only stripe.
@@ -133,6 +132,6 @@ fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<DirectoryEntry> {
     };
     Ok(DirectoryEntry {
         name,
-        node: decode_value(value).map_err(|error| create_decode_error(key, error))?,
+        node: decode_stored_value(value).map_err(|error| create_decode_error(key, error))?,
     })
 }

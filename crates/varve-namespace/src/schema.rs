@@ -3,6 +3,7 @@
 mod data_encoding;
 mod encoding;
 mod migration;
+mod versioned;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
@@ -10,7 +11,8 @@ use varve_proto::{
     InodeId, Node, Permissions, QueueReason, Sharing, TimeOffsets, Timestamp,
 };
 
-use self::encoding::{deserialize_extension, serialize_extension};
+use self::encoding::{StoredPermissions, deserialize_extension, serialize_extension};
+pub use self::versioned::{Versioned, decode_stored_value};
 use crate::Xattrs;
 
 /// A stripe keeps up to this many entries inside its own value. Most directories are that small,
@@ -52,6 +54,7 @@ impl From<EncodedTimes> for Times {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inode {
     pub kind: FileKind,
+    #[serde(with = "StoredPermissions")]
     pub permissions: Permissions,
     pub link_count: u32,
     pub size: u64,
@@ -78,8 +81,6 @@ pub struct ReservedFields {
     pub project_id: u32,
     /// In the encoding of `system.posix_acl_access`. Unlike extended attributes, on every stripe.
     pub acl: Vec<u8>,
-    /// The snapshot epoch of the last update.
-    pub snapshot_epoch: u64,
 }
 
 impl Inode {

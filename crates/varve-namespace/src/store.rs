@@ -7,7 +7,7 @@ use serde::Serialize;
 use varve_proto::codec::{append_encoded, decode_value};
 use varve_proto::{FilePage, InlineContents, InodeId, QueueReason};
 
-use crate::{Inode, StoreKey};
+use crate::{Inode, StoreKey, decode_stored_value};
 
 /// Receives a key and its value.
 pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
@@ -96,7 +96,8 @@ pub fn scan_files(
             page.next_inode = Some(id);
             return ControlFlow::Break(());
         }
-        let inode = decode_value::<Inode>(value).ok().filter(|inode| inode.get_data().is_some());
+        let inode =
+            decode_stored_value::<Inode>(value).ok().filter(|inode| inode.get_data().is_some());
         if let Some(mut state) = inode.map(|inode| inode.get_file_state()) {
             state.data.iter_mut().for_each(|data| data.contents = InlineContents::default());
             page.files.push((id, state));

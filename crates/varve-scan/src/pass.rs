@@ -3,8 +3,8 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, StripeCounts};
-use varve_proto::codec::{decode_value, encode_value};
+use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, StripeCounts, decode_stored_value};
+use varve_proto::codec::encode_value;
 use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, ShardId};
 
 use crate::fact::{Fact, SharedAttributes, StoredEntry, StoredStripe};
@@ -44,7 +44,7 @@ pub(crate) fn read_stripe(
     directory: InodeId,
 ) -> io::Result<Option<Stripe>> {
     let value = store.get_value(&StoreKey::Stripe(directory).encode())?;
-    let stripe = value.and_then(|value| decode_value::<Stripe>(&value).ok());
+    let stripe = value.and_then(|value| decode_stored_value::<Stripe>(&value).ok());
     Ok(stripe.filter(|stripe| stripe.handle.inode == directory))
 }
 
@@ -137,11 +137,11 @@ impl Pass {
     fn check_key(&mut self, store: &dyn StoreReader, key: &[u8], value: &[u8]) -> io::Result<()> {
         let shard = self.shard;
         let cause = match StoreKey::decode(key) {
-            Some(StoreKey::Entry(directory, name)) => match decode_value(value) {
+            Some(StoreKey::Entry(directory, name)) => match decode_stored_value(value) {
                 Ok(node) => return self.check_entry_key(store, directory, name, node),
                 Err(error) => error.to_string(),
             },
-            Some(StoreKey::Inode(inode)) => match decode_value::<Inode>(value) {
+            Some(StoreKey::Inode(inode)) => match decode_stored_value::<Inode>(value) {
                 Ok(_) if inode.get_owner_shard() != shard => {
                     format!("the inode belongs on shard {}", inode.get_owner_shard())
                 }
@@ -156,14 +156,14 @@ impl Pass {
             },
             Some(StoreKey::Queue(inode)) => {
                 let bytes = store.get_value(&StoreKey::Inode(inode).encode())?;
-                let value = bytes.and_then(|bytes| decode_value::<Inode>(&bytes).ok());
+                let value = bytes.and_then(|bytes| decode_stored_value::<Inode>(&bytes).ok());
                 // If the inode needs an entry, `check_file` compares it.
                 if value.and_then(|value| value.get_queue_reason()).is_none() {
                     self.add_fault(Fault::WrongQueueEntry { inode });
                 }
                 return Ok(());
             }
-            Some(StoreKey::Stripe(inode)) => match decode_value::<Stripe>(value) {
+            Some(StoreKey::Stripe(inode)) => match decode_stored_value::<Stripe>(value) {
                 Ok(stripe) if stripe.handle.inode != inode => {
                     "the handle differs from the key".into()
                 }

@@ -4,8 +4,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use varve_core::{CheckpointSummary, RootCopy};
-use varve_namespace::{StoreKey, StoreReader, scan_files};
-use varve_proto::codec::decode_value;
+use varve_namespace::{StoreKey, StoreReader, decode_stored_value, scan_files};
 use varve_proto::{InodeId, Name, Node, ShardId};
 
 use crate::fact::StoredEntry;
@@ -114,7 +113,7 @@ impl Scanner {
         let (start, end) = StoreKey::get_entry_range(parent);
         store.scan_range(&start, &end, &mut |key, value| {
             if let (Some(StoreKey::Entry(_, name)), Ok(node)) =
-                (StoreKey::decode(key), decode_value(value))
+                (StoreKey::decode(key), decode_stored_value(value))
             {
                 visit_entry(name, node);
             }
@@ -132,7 +131,7 @@ fn read_root_page(store: &dyn StoreReader, after: Option<Name>) -> io::Result<Op
     let mut entries = Vec::new();
     store.scan_range(&start, &end, &mut |key, value| {
         if let (Some(StoreKey::Entry(_, name)), Ok(node)) =
-            (StoreKey::decode(key), decode_value(value))
+            (StoreKey::decode(key), decode_stored_value(value))
             && after.as_ref() != Some(&name)
         {
             entries.push((name, node));

@@ -17,6 +17,15 @@ use super::data_encoding::{DataField, build_data_state, list_data_fields};
 use super::migration::{Format1Extension, Format2DataState, OptionalStripeFields, unwrap_offsets};
 use crate::{InodeExtension, ParentLink, ReservedFields, Stripe, Times, Xattrs};
 
+/// The form of all formats, which is independent of that in messages.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Permissions")]
+pub(super) struct StoredPermissions {
+    mode: u16,
+    uid: u32,
+    gid: u32,
+}
+
 #[derive(Serialize, Deserialize)]
 enum InodeField<'a> {
     Device(u32),
@@ -32,7 +41,6 @@ enum InodeField<'a> {
 pub(super) enum ReservedField<'a> {
     ProjectId(u32),
     Acl(Cow<'a, Bytes>),
-    SnapshotEpoch(u64),
 }
 
 impl ReservedFields {
@@ -41,7 +49,6 @@ impl ReservedFields {
             (self.project_id != 0).then_some(ReservedField::ProjectId(self.project_id)),
             (!self.acl.is_empty())
                 .then(|| ReservedField::Acl(Cow::Borrowed(Bytes::new(&self.acl)))),
-            (self.snapshot_epoch != 0).then_some(ReservedField::SnapshotEpoch(self.snapshot_epoch)),
         ];
         fields.into_iter().flatten()
     }
@@ -50,7 +57,6 @@ impl ReservedFields {
         match field {
             ReservedField::ProjectId(id) => self.project_id = id,
             ReservedField::Acl(acl) => self.acl = acl.into_owned().into_vec(),
-            ReservedField::SnapshotEpoch(epoch) => self.snapshot_epoch = epoch,
         }
     }
 }
@@ -132,6 +138,7 @@ pub(super) enum StripeField<'a> {
 #[derive(Serialize, Deserialize)]
 struct EncodedStripe<'a> {
     handle: DirectoryHandle,
+    #[serde(with = "StoredPermissions")]
     permissions: Permissions,
     default_stripe_count: i16,
     entry_count: u64,

@@ -30,15 +30,28 @@ struct Format1DataState {
     epoch: DataEpoch,
     confirmed_epoch: DataEpoch,
     forgotten_epoch: DataEpoch,
-    truncations: Vec<Truncation>,
+    truncations: Vec<Format1Truncation>,
     reserved_size: u64,
     _pending_appends: Vec<([u8; 8], u64, u64)>,
     _locks: Vec<Format1Lock>,
     is_reclaiming: bool,
 }
 
+/// The epoch and the size.
+type Format1Truncation = (DataEpoch, u64);
+
 /// The holder, class, owner, process ID, start, end and mode.
 type Format1Lock = ([u8; 8], u8, u64, u32, u64, u64, u8);
+
+#[derive(Deserialize)]
+#[serde(remote = "Sharing")]
+enum Format2Sharing {
+    None,
+    Exclusive(ClientId),
+    Shared,
+    SharedAppend,
+    Ending,
+}
 
 #[derive(Default, Deserialize)]
 pub(super) struct Format2DataState {
@@ -50,12 +63,15 @@ pub(super) struct Format2DataState {
     epoch: DataEpoch,
     confirmed_epoch: DataEpoch,
     forgotten_epoch: DataEpoch,
-    truncations: Vec<Truncation>,
+    truncations: Vec<Format1Truncation>,
     reserved_size: u64,
-    pending_appends: Vec<PendingAppend>,
+    /// The holder, the sequence and the start.
+    pending_appends: Vec<(ClientId, u64, u64)>,
     is_reclaiming: bool,
+    #[serde(with = "Format2Sharing")]
     sharing: Sharing,
-    barrier: Option<Barrier>,
+    /// Whether the barrier replaces the times of writes.
+    barrier: Option<bool>,
     generation: FileGeneration,
     time_floor: Option<Timestamp>,
     _mapping_holder: Option<ClientId>,
@@ -105,6 +121,8 @@ impl From<Format2DataState> for DataState {
             revision: stored.revision,
             ..DataLayout::default()
         };
+        let create_append = |(holder, sequence, start)| PendingAppend { holder, sequence, start };
+        let create_truncation = |(epoch, size)| Truncation { epoch, size };
         let mut data = Self {
             layout,
             is_reclaiming: stored.is_reclaiming,
@@ -115,14 +133,17 @@ impl From<Format2DataState> for DataState {
                 eviction_count: stored.eviction_count,
                 time_floor: stored.time_floor,
                 reserved_size: stored.reserved_size,
-                pending_appends: stored.pending_appends,
+                pending_appends: stored.pending_appends.into_iter().map(create_append).collect(),
             },
             fencing: Fencing {
                 epoch: stored.epoch,
                 confirmed_epoch: stored.confirmed_epoch,
                 forgotten_epoch: stored.forgotten_epoch,
-                truncations: stored.truncations,
-                barrier: stored.barrier,
+                truncations: stored.truncations.into_iter().map(create_truncation).collect(),
+                barrier: stored.barrier.map(|replaces_times| match replaces_times {
+                    false => Barrier::KeepsWriteTimes,
+                    true => Barrier::ReplacesWriteTimes,
+                }),
                 ..Fencing::default()
             },
             ..Self::default()
