@@ -419,8 +419,7 @@ impl OpenFiles {
         open_file
             .reported_failure_count
             .store(open_file.reference.file.get_failure_count(), Relaxed);
-        open_file.file.sync().await?;
-        open_file.reference.file.publish_write_backs().await
+        open_file.file.sync().await
     }
 
     /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.
@@ -442,11 +441,7 @@ impl OpenFiles {
                 .file
                 .check_write_backs(open_file.reported_failure_count.load(Relaxed)),
         };
-        sync_result.and(unlock_result).and(write_back_result.map_err(Into::into))?;
-        match open_file.is_read_only {
-            true => Ok(()),
-            false => open_file.reference.file.publish_write_backs().await,
-        }
+        sync_result.and(unlock_result).and(write_back_result.map_err(Into::into))
     }
 
     /// Ends a handle after its last `close` and `munmap`: syncs the pages that were written since,

@@ -92,7 +92,6 @@ impl OpenFiles {
             // After an unlock or a downgrade, the next holder needs the stores even if this node
             // dies. The change of the lock syncs them.
             open_file.reference.file.write_back_mappings(WriteBackMode::Sync).await?;
-            open_file.reference.file.publish_write_backs().await?;
         }
         if request.mode.is_none() {
             return open_file.file.set_lock(request).await;

@@ -1,8 +1,5 @@
 //! A default mount serves `O_RDONLY` descriptors from the kernel's pages, and maps only those.
 
-use anyhow::ensure;
-use varve_cluster::testing::expect_failure;
-
 use crate::fixture::MountedCluster;
 
 #[test]
@@ -153,8 +150,5 @@ for value in range(200):
         break
 "#,
     );
-    expect_failure("bytes-44", || {
-        ensure!(output.is_empty(), "the mapping has an earlier byte");
-        Ok(())
-    });
+    assert_eq!(output, "");
 }

@@ -62,8 +62,6 @@ pub(super) struct FileState {
     pub(super) has_had_write: bool,
     pub(super) has_had_open: bool,
     pub(super) has_had_writable_open: bool,
-    /// By their numbers.
-    pub(super) unpublished_write_backs: Range<u64>,
     /// The caller of the latest change of attributes or create, which may not have applied its reply.
     pub(super) change_thread_id: Option<u32>,
     pub(super) change_reply_count: u64,
@@ -229,7 +227,6 @@ impl CachedFile {
             has_had_write: false,
             has_had_open: false,
             has_had_writable_open: false,
-            unpublished_write_backs: 0..0,
             change_thread_id: None,
             change_reply_count: 0,
             change_reply_size: None,
@@ -354,6 +351,7 @@ impl CachedFile {
             let attempt = async {
                 self.state.lock().pages.record_contents(file.get_content_state());
                 let data = file.read_at(offset, length).await?;
+                self.publish_lease().await?;
                 running_read.wait_for_pause_end().await;
                 let end = offset + data.len() as u64;
                 let is_usable = data.len() == length

@@ -1,7 +1,7 @@
 //! The lease under which the kernel has pages that may become dirty.
 //!
 //! The kernel writes back whole pages, and does not report a store. So no other client may use the
-//! file between a page's READ and its invalidation.
+//! file between a page's READ and its invalidation, and no other kernel may have pages of it.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, Fuse, FusedFuture};
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio::time::{Instant, sleep, sleep_until};
 use varve_client::{Error, File, PageLease};
-use varve_proto::Errno;
+use varve_proto::{Errno, InodeId};
 
 use super::cached_file::CachedFile;
 use super::page_table::ALL_PAGES;
@@ -38,6 +38,8 @@ pub(super) fn get_time_slice(time_slice_count: u32) -> Duration {
 pub(super) struct LeaseState {
     /// Each running write-back has a clone.
     lease: Option<Arc<PageLease>>,
+    /// When the other mounts had dropped their pages for `lease`. It is locked while they do.
+    publication_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// `MountContext::mapping_token`, from the first READ on.
     pub(super) mapping_token: Option<Arc<()>>,
     /// Pages were read while the kernel had another size, so they must be dropped before it changes.
@@ -102,18 +104,42 @@ impl CachedFile {
         let Some(lease_state) = &mut state.lease_state else { return Ok(None) };
         lease_state.lease = Some(lease.clone());
         lease_state.lease_count = lease_state.lease_count.wrapping_add(1);
-        let time_slice_end = Instant::now() + get_time_slice(lease_state.lease_count);
+        lease_state.publication_time = Arc::default();
+        let publication_time = lease_state.publication_time.clone();
+        let time_slice = get_time_slice(lease_state.lease_count);
+        let time_slice_end = Instant::now() + time_slice;
         let (file, recall, weak_lease) =
             (self.clone(), lease.wait_for_recall(), Arc::downgrade(&lease));
         tokio::spawn(async move {
             recall.await;
             sleep_until(time_slice_end).await;
+            let publication_time = *publication_time.lock().await;
+            if let Some(time) = publication_time {
+                sleep_until(time + time_slice).await;
+            }
             while let Err(error) = file.release_lease(&weak_lease).await {
                 tracing::warn!(number = file.number.0, %error, "cannot drop a file's pages");
                 sleep(RETRY_DELAY).await;
             }
         });
         Ok(Some(SizeGuard { lease, _order: order }))
+    }
+
+    /// Precedes the reply to a READ. Once for each lease, it makes the other mounts drop their pages,
+    /// which would miss the stores to this READ's. Their next READs recall the lease.
+    pub(super) async fn publish_lease(&self) -> Result<(), Error> {
+        let publication_time = {
+            let state = self.state.lock();
+            let lease_state = state.lease_state.as_ref().filter(|it| it.lease.is_some());
+            let Some(lease_state) = lease_state else { return Ok(()) };
+            lease_state.publication_time.clone()
+        };
+        let mut publication_time = publication_time.lock().await;
+        if publication_time.is_none() {
+            Box::pin(self.context.client.publish_change(InodeId(self.number.0))).await?;
+            *publication_time = Some(Instant::now());
+        }
+        Ok(())
     }
 
     /// Drops the pages and releases `lease`, unless that has been done.
@@ -277,10 +303,7 @@ impl CachedFile {
                 break Errno::ESTALE.into();
             }
             match file.write_back_pages(offset, data).await {
-                Ok(()) => {
-                    self.state.lock().unpublished_write_backs.end += 1;
-                    return Ok(());
-                }
+                Ok(()) => return Ok(()),
                 Err(error) if error.is_retryable() => sleep(RETRY_DELAY).await,
                 Err(error) => break error,
             }

@@ -3,8 +3,6 @@
 //! The changing call waits for those nodes' [refreshes](super::foreign_change), which may run during
 //! their own such waits.
 
-use std::sync::Arc;
-
 use varve_client::Error;
 use varve_proto::InodeId;
 
@@ -22,15 +20,5 @@ impl CachedFile {
     /// Its holder must wait for no lease.
     pub(crate) async fn lock_truncation_reply(&self) -> impl Drop {
         self.size_order.lock().await
-    }
-
-    /// Publishes the stores to mappings that the kernel has written back.
-    pub(crate) async fn publish_write_backs(self: &Arc<Self>) -> Result<(), Error> {
-        let counts = self.state.lock().unpublished_write_backs.clone();
-        if !counts.is_empty() {
-            Box::pin(self.publish_change()).await?;
-            self.state.lock().unpublished_write_backs.start = counts.end;
-        }
-        Ok(())
     }
 }
