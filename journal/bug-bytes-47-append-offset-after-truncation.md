@@ -1,9 +1,7 @@
 # bytes-47: an append had a wrong offset after another node's truncation
 
-**State: open.** The attempt below was one change for bytes-17, -44, -47 and -48. Three tests hung with it, one for an unknown cause, so none of it was merged, and its tests were not either.
-
 **Cause.** A node with a mapping lowered its kernel's size only under the exclusive lease. The truncating node keeps that while it has dirty pages, and otherwise for its time slice, which
-exceeds 100 ms for one lease in 64. After 100 ms, the truncation returned without that size.
+exceeds 100 ms for one lease in 64. After 100 ms, the truncation returned without that size. Without a mapping, the same happened after a READ had blocked the refresh for 1 s.
 
 **Why the lease.** Only a `statx` lowers the size. It then waits for the READs beyond that size, and zeroes their pages, whatever the file contains by then.
 
@@ -13,10 +11,14 @@ exceeds 100 ms for one lease in 64. After 100 ms, the truncation returned withou
 | The same, failing the READs that block it | Not built: a busy mapping would often get `SIGBUS` |
 | Lowering through a short READ | Not built: that needs the page of the new size, which may be the blocked one |
 | Holding the truncating thread after its reply, on a locked page | Not built: its kernel accepts no size meanwhile, so two truncations would wait for each other |
-| **A `statx` without the lease, after 100 ms without a READ** | Attempted. No READ is admitted until it returns. One that arrives just then, and blocks it, fails |
+| A `statx` without the lease, after 100 ms without a READ | Attempted, in a change that hung three tests. It leaves the size too large while a fault waits, and can give a false `SIGBUS` |
+| Refusing an append at the old size | Not built: most appenders never read their offset |
+| **Leave the size too large, and hold the file's lock until it is lowered** | Built (`excess_size.rs`) |
 
-A failed read-ahead is harmless. Only a fault on the page of the new size can get `SIGBUS`, if its second READ also precedes the `statx`.
+All earlier options tried to lower the size sooner. But an append reads the size under the file's lock, and the mount can hold that lock by delaying the GETATTR of its own `lseek`. It confirms
+the notice once it has the lock. The truncation then returns, its node gives up the lease, and the size is lowered as usual. Page faults and the lease need no such lock.
 
-**Still open.** If the appending node has a fault waiting for the truncating node's lease, its size stays too large until it gets that lease. Reads and `stat` are right, and so are the appended bytes.
+**What remains** needs a call that overlaps the truncation, as bytes-11 does. If a write on this node holds the lock, it may be waiting for the truncating node, so the mount only queues behind it.
+A lock range with `SEEK_END` uses the size without the file's lock, and SETLK shows only the resulting range. It is wrong until the truncating node has written back its pages.
 
-**Its test.** `append_offset_follows_the_truncation_of_a_file_that_both_mounts_map`.
+**Test.** `append_offset_follows_the_truncation_of_a_file_that_both_mounts_map` got the offset 310 for 110 in its first round.

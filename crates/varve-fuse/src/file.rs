@@ -253,7 +253,10 @@ impl OpenFiles {
         thread_id: u32,
     ) -> Result<FileAttr, Error> {
         if handle == OWN_HANDLE {
-            self.page_cache.find_open_file(number).inspect(|file| file.record_idle_lock());
+            if let Some(file) = self.page_cache.find_open_file(number) {
+                file.record_idle_lock();
+                Box::pin(file.lower_excess_size()).await;
+            }
             return Err(Errno::EBADF.into());
         }
         self.handles.get_handle(handle)?.reference.file.prepare_cached_call(thread_id).await

@@ -14,6 +14,7 @@
 
 mod append_lease;
 mod cached_file;
+mod excess_size;
 mod failed_write;
 mod foreign_change;
 mod inode_directory;

@@ -442,3 +442,25 @@ print(read_file(f"{SECOND}/log"))
     );
     assert_eq!(output, "b'3 remote'\n");
 }
+
+/// The truncating mount keeps the lease of its dirty page, which the other needs to lower its size.
+#[test]
+fn append_offset_follows_the_truncation_of_a_file_that_both_mounts_map() {
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    mounts.run_contents_script(
+        r#"
+write_file("file", bytes(300))
+descriptor, appender = os.open("file", os.O_RDWR), os.open(f"{SECOND}/file", os.O_WRONLY | os.O_APPEND)
+local, remote = mmap.mmap(descriptor, 0), mmap.mmap(os.open(f"{SECOND}/file", os.O_RDWR), 0)
+for loaders in [], [lambda: (remote[0], time.sleep(0.001))]:
+    with repeat_calls(*loaders):
+        for value in range(10):
+            os.ftruncate(descriptor, 300)
+            local[0] = remote[1] + value
+            os.ftruncate(descriptor, 100)
+            os.write(appender, b"x" * 10)
+            assert (offset := os.lseek(appender, 0, os.SEEK_CUR)) == 110, (offset, value, loaders)
+            assert remote[:110] == bytes([value]) + bytes(99) + b"x" * 10
+"#,
+    );
+}

@@ -71,6 +71,8 @@ pub(super) struct FileState {
     pub(super) size_freeze_count: usize,
     /// Those of the running calls of `prepare_short_read`.
     pub(super) short_read_ends: Vec<u64>,
+    /// Those of `delay_appends`, which continue when theirs is dropped.
+    pub(super) excess_size_waiters: Vec<tokio::sync::oneshot::Sender<()>>,
     pub(super) append: AppendState,
     /// Those after the latest write, if the kernel then had the file's size.
     pub(super) sized_contents: Option<ContentState>,
@@ -232,6 +234,7 @@ impl CachedFile {
             change_reply_size: None,
             size_freeze_count: 0,
             short_read_ends: Vec::new(),
+            excess_size_waiters: Vec::new(),
             append: AppendState::default(),
             sized_contents: None,
         };

@@ -25,7 +25,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_millis(20);
 /// replaces it. So without a later request under the file's lock, no raise follows that reply this soon.
 const TRUNCATION_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Only an ordinary refresh lowers the kernel's size. If that waits this long for the lease of a mapped
-/// file, or for a READ, the size stays too large for now. That affects no read and no `stat`.
+/// file, or for a READ, the size stays too large for now. That affects no read and no `stat`, and appends wait.
 const MAPPED_SHRINK_TIMEOUT: Duration = Duration::from_millis(100);
 const SHRINK_TIMEOUT: Duration = Duration::from_secs(1);
 /// An invalidation that lasts this long may be waiting for a READ that has arrived since its start.
@@ -57,11 +57,14 @@ impl CachedFile {
             }
             // If it were cancelled, its raise of the size could follow a later truncation.
             let mut fallback = pin!(self.refresh_without_lease(start_time));
-            let is_applied = tokio::select! {
+            let outcome = tokio::select! {
                 result = &mut fallback => result?,
                 () = &mut refresh => fallback.await?,
             };
-            if is_applied {
+            if let Some(has_excess_size) = outcome {
+                if has_excess_size {
+                    self.delay_appends().await;
+                }
                 self.clone().start_refresh();
                 return Ok(());
             }
@@ -77,22 +80,27 @@ impl CachedFile {
     }
 
     /// Drops the unleased pages, makes the running READs repeat, and raises the kernel's size. Returns
-    /// false if that size is still wrong.
-    async fn refresh_without_lease(self: &Arc<Self>, start_time: Instant) -> Result<bool, Error> {
+    /// whether that size is too large, or `None` if the refresh must continue.
+    async fn refresh_without_lease(
+        self: &Arc<Self>,
+        start_time: Instant,
+    ) -> Result<Option<bool>, Error> {
         let _order = self.size_order.lock().await;
         let reply_time = self.state.lock().truncation_reply_time;
         if reply_time.is_some_and(|time| time.elapsed() < TRUNCATION_REPLY_TIMEOUT) {
-            return Ok(false);
+            return Ok(None);
         }
         let size = self.read_attributes().await?.size;
         let accepts_larger_size = self.accepts_larger_size(start_time);
         if !accepts_larger_size && self.state.lock().size.get_expected() > Some(size) {
-            return Ok(false);
+            return Ok(None);
         }
         let _pause = self.running_reads.pause_reads();
         self.drop_pages_around_reads().await?;
         let kernel_size = self.raise_size_if_lower(size).await?;
-        Ok(kernel_size.is_some_and(|it| it == size || (it > size && accepts_larger_size)))
+        let kernel_size =
+            kernel_size.filter(|it| *it == size || (*it > size && accepts_larger_size));
+        Ok(kernel_size.map(|it| it > size))
     }
 
     /// Returns the kernel's size, or `None` if the reply to a change may have replaced it. Unlike

@@ -50,6 +50,12 @@ impl CachedFile {
         state.size.forget_earlier_sizes();
     }
 
+    pub(super) async fn wait_for_running_change(&self) {
+        while !self.has_running_change() {
+            sleep(CHANGE_POLL_INTERVAL).await;
+        }
+    }
+
     async fn probe_kernel_size(&self) {
         let start_time = Instant::now();
         self.discard_pending_attributes(&mut self.state.lock());
@@ -84,14 +90,9 @@ impl CachedFile {
                     .await;
             }
         };
-        let wait_for_change = async {
-            while !self.has_running_change() {
-                sleep(CHANGE_POLL_INTERVAL).await;
-            }
-        };
         tokio::select! {
             biased;
-            () = wait_for_change => {}
+            () = self.wait_for_running_change() => {}
             _ = timeout(OPTIONAL_REFRESH_TIMEOUT, run_probe) => {}
         }
     }
