@@ -1,21 +1,16 @@
 # bytes-48: a lease ended without proof that its pages were gone
 
-**State: open.** The attempt below was one change for bytes-17, -44, -47 and -48. Three tests hung with it, one for an unknown cause, so none of it was merged, and its tests were not either.
-
 **Found by** reading `fuse_reverse_inval_inode`, which discards the result of its invalidation. A page that stays could be dirtied without the lease, and its stores were then lost.
+Its write-back could also replace a later `write` on the same node.
 
-**Attempt.** Before it releases a lease, the mount counts the file's pages with `cachestat`, apart from those of waiting READs, and invalidates again until there are none. `mincore` would need
-an `mmap`, which itself drops pages and ignores the result.
+**Fix.** After each invalidation of leased pages, the mount counts them with `cachestat`, apart from those of waiting READs, and invalidates again until there are none.
 
-**Cost.** One open of the file by the mount for each release. A mount that cannot reach itself cannot count, and still trusts the invalidation.
+| Option | Result |
+|---|---|
+| `mincore` | It needs an `mmap`, which itself drops pages and ignores the result |
+| Count the whole file before a lease is released | Attempted, in a change that hung three tests. It also counts read-ahead pages whose READs the kernel has not sent yet, and it misses the invalidation before a `write` |
+| **Count the ranges that were just invalidated** | Built. A repetition is an ordinary iteration of `drop_pages`, which already admits the READs that block it |
 
-**Its test.** `stores_survive_invalidations_that_leave_their_pages`, whose preloaded library drops two of three invalidations.
+**Cost.** One open of the file by the mount for each such invalidation. A mount that cannot reach itself cannot count, but one with writable mappings is root's, and keeps a clone of itself while a file is open.
 
-The core of the patch, in `Barrier::drop_all_pages` before `release_lease`. `has_kernel_pages` sums `cachestat` over `running_reads.list_unlocked_ranges`, through `InodeDirectory::use_file`:
-
-```rust
-while self.file.find_lease().is_some_and(|lease| lease.is_valid()) && self.file.has_kernel_pages().await? {
-    self.file.state.lock().pages.restore_pages(vec![0..MAX_FILE_BYTES]);
-    self.drop_pages(ALL_PAGES).await?;
-}
-```
+**Test.** `stores_survive_invalidations_that_leave_their_pages`, whose preloaded library ignores two of three invalidations. Without the fix, it lost the first store.

@@ -29,6 +29,7 @@ mod permission_refresh;
 mod publication;
 mod range_set;
 mod recent_sizes;
+mod remaining_pages;
 mod request_limit;
 mod running_reads;
 mod size_change;

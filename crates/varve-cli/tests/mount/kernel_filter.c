@@ -3,6 +3,7 @@
 // HIDDEN_SYMBOLS  Renames the functions in /proc/TID/stack that contain one of these words, or all for `*`.
 // HIDDEN_FILES    Refuses to open these files of /proc/TID.
 // MAX_PAGES       Lowers the pages per request in the reply to INIT, as `fs.fuse.max_pages_limit` does.
+// IGNORED_INVALIDATION_COUNT  This many invalidations of pages succeed without an effect, before each other one.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -62,6 +63,15 @@ ssize_t writev(int descriptor, const struct iovec *parts, int part_count) {
         parts[1].iov_len == sizeof(struct fuse_init_out)) {
         ((struct fuse_init_out *)parts[1].iov_base)->max_pages = atoi(page_count);
         is_initialized = true;
+    }
+    static _Atomic unsigned invalidation_count;
+    const char *ignored_count = getenv("IGNORED_INVALIDATION_COUNT");
+    if (ignored_count && part_count == 2 && parts[0].iov_len == sizeof(struct fuse_out_header)) {
+        const struct fuse_out_header *header = parts[0].iov_base;
+        if (header->unique == 0 && header->error == FUSE_NOTIFY_INVAL_INODE &&
+            ((struct fuse_notify_inval_inode_out *)parts[1].iov_base)->off >= 0 &&
+            ++invalidation_count % (atoi(ignored_count) + 1) != 0)
+            return header->len;
     }
     return syscall(SYS_writev, descriptor, parts, part_count);
 }

@@ -3,6 +3,7 @@
 use varve_cluster::testing::require_root;
 
 use crate::fixture::{MountedCluster, WRITABLE_MAPPINGS, WriteMode, test_both_write_modes};
+use crate::other_kernels::mount_with_filter;
 use crate::small_disks::run_on_small_disks;
 
 fn stores_survive_the_refused_write_back_of_another_page(write_mode: WriteMode) {
@@ -461,6 +462,32 @@ for loaders in [], [lambda: (remote[0], time.sleep(0.001))]:
             os.write(appender, b"x" * 10)
             assert (offset := os.lseek(appender, 0, os.SEEK_CUR)) == 110, (offset, value, loaders)
             assert remote[:110] == bytes([value]) + bytes(99) + b"x" * 10
+"#,
+    );
+}
+
+#[test]
+fn stores_survive_invalidations_that_leave_their_pages() {
+    if !crate::fixture::require_writable_mappings() {
+        return;
+    }
+    let Some(mut mounts) = MountedCluster::start() else { return };
+    let filter = &[("IGNORED_INVALIDATION_COUNT", "2")];
+    mounts.first = mount_with_filter(&mounts.cluster, "filtered", filter, &[WRITABLE_MAPPINGS]);
+    mounts.run_contents_script(
+        r#"
+write_file("file", bytes(3))
+descriptor = os.open("file", os.O_RDWR)
+mapping = mmap.mmap(descriptor, 0)
+for value in range(1, 11):
+    mapping[0] = value
+    write_durably(f"{SECOND}/file", bytes([value]), 1)
+    mapping[2] = value
+    assert (contents := read_file(f"{SECOND}/file")) == bytes([value] * 3), (contents, value)
+    mapping[0] = 0
+    os.pwrite(descriptor, b"\0\0", 1)
+    mapping.flush()
+    assert (contents := read_file(f"{SECOND}/file")) == bytes(3), (contents, value)
 "#,
     );
 }

@@ -196,7 +196,11 @@ impl Barrier {
                     Err(_) => state.lock().pages.admit_reads(&ranges),
                 }
             }
-            std::mem::forget(restoration);
+            if !Box::pin(self.file.has_leased_pages(ranges.clone())).await? {
+                std::mem::forget(restoration);
+            } else if admission_delay > MIN_ADMISSION_DELAY {
+                tokio::time::sleep(admission_delay).await;
+            }
             admission_delay = MAX_ADMISSION_DELAY.min(admission_delay * 2);
         }
     }

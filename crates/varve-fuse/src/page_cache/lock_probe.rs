@@ -14,7 +14,7 @@ use super::cached_file::CachedFile;
 use super::inode_directory::CACHED_SUFFIX;
 
 const CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const OPEN_FLAGS: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK);
+pub(super) const OPEN_FLAGS: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK);
 
 /// Its request calls [`CachedFile::record_idle_lock`], and gives `EBADF`.
 fn wait_for_lock(file: &OwnedFd) -> rustix::io::Result<()> {

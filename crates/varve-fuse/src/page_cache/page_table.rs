@@ -103,6 +103,16 @@ impl PageTable {
         ranges
     }
 
+    /// Returns the parts of `ranges` that no waiting READ has locked.
+    pub(super) fn exclude_waiting_reads(&self, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+        let mut offsets = RangeSet::default();
+        ranges.into_iter().for_each(|range| offsets.insert_range(range));
+        for (range, _) in self.waiting_reads.values() {
+            offsets.take_range(range.clone());
+        }
+        offsets.take_range(ALL_PAGES)
+    }
+
     /// Undoes [`Self::take_pages`].
     pub(super) fn restore_pages(&mut self, ranges: Vec<Range<u64>>) {
         self.is_invalidating = false;
