@@ -46,6 +46,29 @@ never regained its copy (`file_regains_its_copy_beside_a_loop_of_leases_that_ove
 **Cost.** A lease that overwrites committed bytes takes one more commit and one more read of the inode, and each object that it uses one more journal record. New files, appends and
 rewrites after `O_TRUNC` pay nothing, unless they go back over flushed bytes. The first such lease after a shard's start also queues a confirmation.
 
-**Still undetected.** Later overwrites of the lease or the period of sharing that the restored inode has. They equal the unsynced writes of a writer that crashed.
-
 **Tests.** `restored_file_has_no_discarded_overwrite` (`data` suite) and `discarded_writes::*` (simulator), with two seeded bugs.
+
+## Overwrites of a lease that the restored inode has
+
+These keep their epoch, and were taken to equal the unsynced writes of a crashed writer. That holds only for the first flush after the restored state. A later one follows a commit
+that the inode lacks, so a database could show a header that points beyond the restored size, which no crash leaves.
+
+| Option | Verdict |
+|---|---|
+| An epoch per flush | No. It takes a journal record per object and flush, and a repair would never finish |
+| The object records the committed disk version that its overwrite presented | It misses an overwrite of one stripe after a commit to another |
+| A counter of commits in the inode | The client must learn it from each reply, or it counts a commit twice and gives a false `EIO` |
+| The inode keeps the latest time of a committed write, and the object the highest that an overwrite presented | Chosen. A maximum is idempotent, so the client's value is always a lower bound |
+
+The object compares the times when it applies a later epoch, because within an epoch a request may simply be stale. Three paths reach that before any byte is returned.
+A read under another client's lease gets `StaleEpoch`, and gives `EIO` unless a new state has a later time. The first commit to a write-shared file after a shard's start raises a barrier.
+fsck fences the file and applies the epoch; my first version only fenced it, and its second check, which starts from the old snapshot, never reached the object.
+The barrier is omitted while one of the file's data servers is known to be down, as at the end of sharing.
+
+**Cost.** 10 bytes per inode with objects. A slow clock of a later writer only hides its own commits.
+
+**Not possible: overwrites by formats 1 to 4.** Their requests carried no mark and started no epoch. The expected failure `discarded_overwrite_from_before_format_5_is_refused` sends
+them to a store, and they are byte for byte those of a writer that crashed before its commit. Refusing every object with a later version than its inode's would give `EIO` after
+the upgrade for each file whose writer ever crashed, and for each discarded append.
+
+**Tests.** `discarded_writes::*restored*` (simulator) and `fsck_lists_the_discarded_overwrites_of_a_lease_that_the_restored_inode_has` (`data` suite).

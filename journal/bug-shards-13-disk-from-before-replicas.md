@@ -26,7 +26,23 @@ its peers' transactions, or a busy cluster would keep moving its position. A sha
 
 **Cost.** A stop takes one more round trip and two syncs, and up to 1 s if a peer has just been paused. A broken link adds at most one record.
 
-**Still open.** The last 100 ms before a crash. Closing that needs a peer's sync in every commit, which is what a second replica does.
-
 **Tests.** `disks::disk_that_lacks_only_the_last_change_before_a_clean_stop_is_refused` and `peers_log_the_last_position_that_a_killed_server_has_reported`
 (simulator); `only_copy_that_lacks_the_last_change_before_a_clean_stop_is_refused` (`failover`). Seeded bug: `stop_does_not_wait_for_the_peers`.
+
+## The last 100 ms, and changes while all peers are down
+
+| The old disk | Can it be told from a restart? | Now |
+|---|---|---|
+| Lacks a change in which another shard took part | Yes: that shard has its record or vote. Before, it passed, and left half a rename | The position travels ahead of the record or vote in the same frame, and the receiver logs it first. About 25 bytes per frame, only without replicas |
+| A copy of the files of a running or crashed server | Yes: it is a copy, and nothing bounds what the original did next | The server exits once its peers have checked it. Deleting `log-fingerprint` confirms the copy |
+| A copy from a clean stop, after which the original met a peer | Yes: peers log a new incarnation at once | Refused, as before |
+| The same, and the original met no peer | No: every input equals that of a moved directory | Open |
+| A snapshot of the volume that lacks only local changes which no peer has logged | No: every input equals that of a restart after a crash, as in shards-21 | Open |
+
+**Rejected.** Holding each reply until a peer has the position closes only the 100 ms. It adds a round trip to every change, makes a paused peer delay a healthy shard, and is what a second
+replica does. Refusing changes while all peers are down breaks failure isolation. Refusing every copy would make each move need the confirmation, which operators would then give for a backup too.
+
+**Changed tests.** `moved_directory_needs_all_peers_only_at_its_first_start` now stops its server before the move. `restored_metadata::*` delete the fingerprints, as their snapshots would hide the copy.
+
+**Tests.** `disk_that_lacks_only_the_last_cross_server_change_before_a_crash_is_refused` (simulator) and `only_copy_from_a_server_that_had_not_stopped_needs_the_operators_confirmation` (`failover`).
+Expected to fail: `snapshot_that_lacks_a_change_of_which_no_peer_has_learned_is_refused`.

@@ -48,6 +48,11 @@ pub enum FatalError {
     )]
     LogTooShort { peer: ShardId, seen: LogPosition, end: LogPosition },
     #[error(
+        "this directory was copied from a server that had not stopped cleanly, so it may lack \
+         acknowledged changes. If it is current, delete its file `log-fingerprint` and restart"
+    )]
+    UnprovenCopy,
+    #[error(
         "metadata server {peer} reports another outcome of transaction {id} than this shard has \
          logged: one of the two disks is damaged or an old copy"
     )]

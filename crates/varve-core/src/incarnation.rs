@@ -14,6 +14,15 @@ pub struct LogVersion {
     pub position: LogPosition,
 }
 
+/// The state of a server at the time when its directory was copied.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CopySource {
+    /// After a clean stop. Any later change belongs to another incarnation, which peers log at once.
+    StoppedServer,
+    /// Running or crashed. The original may have later changes of which no peer has learned.
+    RunningServer,
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Incarnations {
     /// Each incarnation of this shard with the position at which it began, oldest first.

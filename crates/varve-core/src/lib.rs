@@ -56,7 +56,7 @@ pub use context::Now;
 pub use digest::compute_state_digest;
 pub use discarded_keys::DiscardedKeys;
 pub use error::{FatalError, ProtocolError, StartError};
-pub use incarnation::LogVersion;
+pub use incarnation::{CopySource, LogVersion};
 pub use latency::LatencyHistogram;
 pub use lease::LeaseTimer;
 pub use maintenance::{LostPeerStatus, RepairStatus, Replacement, RootCopy};

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::limits::MAX_SHARD_COUNT;
-use varve_proto::{MonotonicTime, ShardId, ShardSet};
+use varve_proto::{LogPosition, MonotonicTime, ShardId, ShardSet};
 use varve_txn::SendPolicy;
 use varve_txn::coverage::record_mark;
 
 use crate::incarnation::Incarnations;
 use crate::outbox::Outbox;
-use crate::{Config, Destination, FatalError, LogRecord, LogVersion, PeerMessage, ProtocolError};
+use crate::{
+    Config, CopySource, Destination, FatalError, LogRecord, LogVersion, PeerMessage, ProtocolError,
+};
 
 /// Period of logging a peer's log version, and of measuring the request rate.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -102,8 +104,8 @@ pub(crate) struct Membership {
     start_deadline: MonotonicTime,
     /// Peers for which a starting shard does not wait.
     absent: ShardSet,
-    /// A starting shard waits even for absent and unresponsive peers.
-    requires_all_peers: bool,
+    /// On a copied disk, a starting shard waits even for absent and unresponsive peers.
+    copy_source: Option<CopySource>,
     next_usage_update: MonotonicTime,
     /// The time and the request count of the last rate sample.
     rate_sample: (MonotonicTime, u64),
@@ -128,7 +130,7 @@ impl Membership {
             total_bytes: 0,
             start_deadline: MonotonicTime::NEVER,
             absent: ShardSet::EMPTY,
-            requires_all_peers: false,
+            copy_source: None,
             next_usage_update: MonotonicTime::default(),
             rate_sample: Default::default(),
             slow_sample_count: 0,
@@ -235,8 +237,8 @@ impl Membership {
         self.absent = peers - self.connected;
     }
 
-    pub(crate) fn require_all_peers(&mut self) {
-        self.requires_all_peers = true;
+    pub(crate) fn mark_disk_copied(&mut self, source: CopySource) {
+        self.copy_source = Some(source);
     }
 
     pub(crate) fn connect_peer(&mut self, peer: ShardId, sequence_bound: u64, outbox: &mut Outbox) {
@@ -326,6 +328,32 @@ impl Membership {
     pub(crate) fn create_report(&self, outbox: &Outbox) -> Option<ShardReport> {
         let version = self.get_own_version(outbox).filter(|_| self.is_serving())?;
         Some(ShardReport { version, usage: self.get_usage(self.shard) })
+    }
+
+    /// Without replicas, sends the version at `position`, which is becoming durable, ahead of the
+    /// messages that wait for it. A peer's log thus depends on no position that it has not recorded.
+    pub(crate) fn send_durable_version(&self, position: LogPosition, outbox: &mut Outbox) {
+        if self.has_replicas() || !self.is_serving() {
+            return;
+        }
+        let peers = outbox.list_awaiting_peers(position) - self.shard.into();
+        let version =
+            self.incarnations.get_own_version(position, outbox.get_last_transaction_end());
+        if let Some(version) = version {
+            let message = PeerMessage::DurableVersion(version);
+            outbox.send_to_peers(peers, &message, SendPolicy::Immediate);
+        }
+    }
+
+    pub(crate) fn handle_durable_version(
+        &mut self,
+        peer: ShardId,
+        version: LogVersion,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
+        self.handle_report(peer, ShardReport { version, usage: self.get_usage(peer) }, now, outbox);
+        self.log_latest_version(peer, outbox);
     }
 
     /// Only a handshake introduces an incarnation, so that an old disk cannot overwrite the version
@@ -456,23 +484,29 @@ impl Membership {
 
     /// Starts serving once the `Started` record is durable and every peer is verified, absent or
     /// timed out. Returns whether this call started it.
-    pub(crate) fn try_start_serving(&mut self, now: MonotonicTime, outbox: &mut Outbox) -> bool {
+    pub(crate) fn try_start_serving(
+        &mut self,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) -> Result<bool, FatalError> {
         if self.is_serving() {
-            return false;
+            return Ok(false);
         }
         let unverified = self.all_shards - self.verified - self.shard.into();
         if now >= self.start_deadline || self.absent.contains_all(unverified) {
             self.start_deadline = MonotonicTime::NEVER;
         }
         if self.start_deadline != MonotonicTime::NEVER
-            || (self.requires_all_peers && !unverified.is_empty())
+            || (self.copy_source.is_some() && !unverified.is_empty())
             || self.get_own_version(outbox).is_none()
         {
-            return false;
+            return Ok(false);
+        } else if self.copy_source == Some(CopySource::RunningServer) && !self.has_replicas() {
+            return Err(FatalError::UnprovenCopy);
         }
         self.reachable.insert(self.shard);
         self.send_handshakes(self.connected, outbox);
-        true
+        Ok(true)
     }
 
     pub(crate) fn stop_serving(&mut self) {
@@ -500,7 +534,7 @@ mod tests {
             for &peer in connected {
                 membership.connect_peer(ShardId(peer), 0, &mut outbox);
             }
-            !membership.try_start_serving(now, &mut outbox)
+            !membership.try_start_serving(now, &mut outbox).unwrap()
         };
         assert!(!is_waiting(&[1, 2], &[]));
         assert!(is_waiting(&[1], &[]));

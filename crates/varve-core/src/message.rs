@@ -130,4 +130,6 @@ pub enum PeerMessage {
         version: crate::LogVersion,
         report: Option<crate::ShardReport>,
     },
+    /// From a shard without replicas. The following messages depend on it, so the receiver logs it.
+    DurableVersion(crate::LogVersion),
 }

@@ -363,6 +363,15 @@ impl Outbox {
         if position <= self.durable { SendPolicy::Immediate } else { SendPolicy::AfterSync }
     }
 
+    /// Returns the peers with messages that leave once the log is durable through `position`.
+    pub(crate) fn list_awaiting_peers(&self, position: LogPosition) -> ShardSet {
+        let messages = self.held.iter().take_while(|message| message.position <= position);
+        messages.fold(ShardSet::EMPTY, |all_peers, message| match message.recipients {
+            Recipients::Peers(peers) | Recipients::Voters(peers) => all_peers | peers,
+            Recipients::Client(_) => all_peers,
+        })
+    }
+
     pub(crate) fn set_durable_position(&mut self, position: LogPosition) {
         assert!(position <= self.taken, "position {position:?} was never handed to the log");
         self.durable = self.durable.max(position);

@@ -330,8 +330,8 @@ impl ShardStateMachine {
     }
 
     /// Makes the start wait until every peer has checked this shard's log.
-    pub fn require_all_peers(&mut self) {
-        self.context.membership.require_all_peers();
+    pub fn mark_disk_copied(&mut self, source: crate::CopySource) {
+        self.context.membership.mark_disk_copied(source);
     }
 
     /// Reports a new connection to `peer`, which replaces any earlier one. `peer` may be new.
@@ -403,6 +403,10 @@ impl ShardStateMachine {
             PeerMessage::SnapshotMarker { id } => self.take_cluster_snapshot(id),
             // `Engine::handle_peer_up` on the sender resends what recovery needs.
             _ if !context.membership.is_reachable(peer) => {}
+            PeerMessage::DurableVersion(version) => {
+                let Context { membership, outbox, now, .. } = context;
+                membership.handle_durable_version(peer, version, now.monotonic, outbox);
+            }
             PeerMessage::StopNotice(report) => self.handle_stop_notice(peer, report),
             PeerMessage::StopConfirmation { version, report } => {
                 self.handle_stop_confirmation(peer, version, report)
@@ -468,8 +472,13 @@ impl ShardStateMachine {
 
     fn start_serving_when_ready(&mut self) {
         let Context { membership, outbox, now, .. } = &mut self.context;
-        if self.fatal_error.is_none() && membership.try_start_serving(now.monotonic, outbox) {
-            self.update_reachability(self.context.membership.get_serving_peers());
+        if self.fatal_error.is_some() {
+            return;
+        }
+        match membership.try_start_serving(now.monotonic, outbox) {
+            Ok(true) => self.update_reachability(self.context.membership.get_serving_peers()),
+            Ok(false) => {}
+            Err(error) => self.stop_with_error(error),
         }
     }
 
@@ -498,6 +507,7 @@ impl ShardStateMachine {
 
     /// Reports that the log is durable through `position`, which `take_log_batch` returned.
     pub fn handle_log_durable(&mut self, position: LogPosition) {
+        self.context.membership.send_durable_version(position, &mut self.context.outbox);
         self.context.outbox.set_durable_position(position);
         self.executor
             .coordinator

@@ -233,6 +233,7 @@ fn create_shared_data_state() -> DataState {
         is_reclaiming: true,
         contents: InlineContents { revision: 0, bytes: b"inline".to_vec().into() },
         lease: WriteLease {
+            committed_time: Timestamp::default(),
             sharing: Sharing::SharedAppend,
             reserved_size: 21,
             pending_appends: vec![PendingAppend { holder: ClientId(22), sequence: 23, start: 24 }],

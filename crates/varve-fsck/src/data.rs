@@ -261,11 +261,17 @@ impl Checker<'_> {
             let (state, size) = state.unzip();
             let suspicion = match state {
                 None => Suspicion::NoInode,
-                Some(data) if object.epoch > data.fencing.epoch => {
+                Some(data)
+                    if object.epoch > data.fencing.epoch
+                        || object.committed_time > data.lease.committed_time =>
+                {
                     self.add_fault(results, Fault::WrongObjectEpoch { server, object: *object });
                     if self.options.deletes_orphans {
-                        let change = DataChange::InvalidateObjects { epoch: object.epoch };
+                        let epoch = object.epoch.max(data.fencing.epoch.get_next());
+                        let change = DataChange::InvalidateObjects { epoch };
                         self.repair_file(object.id.inode, change).await?;
+                        let objects = ObjectClient::new(self.client);
+                        ignore_conflict(objects.apply_epoch(object.id.inode, copy).await)?;
                     }
                     continue;
                 }

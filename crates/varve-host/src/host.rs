@@ -68,7 +68,7 @@ pub struct Host {
     shards: LedShards,
     empty_disk: EmptyDisk,
     /// See [`Self::mark_disk_copied`].
-    is_disk_copied: bool,
+    copy_source: Option<varve_core::CopySource>,
     /// Each shard's leader, as the led shards know it, and the sequence number of that map.
     leaders: (u64, Arc<[MetadataServerId]>),
     /// The first call for each shard, if its next takeover here is a forced recovery.
@@ -107,7 +107,7 @@ impl Host {
             empty_stores: BTreeSet::new(),
             shards: LedShards::default(),
             empty_disk: EmptyDisk::default(),
-            is_disk_copied: false,
+            copy_source: None,
             leaders: (0, config.first_leaders.clone().into()),
             clients: ClientRouter::new(config.settings.client_queue_bytes, now),
             client_window: ClientWindow::new(config.settings.client_window_packet_count),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use varve_client::data_engine::convert_data_error;
-use varve_client::internal::{OwnerShard, fetch_statuses, get_data};
+use varve_client::internal::{OwnerShard, confirm_copy, fetch_statuses, get_data};
 use varve_client::{Client, Error};
 use varve_proto::{
     CopyChange, CopyId, DataChange, DataEpoch, DataError, DataOutput, DataRequest, DataServerId,
@@ -68,9 +68,20 @@ impl<'a> ObjectClient<'a> {
             truncations: Vec::new(),
             confirmed_epoch: DataEpoch(0),
             foreign_epochs: Vec::new(),
+            committed_time: Default::default(),
+            is_leased: false,
             version: None,
         };
         self.send_object_request(server, DataRequest::DeleteCopy { object }).await.map(drop)
+    }
+
+    /// Applies the present epoch of `inode` to its copy `id`, if it has that.
+    pub async fn apply_epoch(self, inode: InodeId, id: CopyId) -> Result<(), Error> {
+        let owner_shard = OwnerShard::new(self.client, inode)?;
+        let state = owner_shard.get_state().await?;
+        let data = get_data(&state)?;
+        let Some(copy) = data.layout.find_copy(id) else { return Ok(()) };
+        confirm_copy(owner_shard, data, copy, self.client.compute_deadline()).await.map(drop)
     }
 
     /// Makes the bytes of `copies`, which have discarded writes, the contents of `inode`. Gives `ESTALE`

@@ -19,6 +19,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
+use varve_core::CopySource;
 use varve_host::Host;
 use varve_log::server_directory::count_free_bytes;
 use varve_net::{
@@ -151,7 +152,8 @@ impl ControlThreads {
             while !control.call_host(Host::try_confirm_disk).await? {
                 tokio::time::sleep(DISK_SPACE_INTERVAL).await;
             }
-            anyhow::Ok(tokio::task::spawn_blocking(move || record_fingerprint(&directory)).await?)
+            let record = move || record_fingerprint(&directory, CopySource::RunningServer);
+            anyhow::Ok(tokio::task::spawn_blocking(record).await?)
         });
     }
 

@@ -130,6 +130,11 @@ impl EventLoop {
         Ok(())
     }
 
+    /// See [`Host::try_confirm_disk`].
+    pub(crate) fn try_confirm_disk(&mut self) -> bool {
+        self.host.try_confirm_disk()
+    }
+
     fn is_drain_finished(&self) -> bool {
         self.drain_deadline.is_some_and(|deadline| {
             read_monotonic_time() >= deadline

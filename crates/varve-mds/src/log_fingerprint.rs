@@ -4,6 +4,8 @@
 //! modification time has a later change time, which the server's own writes never cause.
 //! Any other restore in place changes the identity file, which the server never writes.
 //! A snapshot of the whole volume preserves all of these.
+//!
+//! The file of a running server ends with an additional byte, which a clean stop removes.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -13,8 +15,9 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use varve_core::CopySource;
 use varve_log::server_directory::replace_file;
-use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::codec::{decode_next, encode_value};
 
 use crate::directory::{IDENTITY_FILE_NAME, get_log_directory};
 
@@ -52,12 +55,18 @@ fn compute_fingerprint(directory: &Path) -> std::io::Result<LogFingerprint> {
     Ok(fingerprint)
 }
 
-/// Returns whether the log of the server's `directory` was copied since [`record_fingerprint`].
-pub(crate) fn detect_copied_log(directory: &Path) -> Result<bool> {
+/// Returns `None` unless the log of the server's `directory` was copied since [`record_fingerprint`].
+pub(crate) fn detect_copied_log(directory: &Path) -> Result<Option<CopySource>> {
     let path = directory.join(FILE_NAME);
-    let recorded: Option<LogFingerprint> = match std::fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-        result => result.ok().and_then(|bytes| decode_value(&bytes).ok()),
+    let bytes = match std::fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result.unwrap_or_default(),
+    };
+    let mut remainder = bytes.as_slice();
+    let recorded: Option<LogFingerprint> = decode_next(&mut remainder).ok();
+    let source = match recorded.is_some() && !remainder.is_empty() {
+        true => CopySource::RunningServer,
+        false => CopySource::StoppedServer,
     };
     let current = compute_fingerprint(directory).context("cannot stat the log's segments")?;
     let is_original = recorded.is_some_and(|recorded| {
@@ -73,13 +82,17 @@ pub(crate) fn detect_copied_log(directory: &Path) -> Result<bool> {
              have checked it. If they cannot, and the copy is current, delete {path:?} and restart"
         );
     }
-    Ok(!is_original)
+    Ok((!is_original).then_some(source))
 }
 
 /// Makes the present files the original ones. A full disk must not stop the server.
-pub(crate) fn record_fingerprint(directory: &Path) {
-    let result = compute_fingerprint(directory)
-        .and_then(|fingerprint| replace_file(directory, FILE_NAME, &encode_value(&fingerprint)));
+/// `source` is what a later copy of them will report.
+pub(crate) fn record_fingerprint(directory: &Path, source: CopySource) {
+    let result = compute_fingerprint(directory).and_then(|fingerprint| {
+        let mut bytes = encode_value(&fingerprint);
+        bytes.extend((source == CopySource::RunningServer).then_some(1));
+        replace_file(directory, FILE_NAME, &bytes)
+    });
     if let Err(error) = result {
         tracing::warn!(%error, "cannot record the fingerprint of the update log");
     }
@@ -117,13 +130,13 @@ mod tests {
                 .map(|name| directory.join(name));
             fs::create_dir(&log_directory).unwrap();
             [0, 2].into_iter().for_each(|index| fs::write(&paths[index], "old").unwrap());
-            record_fingerprint(directory);
+            record_fingerprint(directory, CopySource::RunningServer);
             paths[..2].iter().for_each(|path| fs::write(path, "new").unwrap());
-            assert!(!detect_copied_log(directory).unwrap());
+            assert_eq!(detect_copied_log(directory).unwrap(), None);
             restore_segment(&paths[index]);
-            assert!(detect_copied_log(directory).unwrap());
-            record_fingerprint(directory);
-            assert!(!detect_copied_log(directory).unwrap());
+            assert_eq!(detect_copied_log(directory).unwrap(), Some(CopySource::RunningServer));
+            record_fingerprint(directory, CopySource::RunningServer);
+            assert_eq!(detect_copied_log(directory).unwrap(), None);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, anyhow};
-use varve_core::Settings;
+use varve_core::{CopySource, Settings};
 use varve_host::{Host, HostConfig, HostSettings};
 use varve_net::{ClusterConfig, CpuClaim, avoid_claimable_cpus};
 use varve_proto::{LeaderEpoch, MetadataServerId};
@@ -131,7 +131,7 @@ fn join_thread(thread: JoinHandle<Result<()>>) -> Result<()> {
 fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> Result<()> {
     get_server_address(&options.config, options.server)?;
     let mut directory = ServerDirectory::open(&options.config, options.server, &options.directory)?;
-    let is_log_copied = detect_copied_log(&options.directory)?;
+    let copy_source = detect_copied_log(&options.directory)?;
     adopt_lease_term(&options.directory, options.settings.lease_term)?;
     let poll = mio::Poll::new()?;
     let inbox = Arc::new(Inbox::new(&poll)?);
@@ -178,11 +178,11 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     };
     let mut host =
         Host::new(config, restored, read_monotonic_time()).with_context(describe_failure)?;
-    if is_log_copied {
-        host.mark_disk_copied();
+    if let Some(source) = copy_source {
+        host.mark_disk_copied(source);
         control.record_confirmed_fingerprint(options.directory.clone());
     } else {
-        record_fingerprint(&options.directory);
+        record_fingerprint(&options.directory, CopySource::RunningServer);
     }
     let log = LogThread::start(log, log_start, inbox.clone(), metrics.clone())?;
     let prepare_shard = create_shard_hook(options, &control, inbox.clone());
@@ -199,6 +199,9 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     inbox.close_queue();
     // Closes the listener before the slower teardown of the store and the cache.
     drop(control);
+    if result.is_ok() && event_loop.try_confirm_disk() {
+        record_fingerprint(&options.directory, CopySource::StoppedServer);
+    }
     result
 }
 

@@ -141,13 +141,13 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
         });
         let is_atomic = self.id.is_some();
         let reservation = Some((self.holder, self.header.reserved));
-        let changes_committed_bytes = self.header.is_overwrite;
+        let overwrite_time = self.header.is_overwrite.then_some(self.reference.committed_time);
         let write = Write {
             payload,
             old_units,
             new_units,
             is_atomic,
-            changes_committed_bytes,
+            overwrite_time,
             write_ids,
             reservation,
         };
@@ -244,6 +244,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         image: &UnitImage,
         payload: &Bytes,
         source: ObjectStatus,
+        committed_time: Timestamp,
         reservation: Option<(ClientId, Space)>,
     ) -> Result<DataOutput, Failure> {
         let Self { mut object, index, row } = self;
@@ -262,7 +263,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
             old_units,
             new_units: [(index, new_row)].into(),
             is_atomic: true,
-            changes_committed_bytes: true,
+            overwrite_time: Some(committed_time),
             write_ids: Some(WriteIdUpdate { unit_index: index, is_replacement: true, ids }),
             reservation,
         };
@@ -341,7 +342,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
                 old_units: [(index, old_row)].into(),
                 new_units: [(index, UnitRow { has_bad_blocks, ..row })].into(),
                 is_atomic: true,
-                changes_committed_bytes: false,
+                overwrite_time: None,
                 write_ids: None,
                 reservation: None,
             };

@@ -70,7 +70,7 @@ impl<'a, D: Disk> LockedObject<'a, D> {
             Self::lock_with_any_history(database, reference, ALL_UNITS, Access::Exclusive)?;
         if object.row.history == ObjectHistory::DiscardedWrites {
             // Another restore may discard the acceptance too.
-            let history = ObjectHistory::Overwritten { epoch: reference.epoch };
+            let history = ObjectHistory::from_reference(reference);
             let update_row = |row, _| Some(ObjectRow { history, ..row });
             database.append_change(object.id, Change::default(), update_row)?;
         }
@@ -161,11 +161,13 @@ impl<'a, D: Disk> LockedObject<'a, D> {
     }
 
     /// The first overwrite of each lease, and each period of write-sharing, start an epoch. A writer
-    /// that has crashed thus leaves only epochs that the inode has had.
+    /// that has crashed thus leaves only epochs and committed times that the inode has had.
+    /// `reference` must have a later epoch than the object.
     fn has_discarded_writes(&self, reference: &ObjectReference) -> bool {
         match self.row.history {
-            ObjectHistory::Overwritten { epoch } => {
-                reference.foreign_epochs.iter().any(|epochs| epochs.contains(&epoch))
+            ObjectHistory::Overwritten { epoch, committed_time } => {
+                committed_time > reference.committed_time
+                    || reference.foreign_epochs.iter().any(|epochs| epochs.contains(&epoch))
             }
             history => history == ObjectHistory::DiscardedWrites,
         }
@@ -216,7 +218,7 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         let history = match self.row.history {
             _ if size == 0 || self.row.is_deleted() => ObjectHistory::NoOverwrite,
             // The repair replaces each unit that differs from the primary's.
-            _ if reference.is_joining => ObjectHistory::Overwritten { epoch: reference.epoch },
+            _ if reference.is_joining => ObjectHistory::from_reference(reference),
             _ if self.has_discarded_writes(reference) || self.keeps_discarded_bytes(reference) => {
                 tracing::error!(object = %self.id, "an object has discarded writes");
                 ObjectHistory::DiscardedWrites
@@ -308,15 +310,9 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         }
         let file_length = self.read_file_length()?;
         if !self.is_indexed {
-            let epoch = DataEpoch(0);
-            return Ok(file_length.map(|size| ObjectSummary {
-                id,
-                epoch,
-                size,
-                is_damaged: false,
-            }));
+            return Ok(file_length.map(|length| ObjectRow { length, ..self.row }.to_summary(id)));
         }
-        let ObjectRow { epoch, length: size, .. } = self.row;
+        let size = self.row.length;
         let file_length = file_length.unwrap_or(0);
         let mut first_index = file_length / STRIPE_UNIT_BYTES;
         while file_length < size && first_index != u64::MAX && self.row.damage.is_none() {
@@ -327,7 +323,7 @@ impl<'a, D: Disk> LockedObject<'a, D> {
                 read_unit(&mut self, unit_index, &unit)?;
             }
         }
-        Ok(Some(ObjectSummary { id, epoch, size, is_damaged: self.row.damage.is_some() }))
+        Ok(Some(self.row.to_summary(id)))
     }
 
     /// See [`varve_proto::DataRequest::DeleteCopy`].

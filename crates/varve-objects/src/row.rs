@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use varve_log::LogHeader;
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{
-    DataEpoch, InodeId, ObjectId, ObjectStatus, STRIPE_UNIT_BYTES, Space, UnitStamp,
+    DataEpoch, InodeId, ObjectId, ObjectReference, ObjectStatus, ObjectSummary, STRIPE_UNIT_BYTES,
+    Space, Timestamp, UnitStamp,
 };
 
 pub use crate::checksum::{Checksum, ChecksumPage, UNIT_BLOCK_COUNT};
@@ -45,11 +46,19 @@ pub enum ObjectHistory {
     NoOverwrite,
     /// The copy was deleted in this incarnation. The row only refuses earlier epochs.
     Deleted { incarnation: u32 },
-    /// The latest write below the file's committed size had this epoch.
-    Overwritten { epoch: DataEpoch },
-    /// The inode has never had the epoch of such a write. The object applies epochs, and refuses
+    /// The latest write below the file's committed size had `epoch`. `committed_time` is the highest
+    /// that such a write has presented.
+    Overwritten { epoch: DataEpoch, committed_time: Timestamp },
+    /// The inode has never had the epoch or the time of such a write. The object applies epochs, and refuses
     /// all else until an operator accepts its bytes.
     DiscardedWrites,
+}
+
+impl ObjectHistory {
+    /// Returns the history of an object whose bytes are those of the inode state in `reference`.
+    pub(crate) fn from_reference(reference: &ObjectReference) -> Self {
+        Self::Overwritten { epoch: reference.epoch, committed_time: reference.committed_time }
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +79,24 @@ pub struct ObjectRow {
 impl ObjectRow {
     pub(crate) fn is_deleted(&self) -> bool {
         matches!(self.history, ObjectHistory::Deleted { .. })
+    }
+
+    /// Returns a lower bound on [`varve_proto::WriteLease::committed_time`] in every later epoch.
+    pub(crate) fn get_committed_time(&self) -> Timestamp {
+        match self.history {
+            ObjectHistory::Overwritten { committed_time, .. } => committed_time,
+            _ => Timestamp::default(),
+        }
+    }
+
+    pub(crate) fn to_summary(self, id: ObjectId) -> ObjectSummary {
+        ObjectSummary {
+            id,
+            epoch: self.epoch,
+            size: self.length,
+            is_damaged: self.damage.is_some(),
+            committed_time: self.get_committed_time(),
+        }
     }
 
     /// Returns the writes that add this row to an index that lacks the object.

@@ -342,7 +342,13 @@ impl<D: Disk> Store<D> {
             }
             DataRequest::ReplaceUnit { ref object, ref unit, source, reserved } => {
                 let target = lock_unit(object, unit.index, Access::Exclusive)?;
-                target.replace_contents(unit, payload, source, Some((holder, reserved)))?
+                target.replace_contents(
+                    unit,
+                    payload,
+                    source,
+                    object.committed_time,
+                    Some((holder, reserved)),
+                )?
             }
             DataRequest::RestoreUnit { ref object, ref unit }
             | DataRequest::RestoreFromStaleUnit { ref object, ref unit } => {
@@ -402,6 +408,10 @@ impl<D: Disk> Store<D> {
             indexes.clone(),
             Access::Shared,
         )?;
+        let is_ahead = reference.committed_time < object.row.get_committed_time();
+        if is_ahead && reference.is_leased && range.length > 0 {
+            return Err(DataError::StaleEpoch { current: reference.epoch }.into());
+        }
         let units = object.read_unit_rows(indexes.clone())?;
         let end = range.get_end().min(object.row.length);
         let mut bytes = Bytes::new();
@@ -478,7 +488,7 @@ impl<D: Disk> Store<D> {
         let Database { disk, index, .. } = &self.database;
         let create_summary = |id| {
             let row = index.read_object(disk, id)?.unwrap_or_default();
-            Ok(ObjectSummary { id, epoch: row.epoch, size: row.length, is_damaged: true })
+            Ok(ObjectSummary { is_damaged: true, ..row.to_summary(id) })
         };
         let ids = index.list_damaged_objects(after, MAX_LISTED_DAMAGE_COUNT);
         ids.into_iter().map(create_summary).collect()

@@ -13,7 +13,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use varve_proto::{
     ClientId, DataError, DiskVersion, ObjectRange, ObjectStatus, STRIPE_UNIT_BYTES, Space,
-    SpaceGrant, compute_payload_checksum,
+    SpaceGrant, Timestamp, compute_payload_checksum,
 };
 
 use crate::checksum::{BLOCK_BYTES, Checksum, UNIT_BLOCK_COUNT, get_block_range};
@@ -85,8 +85,8 @@ pub(crate) struct Write {
     pub new_units: UnitRows,
     /// Excludes overwrites in place.
     pub is_atomic: bool,
-    /// See [`varve_proto::WriteHeader::is_overwrite`].
-    pub changes_committed_bytes: bool,
+    /// The request's `committed_time`, if [`varve_proto::WriteHeader::is_overwrite`] applies.
+    pub overwrite_time: Option<Timestamp>,
     pub write_ids: Option<WriteIdUpdate>,
     /// A client, and the part of its grant that the write may use.
     pub reservation: Option<(ClientId, Space)>,
@@ -159,8 +159,9 @@ impl Write {
         }
         let row = database.append_change(id, change, |mut row, version| {
             update_status(&mut row.status, version);
-            if self.changes_committed_bytes {
-                row.history = ObjectHistory::Overwritten { epoch: row.epoch };
+            if let Some(time) = self.overwrite_time {
+                let committed_time = time.max(row.get_committed_time());
+                row.history = ObjectHistory::Overwritten { epoch: row.epoch, committed_time };
             }
             row.is_name_durable = is_large || (row.is_name_durable && !is_new_file);
             Some(row)

@@ -81,6 +81,11 @@ pub struct ObjectReference {
     /// The file has never had these epochs. An object with one is from a discarded history. It is
     /// emptied, or with a `version` counts as lost if it may have changed.
     pub foreign_epochs: Vec<std::ops::Range<DataEpoch>>,
+    /// See [`crate::WriteLease::committed_time`].
+    pub committed_time: Timestamp,
+    /// A client has the exclusive lease. A `Read` of bytes then gives `StaleEpoch` if the object was
+    /// overwritten with a later `committed_time`.
+    pub is_leased: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -240,7 +245,7 @@ pub enum DataError {
     OutdatedObject,
     #[error("the file's object is missing, truncated or has a wrong checksum at offset {offset}")]
     DamagedObject { offset: u64 },
-    /// It was overwritten in one of the [`ObjectReference::foreign_epochs`].
+    /// It was overwritten in one of the [`ObjectReference::foreign_epochs`], or after a discarded commit.
     #[error(
         "the file's object has writes that a recovery of its inode has discarded; run `varve fsck`"
     )]
@@ -287,6 +292,8 @@ pub struct ObjectSummary {
     pub epoch: DataEpoch,
     pub size: u64,
     pub is_damaged: bool,
+    /// The highest [`ObjectReference::committed_time`] of an overwrite.
+    pub committed_time: Timestamp,
 }
 
 /// State of one data server. Totals of events are since its process started.

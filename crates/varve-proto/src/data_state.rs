@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ClientId, CopyVersions, DataCopy, DataEpoch, DataLayout, DataStripe, FileGeneration,
     InlineContents, InodeId, ObjectReference, QueueReason, RemovedCopy, Timestamp, Truncation,
-    get_size_after_truncations,
+    WriteSummary, get_size_after_truncations,
 };
 
 /// Truncations that an inode keeps.
@@ -76,6 +76,9 @@ pub struct WriteLease {
     pub eviction_count: u64,
     /// Writes up to this time do not change the modification time, which was set later.
     pub time_floor: Option<Timestamp>,
+    /// The latest time of a committed write to the objects. It only grows, so an object that was
+    /// overwritten with a later one shows that commits of this inode were discarded.
+    pub committed_time: Timestamp,
     /// The end of the last range that an append reserved.
     pub reserved_size: u64,
     /// At most one for each client.
@@ -182,6 +185,8 @@ impl DataState {
                 self.fencing.confirmed_epoch
             },
             version: self.copy_versions.get_version(copy.get_id()),
+            committed_time: self.lease.committed_time,
+            is_leased: matches!(self.lease.sharing, Sharing::Exclusive(_)),
             foreign_epochs: std::iter::once(DataEpoch(0)..self.fencing.first_epoch)
                 .chain(self.fencing.skipped_epochs.iter().cloned())
                 .collect(),
@@ -194,6 +199,13 @@ impl DataState {
             if self.layout.find_copy(copy).is_some() {
                 self.copy_versions.raise_version(copy, version);
             }
+        }
+    }
+
+    /// Records the commit of `writes` in [`WriteLease::committed_time`].
+    pub fn raise_committed_time(&mut self, writes: &WriteSummary) {
+        if !writes.copy_versions.is_empty() {
+            self.lease.committed_time = self.lease.committed_time.max(writes.time);
         }
     }
 

@@ -16,7 +16,7 @@ async fn discard_changes(cluster: &LocalCluster, change_files: impl Future<Outpu
     cluster.start_all().unwrap();
     change_files.await;
     cluster.kill_servers(&servers).unwrap();
-    servers.iter().for_each(|server| cluster.restore_disk(*server).unwrap());
+    servers.iter().for_each(|server| cluster.restore_volume_snapshot(*server).unwrap());
     cluster.start_all().unwrap();
 }
 
@@ -168,4 +168,25 @@ async fn restored_file_has_no_discarded_overwrite() {
             assert_eq!(read_file(&client, path).await.unwrap(), expected, "{path}");
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fsck_lists_the_discarded_overwrites_of_a_lease_that_the_restored_inode_has() {
+    let cluster = start_cluster(1);
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/file", b"saved").await.unwrap();
+    let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+    let overwrite_file = async |bytes: &[u8]| {
+        file.write_at(0, bytes).await.unwrap();
+        file.sync().await.unwrap();
+    };
+    overwrite_file(b"first").await;
+    discard_changes(&cluster, async {
+        overwrite_file(b"second").await;
+        overwrite_file(b"third").await;
+        client.close().await;
+    })
+    .await;
+    assert_eq!(list_faults(&cluster, &["--repair"]), ["discarded_writes /file"]);
+    assert_unreadable(&cluster, "/file").await;
 }

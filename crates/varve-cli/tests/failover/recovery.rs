@@ -144,12 +144,6 @@ fn old_copy_with_followers_on_new_disks_is_recovered() {
     cluster.run_successfully(["touch", "/directory/file"]);
 }
 
-/// Without the fingerprint, the copied files count as the original ones, as those of a snapshot do.
-fn restore_volume_snapshot(cluster: &LocalCluster, server: MetadataServerId) -> anyhow::Result<()> {
-    cluster.restore_disk(server)?;
-    Ok(std::fs::remove_file(cluster.get_server_directory(server).join("log-fingerprint"))?)
-}
-
 #[test]
 fn only_copy_that_lacks_the_last_change_before_a_clean_stop_is_refused() {
     let (cluster, server) = (TestCluster::start(PROGRAM, 2, 0), MetadataServerId(1));
@@ -191,7 +185,7 @@ fn old_disk_does_not_stop_a_server_that_was_replaced_since() {
     cluster.start_server(replaced).unwrap();
     cluster.run_successfully(["mkdir", "--stripe-count=-1", "/later"]);
     cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
-    restore_volume_snapshot(&cluster, old).unwrap();
+    cluster.restore_volume_snapshot(old).unwrap();
     cluster.start_server(old).unwrap();
     cluster.start_server(replaced).unwrap();
     wait_until("a server has exited", || {
@@ -213,7 +207,7 @@ fn disk_and_cluster_file_from_before_the_replicas_serve_no_client_that_knows_of_
     cluster.run_successfully(["touch", "/directory/file"]);
     let config = std::fs::read(cluster.get_config_path()).unwrap();
     cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
-    restore_volume_snapshot(&cluster, server).unwrap();
+    cluster.restore_volume_snapshot(server).unwrap();
     std::fs::write(cluster.get_config_path(), old_config).unwrap();
     cluster.start_server(server).unwrap();
     std::fs::write(cluster.get_config_path(), config).unwrap();
@@ -291,7 +285,7 @@ fn only_copy_on_an_old_disk_does_not_serve_while_its_peers_are_down() {
 #[test]
 fn only_copy_on_a_snapshot_of_its_volume_does_not_serve_while_its_peers_are_down() {
     expect_failure("shards-21", || {
-        start_only_copy_on_an_old_disk(restore_volume_snapshot, "60").map(drop)
+        start_only_copy_on_an_old_disk(LocalCluster::restore_volume_snapshot, "60").map(drop)
     });
 }
 
@@ -300,11 +294,26 @@ fn moved_directory_needs_all_peers_only_at_its_first_start() {
     let (cluster, server) = (TestCluster::start(PROGRAM, 2, 0), MetadataServerId(0));
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
     let path = cluster.get_server_directory(server).join("log-fingerprint");
+    cluster.stop_server(server).unwrap();
     let old_fingerprint = std::fs::read(&path).unwrap();
     cluster.save_disk(server).and_then(|()| cluster.restore_disk(server)).unwrap();
     cluster.start_server(server).unwrap();
     wait_until("the copy is confirmed", || std::fs::read(&path).unwrap() != old_fingerprint);
     cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
+    cluster.start_server(server).unwrap();
+    cluster.run_successfully(["touch", "/directory/file"]);
+}
+
+#[test]
+fn only_copy_from_a_server_that_had_not_stopped_needs_the_operators_confirmation() {
+    let (cluster, server) = (TestCluster::start(PROGRAM, 2, 0), MetadataServerId(0));
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    cluster.save_disk(server).and_then(|()| cluster.restore_disk(server)).unwrap();
+    for _ in 0..2 {
+        let error = format!("{:#}", cluster.start_server(server).unwrap_err());
+        assert!(error.contains("delete its file `log-fingerprint`"), "{error}");
+    }
+    std::fs::remove_file(cluster.get_server_directory(server).join("log-fingerprint")).unwrap();
     cluster.start_server(server).unwrap();
     cluster.run_successfully(["touch", "/directory/file"]);
 }

@@ -256,6 +256,8 @@ impl<'a> StripeIo<'a> {
         let is_newer = |current: &DataState| {
             current.fencing.epoch > data.fencing.epoch
                 || current.layout.revision > data.layout.revision
+                || (error.failure == CopyFailure::StaleEpoch
+                    && current.lease.committed_time > data.lease.committed_time)
         };
         let is_outdated =
             owner_shard.get_state().await.and_then(|state| Ok(is_newer(get_data(&state)?)));

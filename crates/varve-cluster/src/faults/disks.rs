@@ -49,6 +49,14 @@ impl LocalCluster {
         Ok(fs::remove_dir_all(path)?)
     }
 
+    /// Like [`Self::restore_disk`] for a metadata server. Without the fingerprint, the copied files
+    /// count as the original ones, as those of a snapshot do.
+    pub fn restore_volume_snapshot(&self, server: impl Into<ServerAddress>) -> anyhow::Result<()> {
+        let server = server.into();
+        self.restore_disk(server)?;
+        Ok(fs::remove_file(self.get_server_directory(server).join("log-fingerprint"))?)
+    }
+
     /// Empties and formats the server's directory.
     pub fn erase_disk(&self, server: impl Into<ServerAddress>) -> anyhow::Result<()> {
         let server = server.into();

@@ -34,6 +34,7 @@ impl PeerInput {
             PeerMessage::Handshake(_)
             | PeerMessage::SnapshotMarker { .. }
             | PeerMessage::StopNotice(_)
+            | PeerMessage::DurableVersion(_)
             | PeerMessage::StopConfirmation { .. } => {
                 unreachable!("`ShardStateMachine::handle_peer_message` handles these")
             }

@@ -81,6 +81,8 @@ impl Fixture {
             truncations,
             confirmed_epoch: DataEpoch(0),
             foreign_epochs: Vec::new(),
+            committed_time: Default::default(),
+            is_leased: false,
             version: None,
         }
     }

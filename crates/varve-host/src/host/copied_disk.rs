@@ -3,7 +3,7 @@
 //! A shard with other members compares its log with theirs. One without serves only after every
 //! other shard has checked its log, because any of them may be the only one that saw a later state.
 
-use varve_core::ShardStateMachine;
+use varve_core::CopySource;
 use varve_proto::LeaderEpoch;
 
 use super::Host;
@@ -12,8 +12,8 @@ use crate::shard_logs::to_shard;
 
 impl Host {
     /// Call it before the first iteration of any shard.
-    pub fn mark_disk_copied(&mut self) {
-        self.is_disk_copied = true;
+    pub fn mark_disk_copied(&mut self, source: CopySource) {
+        self.copy_source = Some(source);
         for leadership in Vec::from_iter(self.iterate_leaderships()) {
             self.require_check_of_copy(leadership);
         }
@@ -31,16 +31,19 @@ impl Host {
                 || self.context.has_other_member(shard)
                 || self.shards.0.get(&shard).is_some_and(|led| led.is_serving)
         });
-        self.is_disk_copied &= !(has_current_map && is_checked);
-        !self.is_disk_copied
+        self.copy_source.take_if(|_| has_current_map && is_checked);
+        self.copy_source.is_none()
     }
 
     pub(super) fn require_check_of_copy(&mut self, leadership: Leadership) {
         let Leadership { shard, epoch } = leadership;
         let is_forced = epoch > LeaderEpoch(0)
             && self.context.find_entry(shard).is_some_and(|entry| entry.recovery_epoch == epoch);
-        if self.is_disk_copied && !is_forced && !self.context.has_other_member(shard) {
-            self.call_server(leadership, Box::new(ShardStateMachine::require_all_peers));
+        if let Some(source) = self.copy_source
+            && !is_forced
+            && !self.context.has_other_member(shard)
+        {
+            self.call_server(leadership, Box::new(move |it| it.mark_disk_copied(source)));
         }
     }
 }

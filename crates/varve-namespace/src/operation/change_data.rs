@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use varve_proto::{
-    Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataEpoch, DataLayout, DataState,
-    Errno, FileGeneration, FileHandle, FileHold, FileIntent, FileKind, FileState, FileUse, InodeId,
-    LayoutProposal, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, Node,
-    PendingAppend, QueueReason, Sharing, Timestamp, WriteSummary,
+    Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataCopy, DataEpoch, DataLayout,
+    DataState, Errno, FileGeneration, FileHandle, FileHold, FileIntent, FileKind, FileState,
+    FileUse, InodeId, LayoutProposal, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID,
+    MODE_SETUID, Node, PendingAppend, QueueReason, Sharing, Timestamp, WriteSummary,
 };
 use varve_txn::coverage::record_mark;
 
@@ -149,7 +149,16 @@ impl Planner<'_> {
             (None, _) => return Err(Errno::EBADF.into()),
         };
         let (old_epoch, was_shared) = (data.fencing.epoch, data.lease.sharing.is_shared());
+        let time_epoch = DataEpoch::from_time(self.context.time);
+        let start_epoch = *self.namespace.start_epoch.get_or_insert(time_epoch);
+        // A barrier would make the file's other stripes wait for a server that is down.
+        let is_up = |(_, copy): (usize, &DataCopy)| {
+            !self.namespace.down_data_servers.contains(&copy.server)
+        };
         let mut update = FileUpdate {
+            needs_start_barrier: was_shared
+                && old_epoch < start_epoch
+                && data.layout.list_copies().all(is_up),
             id,
             inode: &mut inode,
             data: &mut data,
@@ -161,8 +170,6 @@ impl Planner<'_> {
             deferrals: &mut self.namespace.truncation_deferrals,
         };
         let output = update.apply_change(change)?;
-        let time_epoch = DataEpoch::from_time(self.context.time);
-        let start_epoch = *self.namespace.start_epoch.get_or_insert(time_epoch);
         if (old_epoch < start_epoch || matches!(change, DataChange::InvalidateObjects { .. }))
             && (data.fencing.epoch > old_epoch
                 || (data.lease.sharing.is_shared() && !was_shared)
@@ -212,6 +219,8 @@ struct FileUpdate<'a> {
     caller: &'a Credentials,
     time: Timestamp,
     is_full: bool,
+    /// The file has been write-shared in one epoch since before the shard's start.
+    needs_start_barrier: bool,
     open_leases: &'a mut OpenFileLeases,
     usage: &'a mut FileUsage,
     deferrals: &'a mut TruncationDeferrals,
@@ -267,6 +276,7 @@ impl FileUpdate<'_> {
                         return Ok(ChangeOutput::ContentsRefused);
                     }
                     self.commit_writes(writes)?;
+                    self.data.raise_committed_time(writes);
                     self.clear_privilege_bits();
                 }
                 if releases_lease {
@@ -286,7 +296,12 @@ impl FileUpdate<'_> {
             } => {
                 if *writes != WriteSummary::default() && epoch != self.data.fencing.epoch {
                     return Ok(ChangeOutput::StaleEpoch);
+                } else if !writes.copy_versions.is_empty() && self.needs_start_barrier {
+                    // This commit would hide the objects' evidence of discarded ones.
+                    self.data.raise_barrier(Barrier::KeepsWriteTimes);
+                    return Ok(ChangeOutput::StaleEpoch);
                 }
+                self.data.raise_committed_time(writes);
                 let appends = &mut self.data.lease.pending_appends;
                 appends
                     .retain(|append| append.holder != holder || append.sequence > append_sequence);

@@ -124,4 +124,5 @@ define_fields! {
     Contents(InlineContents) = contents,
     FirstEpoch(DataEpoch) = fencing.first_epoch,
     SkippedEpochs(Vec<std::ops::Range<DataEpoch>>) = fencing.skipped_epochs,
+    CommittedTime(Timestamp) = lease.committed_time,
 }

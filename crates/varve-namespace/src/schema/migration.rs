@@ -127,6 +127,7 @@ impl From<Format2DataState> for DataState {
             layout,
             is_reclaiming: stored.is_reclaiming,
             lease: WriteLease {
+                committed_time: Timestamp::default(),
                 sharing: stored.sharing,
                 generation: stored.generation,
                 aborted_generation: stored.aborted_generation,

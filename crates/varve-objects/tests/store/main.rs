@@ -1,6 +1,7 @@
 //! The store on simulated disks, without a network.
 
 mod crashes;
+mod discarded_writes;
 mod journal_damage;
 mod mirroring;
 mod support;

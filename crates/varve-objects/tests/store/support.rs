@@ -102,6 +102,8 @@ pub(crate) fn create_reference() -> ObjectReference {
         truncations: Vec::new(),
         confirmed_epoch: DataEpoch(0),
         foreign_epochs: Vec::new(),
+        committed_time: Default::default(),
+        is_leased: false,
         version: None,
     }
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use varve_client::{Error, File, OpenOptions};
 use varve_maintenance::{CopyChecker, ObjectClient};
-use varve_proto::{Change, DataChange, DataServerId, Errno};
+use varve_proto::{Change, DataChange, DataServerId, Errno, STRIPE_UNIT_BYTES};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
 use crate::file_support::{OPEN_LEASE_TERM, create_config, open_on_both_clients, read_data_state};
@@ -42,6 +42,11 @@ fn read_file(cluster: &mut Cluster) -> Result<Vec<u8>, Error> {
 /// Runs `change_file`, and restores all metadata disks to their state before it.
 fn discard_changes(cluster: &mut Cluster, change_file: impl FnOnce(&mut Cluster)) {
     cluster.run_for(SECOND);
+    restore_disks_after(cluster, change_file);
+    cluster.run_for(3 * SECOND);
+}
+
+fn restore_disks_after(cluster: &mut Cluster, change_file: impl FnOnce(&mut Cluster)) {
     let servers = cluster.get_all_servers();
     let disks = Vec::from_iter(servers.iter().map(|server| cluster.get_disk(server).copy_disk()));
     change_file(cluster);
@@ -49,7 +54,6 @@ fn discard_changes(cluster: &mut Cluster, change_file: impl FnOnce(&mut Cluster)
     [0, 1].into_iter().for_each(|client| cluster.apply_fault(Fault::RestartClient(client)));
     servers.iter().zip(disks).for_each(|(server, disk)| drop(cluster.replace_disk(server, disk)));
     servers.iter().for_each(|server| cluster.apply_fault(Fault::StartServer(server)));
-    cluster.run_for(3 * SECOND);
 }
 
 /// Does what `varve fsck --repair` does, and returns the count of copies that it would accept.
@@ -163,4 +167,46 @@ fn uncommitted_overwrite_of_a_crashed_writer_is_not_discarded() {
     cluster.run_for(2 * OPEN_LEASE_TERM);
     write_bytes(&mut cluster, &files, 1, 6);
     assert_eq!(read_file(&mut cluster).unwrap(), b"crashrlater");
+}
+
+/// Client 0 has the lease of `/file` and has overwritten it. The restore discards `later_offsets`.
+fn discard_writes_of_a_restored_lease(later_offsets: &[u64]) -> Cluster {
+    let mut cluster = create_closed_file();
+    let files = open_on_both_clients(&mut cluster);
+    write_bytes(&mut cluster, &files, 0, 1);
+    discard_changes(&mut cluster, |cluster| {
+        later_offsets.iter().for_each(|offset| write_bytes(cluster, &files, 0, *offset));
+    });
+    cluster.run_for(2 * OPEN_LEASE_TERM);
+    cluster
+}
+
+#[test]
+fn overwrite_after_a_discarded_commit_of_the_restored_lease_gives_eio() {
+    // The first write is to another stripe.
+    let mut cluster = discard_writes_of_a_restored_lease(&[STRIPE_UNIT_BYTES, 0]);
+    assert_eq!(read_file(&mut cluster).map_err(|it| it.to_errno()), Err(Errno::EIO));
+    assert_eq!(repair_file(&mut cluster, true), 2);
+    assert_eq!(read_file(&mut cluster).unwrap(), b"laterr");
+}
+
+#[test]
+fn first_flush_after_the_restored_state_counts_as_that_of_a_crashed_writer() {
+    let mut cluster = discard_writes_of_a_restored_lease(&[0]);
+    assert_eq!(repair_file(&mut cluster, false), 0);
+    assert_eq!(read_file(&mut cluster).unwrap(), b"laterr");
+}
+
+#[test]
+fn overwrite_after_a_discarded_commit_of_the_restored_sharing_gives_eio() {
+    let mut cluster = create_closed_file();
+    let files = open_on_both_clients(&mut cluster);
+    let write_alternately = |cluster: &mut Cluster| {
+        [0, 1, 0, 1].into_iter().for_each(|client| write_bytes(cluster, &files, client, 0));
+    };
+    write_alternately(&mut cluster);
+    assert!(read_data_state(&mut cluster, &files[0]).lease.sharing.is_shared());
+    restore_disks_after(&mut cluster, write_alternately);
+    assert_eq!(read_file(&mut cluster).map_err(|it| it.to_errno()), Err(Errno::EIO));
+    assert_eq!(repair_file(&mut cluster, true), 2);
 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use varve_client::Error;
+use varve_cluster::testing::expect_failure;
 use varve_log::Storage;
 use varve_proto::{Change, Errno, LinkSource, MetadataServerId, ShardId};
-use varve_sim::{Disk, DiskSpace, ExitCause, Fault};
+use varve_sim::{Cluster, Disk, DiskSpace, ExitCause, Fault};
 
 use crate::support::*;
 
@@ -135,24 +136,62 @@ fn old_disk_is_refused_after_all_peers_have_restarted() {
     assert!(matches!(cluster.get_exit_cause(MetadataServerId(2)), Some(ExitCause::Refused(_))));
 }
 
-/// Copies the disk of server 2 just before its last change, and calls `stop_servers` directly after
-/// that change. All servers then start, and server 2 must refuse that copy.
-fn check_copy_without_the_last_change(stop_servers: impl FnOnce(&mut varve_sim::Cluster)) {
+/// Copies the disk of server 2, and calls `change_and_stop`. All servers then start, and server 2
+/// must refuse that copy.
+fn check_copy_is_refused(change_and_stop: impl FnOnce(&mut Cluster)) -> anyhow::Result<()> {
     let (mut cluster, server) = (start_cluster(3), MetadataServerId(2));
+    cluster.create_directory("/other", &[0]);
+    cluster.create_file("/other/file");
     cluster.create_directory("/directory", &[2]);
     cluster.run_for(SECOND * 2);
     // The peers log this change's position, and so no other for a second.
     cluster.create_file("/directory/first");
     cluster.run_for(SECOND / 4);
     let backup = cluster.get_disk(server).copy_disk();
-    cluster.create_file("/directory/last");
-    stop_servers(&mut cluster);
+    change_and_stop(&mut cluster);
     let servers = cluster.get_all_servers();
     servers.iter().for_each(|id| cluster.apply_fault(Fault::CutPower(id)));
     cluster.replace_disk(server, backup);
     servers.iter().for_each(|id| cluster.apply_fault(Fault::StartServer(id)));
     cluster.run_for(SECOND * 2);
-    assert!(matches!(cluster.get_exit_cause(server), Some(ExitCause::Refused(_))));
+    let cause = cluster.get_exit_cause(server);
+    anyhow::ensure!(matches!(cause, Some(ExitCause::Refused(_))), "the exit cause is {cause:?}");
+    Ok(())
+}
+
+/// Calls `stop_servers` directly after a change on server 2 alone, which the copy lacks.
+fn check_copy_without_the_last_change(stop_servers: impl FnOnce(&mut Cluster)) {
+    let result = check_copy_is_refused(|cluster| {
+        cluster.create_file("/directory/last");
+        stop_servers(cluster);
+    });
+    result.unwrap();
+}
+
+#[test]
+fn disk_that_lacks_only_the_last_cross_server_change_before_a_crash_is_refused() {
+    // Server 2 is the coordinator, and then a participant.
+    for paths in [["/directory/first", "/other/moved"], ["/other/file", "/directory/moved"]] {
+        let result = check_copy_is_refused(|cluster| {
+            cluster.run_task(0, async move |it| it.rename(paths[0], paths[1]).await.unwrap());
+            cluster.apply_fault(Fault::CutPower(MetadataServerId(2)));
+            cluster.run_for(SECOND);
+        });
+        result.unwrap();
+    }
+}
+
+#[test]
+fn snapshot_that_lacks_a_change_of_which_no_peer_has_learned_is_refused() {
+    for crashed_peers in [&[][..], &[0, 1]] {
+        expect_failure("shards-13", || {
+            check_copy_is_refused(|cluster| {
+                let peers = crashed_peers.iter().copied().map(MetadataServerId);
+                peers.for_each(|peer| cluster.apply_fault(Fault::CutPower(peer)));
+                cluster.create_file("/directory/last");
+            })
+        });
+    }
 }
 
 #[test]

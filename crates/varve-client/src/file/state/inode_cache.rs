@@ -124,6 +124,7 @@ impl InodeCache {
         if data.fencing.epoch == known.fencing.epoch {
             self.size = self.size.max(file_state.size);
             data.copy_versions.merge_versions(&known.copy_versions);
+            data.lease.committed_time = data.lease.committed_time.max(known.lease.committed_time);
         } else {
             self.size = file_state.size;
         }
@@ -180,7 +181,9 @@ impl InodeCache {
     pub(crate) fn record_commit(&mut self, epoch: DataEpoch, writes: &WriteSummary) {
         if self.data.fencing.epoch == epoch {
             self.size = self.size.max(writes.size);
-            Arc::make_mut(&mut self.data).copy_versions.merge_versions(&writes.copy_versions);
+            let data = Arc::make_mut(&mut self.data);
+            data.copy_versions.merge_versions(&writes.copy_versions);
+            data.raise_committed_time(writes);
         }
     }
 }
