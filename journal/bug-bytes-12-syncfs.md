@@ -18,7 +18,7 @@ size of its file, which was 0 without a `stat`. The start-up test failed there, 
 | Question | Choice, and why |
 |---|---|
 | The source must name the device, but `mount --all` and the commands look for the cluster file there | A thread mounts inside a private `tmpfs` root, in which that path is the device. So the source is unchanged |
-| `--buffer-writes` | Accepted, without effect. `--sync` selects durable writes |
+| `--buffer-writes` | Only matters [on some kernels](#which-callers-learn-of-lost-writes). `--sync` selects durable writes |
 | Writable mappings where `syncfs` sends nothing | Refused at the start. That ends them for ordinary users' mounts |
 | The barrier's flush fails | It waits instead, for as long as the mount has the writes. By the kernel's source, a block device's error goes to one waiter only, so others would succeed falsely |
 | Discarded writes | Reported to the next `syncfs`, and to each while a handle has not reported them. `sync` does not consume the error |
@@ -37,7 +37,28 @@ each call lost nothing. A kill during the flush gave `EIO`, and no loop device r
 
 **Costs.** One loop device per mount; `sync` and the last `umount` wait for a stopped mount. Before 6.18: 30 ms at the start, and one thread handoff per barrier flush.
 
-**Open.** Before 6.18, only one of several concurrent `syncfs` calls learns of discarded writes, and only the first after a kill. Failing the write-back of a page of the
-mount itself would set the superblock's error, which every descriptor reports. That was not built.
+## Which callers learn of lost writes
+
+Only one of several `syncfs` calls failed after a kill. `sync_blockdev` tests and clears one flag of the device. The superblock has an error sequence too, which each open file
+reports once. A probe in C killed a `fuseblk` server under 8 waiting calls, and then made 8 later calls. These are the false successes, waiting/later, in 3 of 3 runs (one for the shared column and for ext4):
+
+| Source of the error | A descriptor each: 6.1.196 | 6.12.124 | 7.3 | One shared descriptor, all three kernels |
+|---|---|---|---|---|
+| The barrier | 0/0 | 7/8 | 7/8 | 7/8 |
+| Also a WRITE of a mapped page of the mount itself, which is never answered | 0/0 | 0/0 | 0/0 | 7/8 |
+| ext4 without a journal, on a device that fails writes | 0/0 | 0/0 | 0/0 | 7/8 |
+
+A second call on a descriptor succeeded in every cell. So "once for each open file" is all that Linux offers without SYNCFS. By its source, NFS uses the same sequence; it was not run.
+ext4 with an aborted journal failed every call. The barrier reaches the superblock through `bd_super` in `mark_buffer_write_io_error`, which by the source exists from 5.8 to 6.5. 5.14 was not run, and
+distributions backport such changes, so the mount tests it.
+
+| Option | Result |
+|---|---|
+| A surviving process keeps the barrier waiting | Rejected: `sync` and `umount` would hang for good, and a kill of the control group ends that process too |
+| The unanswered WRITE | Works, but was not built. On 7.3, `munmap` waits for it, so a second process would hold the superblock and prevent the unmount. By the source, `sync` waits for it on 6.16 and 6.17, and a request timeout aborts the connection. Each discard uses one up. It is the way to buffer by default on 6.6 to 6.15, where `munmap` does not wait. Its tests would need such a kernel |
+| The start-up test fails one barrier write. Unless two open files report that, each write is durable | Kept. That is the default of the last release on those kernels, and `--buffer-writes` again overrides it. The kernel logs the failed write |
+
+**Changed tests.** Three tests of `durable_writes` need buffered writes behind the barrier, and so pass `--buffer-writes`. Their scripts are the same.
+`syncfs_after_a_kill_confirms_no_lost_write` covers the default.
 
 **Tests.** `durable_writes`. None covers the report of discarded writes.

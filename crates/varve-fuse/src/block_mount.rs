@@ -20,6 +20,7 @@ use rustix::mount::{MountAttrFlags, MoveMountFlags};
 
 pub(crate) use self::barrier::{SyncBarrier, SyncTarget};
 use self::detached_mount::DetachedMount;
+pub(crate) use self::probe::ErrorScope;
 use crate::own_thread::hold_mount_namespace;
 
 /// A file system that is not attached yet, and has not sent its INIT to anyone.
@@ -27,6 +28,7 @@ pub(crate) struct BlockMount {
     mount: DetachedMount,
     /// `None` if the kernel sends SYNCFS.
     pub(crate) barrier: Option<Arc<SyncBarrier>>,
+    pub(crate) error_scope: ErrorScope,
 }
 
 fn may_receive_syncfs() -> bool {
@@ -40,9 +42,9 @@ impl BlockMount {
     pub(crate) fn create(source: &Path, attributes: MountAttrFlags) -> anyhow::Result<Self> {
         hold_mount_namespace().context("cannot open the mount namespace")?;
         let create_on_device = |device: Dev, barrier: Option<Arc<SyncBarrier>>| {
-            probe::verify_syncfs(device, barrier.clone())?;
+            let error_scope = probe::verify_syncfs(device, barrier.clone())?;
             let mount = DetachedMount::create_on_device(device, source, attributes)?;
-            anyhow::Ok(Self { mount, barrier })
+            anyhow::Ok(Self { mount, barrier, error_scope })
         };
         let create_without_barrier = || {
             let empty_file = rustix::fs::memfd_create("varve-sync", MemfdFlags::CLOEXEC)?;

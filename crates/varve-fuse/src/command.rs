@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::Node;
 
+use crate::durability::Buffering;
 use crate::page_cache::MappingMode;
 use crate::session::{Session, SessionOptions};
 
@@ -41,12 +42,12 @@ pub struct MountArgs {
     /// except in calls that would block the use of other servers]
     #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
     timeout: Option<Timeout>,
-    /// Make each write durable before it returns [default: only where `sync` and `syncfs` cannot
-    /// reach the mount]
+    /// Make each write durable before it returns [default: only where `syncfs` cannot wait for
+    /// buffered writes, or cannot report their loss]
     #[arg(long)]
     sync: bool,
-    /// Has no effect: writes are buffered wherever that is safe
-    #[arg(long, hide = true, conflicts_with = "sync")]
+    /// Buffer writes also on Linux 6.6 to 6.17, where only one `syncfs` call fails after their loss
+    #[arg(long, conflicts_with = "sync")]
     buffer_writes: bool,
     /// Permit `MAP_SHARED` mappings of `O_RDWR` descriptors (needs Linux 6.16). A direct read from
     /// another file system into such a mapping can lose its bytes
@@ -140,7 +141,11 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         SessionOptions {
             is_shared,
             has_explicit_timeout: args.timeout.is_some(),
-            has_sync_option: args.sync,
+            buffering: match (args.sync, args.buffer_writes) {
+                (true, _) => Buffering::Never,
+                (_, true) => Buffering::Requested,
+                _ => Buffering::Default,
+            },
             mapping_mode: match args.writable_mappings && !args.read_only {
                 true => MappingMode::Writable,
                 false => MappingMode::ReadOnly,

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, join_all};
 use varve_client::Error;
 use varve_proto::Errno;
 
-use crate::block_mount::{BlockMount, SyncBarrier, SyncTarget};
+use crate::block_mount::{BlockMount, ErrorScope, SyncBarrier, SyncTarget};
 use crate::file_system::FileSystem;
 use crate::page_cache::WriteBackMode;
 use crate::system_call::SystemCall;
@@ -18,17 +18,38 @@ const FLUSH_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// `sync` on the node. The process keeps the writes afterwards.
 const UNMOUNT_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The mount's option for the buffering of writes.
+#[derive(Clone, Copy)]
+pub(crate) enum Buffering {
+    Never,
+    /// Only if each open file's `syncfs` fails after their loss.
+    Default,
+    Requested,
+}
+
 /// Writes are buffered only while `sync` and `syncfs` wait for them.
 pub(crate) struct Durability {
-    has_sync_option: bool,
+    allows_buffering: bool,
     receives_sync: AtomicBool,
     barrier: Option<Arc<SyncBarrier>>,
 }
 
 impl Durability {
-    pub(crate) fn new(block_mount: Option<&BlockMount>, has_sync_option: bool) -> Self {
+    pub(crate) fn new(block_mount: Option<&BlockMount>, buffering: Buffering) -> Self {
+        let loses_errors = block_mount.is_some_and(|it| it.error_scope == ErrorScope::FirstCaller);
+        let allows_buffering = match buffering {
+            Buffering::Default if loses_errors => {
+                tracing::warn!(
+                    "this kernel would report lost writes to only one `syncfs` call, so each write \
+                     waits for its disks: see --buffer-writes"
+                );
+                false
+            }
+            Buffering::Default | Buffering::Requested => true,
+            Buffering::Never => false,
+        };
         Self {
-            has_sync_option,
+            allows_buffering,
             receives_sync: block_mount.is_some().into(),
             barrier: block_mount.and_then(|mount| mount.barrier.clone()),
         }
@@ -46,7 +67,7 @@ impl Durability {
 
     /// If this is false, each write is durable before its reply.
     pub(crate) fn buffers_writes(&self) -> bool {
-        self.receives_sync() && !self.has_sync_option
+        self.receives_sync() && self.allows_buffering
     }
 
     /// Makes the next `sync` or `syncfs` reach the mount. Call this after a write has been buffered or

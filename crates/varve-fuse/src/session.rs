@@ -21,7 +21,7 @@ use crate::caller::verify_procfs;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
-use crate::durability::Durability;
+use crate::durability::{Buffering, Durability};
 use crate::exit_watchdog::ExitWatchdog;
 use crate::file::OpenFiles;
 use crate::file_system::FileSystem;
@@ -38,8 +38,7 @@ pub(crate) struct SessionOptions {
     /// The mount serves all users.
     pub(crate) is_shared: bool,
     pub(crate) has_explicit_timeout: bool,
-    /// Each write is durable before it returns.
-    pub(crate) has_sync_option: bool,
+    pub(crate) buffering: Buffering,
     pub(crate) mapping_mode: MappingMode,
     pub(crate) flags: Vec<MountOption>,
 }
@@ -61,19 +60,14 @@ impl Session {
         mount_point: &Path,
         options: SessionOptions,
     ) -> anyhow::Result<Self> {
-        let SessionOptions {
-            is_shared,
-            has_explicit_timeout,
-            has_sync_option,
-            mapping_mode,
-            flags,
-        } = options;
+        let SessionOptions { is_shared, has_explicit_timeout, buffering, mapping_mode, flags } =
+            options;
         verify_procfs()?;
         mapping_mode.check_privileges(is_shared)?;
         let classifier = Arc::new(StackClassifier);
         let source = config_path.canonicalize()?;
         let block_mount = create_block_mount(&source, &flags);
-        let durability = Durability::new(block_mount.as_ref(), has_sync_option);
+        let durability = Durability::new(block_mount.as_ref(), buffering);
         let files = OpenFiles::new(client.clone(), durability, mapping_mode);
         let page_cache = files.page_cache.clone();
         let write_listener: WriteListener = Box::new(move |inode, action| {

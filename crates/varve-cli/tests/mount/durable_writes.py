@@ -1,7 +1,7 @@
 """Follows `contents.py` in the scripts of `durable_writes.rs`."""
 import glob, subprocess
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 
 def call_syncfs(descriptor: int) -> str:

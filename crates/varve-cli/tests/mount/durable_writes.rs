@@ -42,6 +42,7 @@ print(mount.file_system_type)
     for (launcher, options, expected_output) in [
         ("", "", "fuseblk.varve\n"),
         (BARRIER_LAUNCHER, "", "fuseblk.varve\n"),
+        (BARRIER_LAUNCHER, "--buffer-writes", "fuseblk.varve\n"),
         ("", "--sync", "fuseblk.varve\n"),
         (without_fuseblk, "--buffer-writes", "fuse.varve\n"),
     ] {
@@ -89,7 +90,9 @@ mount.kill()
 print(read_file(f"{SECOND}/file"))
 "#;
     for launcher in LAUNCHERS {
-        let Some(output) = run_on_mount(launcher, "--timeout 3", script) else { return };
+        let Some(output) = run_on_mount(launcher, "--buffer-writes --timeout 3", script) else {
+            return;
+        };
         assert_eq!(output, "b'new'\n", "{launcher:?}");
     }
 }
@@ -107,7 +110,7 @@ with ThreadPoolExecutor() as pool, pause_servers("data-0", "data-1"):
     assert call.result(30) != "ok"
 "#;
     for launcher in LAUNCHERS {
-        run_on_mount(launcher, "", script);
+        run_on_mount(launcher, "--buffer-writes", script);
     }
 }
 
@@ -123,11 +126,31 @@ with ThreadPoolExecutor(8) as pool, pause_servers("data-0", "data-1"):
     mount.kill()
     print(any(call.result(30) == "ok" for call in calls))
 "#;
-    let Some(output) = run_on_mount(BARRIER_LAUNCHER, "", script) else { return };
+    let Some(output) = run_on_mount(BARRIER_LAUNCHER, "--buffer-writes", script) else { return };
     expect_failure("bytes-12", || {
         ensure!(output == "False\n", "a syncfs has confirmed a write that the kill discarded");
         Ok(())
     });
+}
+
+#[test]
+fn syncfs_after_a_kill_confirms_no_lost_write() {
+    let script = r#"
+descriptor = open_buffering_file("file")
+descriptors = [os.open(".", os.O_RDONLY) for _ in range(16)]
+with ThreadPoolExecutor(9) as pool, pause_servers("data-0", "data-1"):
+    write = pool.submit(os.pwrite, descriptor, b"new", 0)
+    # A buffered write returns at once, and a durable one cannot return.
+    has_returned = bool(wait([write], 3).done)
+    calls = [pool.submit(call_syncfs, other) for other in descriptors[:8]]
+    wait(calls, 3)
+    mount.kill()
+    results = [call.result(30) for call in calls] + [call_syncfs(other) for other in descriptors[8:]]
+    assert not (has_returned and "ok" in results), results
+"#;
+    for launcher in LAUNCHERS {
+        run_on_mount(launcher, "", script);
+    }
 }
 
 /// The kernel unmounts the namespace during the exit of the mount's process.

@@ -80,6 +80,8 @@ pub(crate) struct SyncBarrier {
     /// Absent during the start-up test.
     target: OnceLock<&'static dyn SyncTarget>,
     has_passed_test: AtomicBool,
+    /// The next flush of the start-up test fails.
+    is_test_failing: AtomicBool,
     is_shut_down: watch::Sender<bool>,
 }
 
@@ -140,6 +142,10 @@ impl SyncBarrier {
         self.has_passed_test.load(SeqCst)
     }
 
+    pub(super) fn fail_next_test_flush(&self) {
+        self.is_test_failing.store(true, SeqCst);
+    }
+
     /// Ends all waits and closes the device. The file system must have no user left.
     pub(crate) fn shut_down(&self) {
         self.is_shut_down.send_replace(true);
@@ -164,6 +170,9 @@ impl SyncBarrier {
     /// Returns false if the waiting `syncfs` must fail.
     async fn flush_target(&self) -> bool {
         let Some(target) = self.target.get() else {
+            if self.is_test_failing.swap(false, SeqCst) {
+                return false;
+            }
             tokio::time::sleep(TEST_FLUSH_DURATION).await;
             self.has_passed_test.store(true, SeqCst);
             return true;

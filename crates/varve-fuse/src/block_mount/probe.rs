@@ -1,4 +1,4 @@
-//! Tests whether `syncfs` waits for a `fuseblk` file system.
+//! Tests whether `syncfs` waits for a `fuseblk` file system, and which callers get its errors.
 
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -21,6 +21,14 @@ use crate::own_thread::move_to_own_thread;
 /// `syncfs` can have this error only from the reply to its SYNCFS.
 const REPLY_ERRNO: Errno = Errno::OWNERDEAD;
 
+/// The callers of `syncfs` that learn of lost writes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ErrorScope {
+    EachOpenFile,
+    /// From Linux 6.6, the error of a block device does not reach its file system's superblock.
+    FirstCaller,
+}
+
 struct EmptyFileSystem {
     syncfs_errno: Errno,
 }
@@ -36,21 +44,32 @@ impl Filesystem for EmptyFileSystem {
     }
 }
 
-fn call_syncfs(root: &OwnedFd, barrier: Option<&SyncBarrier>) -> anyhow::Result<()> {
-    let directory = open_root(root, OFlags::DIRECTORY).context("cannot open the test mount")?;
+fn call_syncfs(root: &OwnedFd, barrier: Option<&SyncBarrier>) -> anyhow::Result<ErrorScope> {
+    let open_directory =
+        || open_root(root, OFlags::DIRECTORY).context("cannot open the test mount");
+    let (directory, other_directory) = (open_directory()?, open_directory()?);
     let Some(barrier) = barrier else {
         ensure!(rustix::fs::syncfs(directory) == Err(REPLY_ERRNO), "the kernel sends no SYNCFS");
-        return Ok(());
+        return Ok(ErrorScope::EachOpenFile);
     };
     barrier.arm().context("cannot write to the loop device")?;
-    rustix::fs::syncfs(directory).context("syncfs of the test mount failed")?;
+    rustix::fs::syncfs(&directory).context("syncfs of the test mount failed")?;
     ensure!(barrier.has_passed_test(), "syncfs does not wait for the loop device");
-    Ok(())
+    barrier.fail_next_test_flush();
+    barrier.arm().context("cannot write to the loop device")?;
+    ensure!(rustix::fs::syncfs(directory).is_err(), "syncfs ignores the loop device's error");
+    Ok(match rustix::fs::syncfs(other_directory) {
+        Ok(()) => ErrorScope::FirstCaller,
+        Err(_) => ErrorScope::EachOpenFile,
+    })
 }
 
 /// Mounts an empty file system on `device`, and fails unless its `syncfs` waits for `barrier`, or
 /// without one for a SYNCFS request.
-pub(super) fn verify_syncfs(device: Dev, barrier: Option<Arc<SyncBarrier>>) -> anyhow::Result<()> {
+pub(super) fn verify_syncfs(
+    device: Dev,
+    barrier: Option<Arc<SyncBarrier>>,
+) -> anyhow::Result<ErrorScope> {
     let DetachedMount { connection, root } =
         DetachedMount::create_on_device(device, Path::new("/probe"), MountAttrFlags::empty())?;
     let file_system = EmptyFileSystem {
