@@ -19,13 +19,21 @@ started behind it.
 |---|---|
 | Lower `reserved_size` when no append is pending | Not built: an expired append is no longer pending, but may still write its range |
 | Lower it when a barrier is confirmed and no append is pending; a refused writer raises a barrier | Kept. Each refused shared append costs one barrier |
-| Wait for space if another node has reserved the next range | Not built: readers would wait up to 66 s, and the hole would remain |
 | Below 4 GiB of free space, append under the exclusive lease unless every stripe has a grant | Kept. A full disk then refuses no shared append |
 
-**Remaining.** If another program takes granted space, and another node's append behind the refused one succeeds, the refused range is a hole. The library's
-`append` then also keeps its first units, like `write_at` (files-33). A timeout is no refusal: such a write gives `EIO`, and may be applied.
+Another program can still take granted space. If another node's append behind the refused one succeeded, the refused range was a hole. The same held for a
+positional write that extends a file with appenders.
+
+| Option | Result |
+|---|---|
+| An append commits only after all earlier ones, and moves if one is refused | Not built: one dead node would stop all appends for 66 s |
+| Back the grants with a preallocated file | Not built: the other program can take the blocks as they are freed |
+| Wait for space if a later range is reserved | Kept. It was first rejected because the reservation would expire, but each attempt can renew it |
+
+`CancelReservation` decides this atomically at the inode. It also lowers `reserved_size`, so that several refused appends give their ranges back from the last to the first, and all get
+`ENOSPC`. While an append waits, so do readers of its range (files-26). A timeout is no refusal: such a write gives `EIO`, and may be applied or leave a hole.
 
 **Changed test.** `expired_append_does_not_take_an_aborted_lease_for_a_truncation` made its shared append without a grant, which now takes the lease.
 It withdraws the grants after that append has started. Its assertions are the same.
 
-**Tests.** `refused_writes`, in both write modes.
+**Tests.** `refused_writes`, in both write modes, and `shared_write_without_space_leaves_no_hole_before_a_later_append`.

@@ -172,6 +172,9 @@ pub enum DataChange {
     /// objects recognize that write if the inode later returns to an earlier state. Gives `EAGAIN` if
     /// the file's copies are being repaired during a [`FileHold::DeferTruncations`].
     PrepareOverwrite { holder: ClientId, generation: FileGeneration },
+    /// Gives up the range before `end` that a refused write has reserved, and raises a barrier. If a
+    /// later range would then follow a hole, it renews the reservation instead, and gives `EBUSY`.
+    CancelReservation { holder: ClientId, sequence: u64, end: u64, is_append: bool },
 }
 
 /// What a client is about to do with a file that has a writer.

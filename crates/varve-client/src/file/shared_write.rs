@@ -20,6 +20,8 @@ use crate::{Cause, Client, Error};
 
 /// The pause of a write whose range an append has not written yet.
 const RESERVATION_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(20);
+/// The pause of a write that waits for space, because its refusal would leave a hole.
+const SPACE_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// One call's write, over all its attempts.
 pub(super) struct SharedWrite<'a> {
@@ -34,6 +36,8 @@ pub(super) struct SharedWrite<'a> {
     /// What the flush must do if the call fails or is cancelled now.
     abandonment: Abandonment,
     is_append: bool,
+    /// The write has reserved a range beyond the end of the file.
+    extends_file: bool,
     /// The write is counted in `OpenFile::repeated_write_count`.
     is_repeated: bool,
     starvation_guard: StarvationGuard,
@@ -62,6 +66,7 @@ impl<'a> SharedWrite<'a> {
             unit_writes: Vec::new(),
             abandonment: Abandonment::default(),
             is_append: false,
+            extends_file: false,
             is_repeated: false,
             starvation_guard: StarvationGuard::default(),
         }
@@ -100,6 +105,7 @@ impl<'a> SharedWrite<'a> {
         let service = &self.file.service;
         let (sequence, end) = (service.allocate_sequence(), start + self.bytes.len() as u64);
         self.abandonment.append_sequence = sequence;
+        self.extends_file |= end > self.file.state.lock().cache.get_size();
         let change = DataChange::ReserveWrite {
             holder: service.holder,
             epoch: data.fencing.epoch,
@@ -157,7 +163,7 @@ impl<'a> SharedWrite<'a> {
             return Ok(None);
         };
         let sequence = file.service.allocate_sequence();
-        write.is_append = true;
+        (write.is_append, write.extends_file) = (true, true);
         write.abandonment.append_sequence = sequence;
         let (holder, length) = (file.service.holder, bytes.len() as u64);
         let change =
@@ -227,20 +233,30 @@ impl<'a> SharedWrite<'a> {
         self.starvation_guard.record_attempt(self.file.get_owner_shard(self.client), data).await;
         let mut commit = SharedCommit { epoch: data.fencing.epoch, ..SharedCommit::default() };
         self.abandonment.raises_epoch = true;
-        match self.write_units(data, start, &mut commit.writes).await {
-            Ok(true) => commit.append_sequence = self.abandonment.append_sequence,
-            Err(error) if !error.is_retryable() => {
-                // The units before the refused one are written. Only an earlier attempt can have
-                // written others, or have left a request running.
-                if self.is_repeated || !self.commit_writes(commit).await? {
-                    self.run_barrier().await?;
+        loop {
+            match self.write_units(data, start, &mut commit.writes).await {
+                Ok(true) => break,
+                Err(error) if error == Errno::ENOSPC && self.extends_file => {
+                    if self.try_cancel_extension(start).await? {
+                        return Err(error);
+                    }
+                    self.file.get_owner_shard(self.client).check_deadline(self.deadline)?;
+                    self.file.service.engine.sleep(SPACE_RETRY_DELAY).await;
                 }
-                self.abandonment.raises_epoch = false;
-                self.cancel_reservation(data).await?;
-                return Err(error);
+                Err(error) if !error.is_retryable() => {
+                    // The units before the refused one are written. Only an earlier attempt can
+                    // have written others, or have left a request running.
+                    if self.is_repeated || !self.commit_writes(commit).await? {
+                        self.run_barrier().await?;
+                    }
+                    self.abandonment.raises_epoch = false;
+                    self.cancel_reservation(data).await?;
+                    return Err(error);
+                }
+                result => return result,
             }
-            result => return result,
         }
+        commit.append_sequence = self.abandonment.append_sequence;
         let is_committed = self.commit_writes(commit).await?;
         if is_committed {
             self.abandonment = Abandonment::default();
@@ -252,6 +268,25 @@ impl<'a> SharedWrite<'a> {
         self.file.change_data(self.client, DataChange::RaiseBarrier).await?;
         self.file.expire_state();
         complete_barrier(self.file.get_owner_shard(self.client)).await
+    }
+
+    /// Gives up the range from `start` behind a barrier, which commits the units that are written.
+    /// Returns false if another write has reserved a later range, so that a hole would remain.
+    async fn try_cancel_extension(&mut self, start: u64) -> Result<bool, Error> {
+        let change = DataChange::CancelReservation {
+            holder: self.file.service.holder,
+            sequence: self.abandonment.append_sequence,
+            end: start + self.bytes.len() as u64,
+            is_append: self.is_append,
+        };
+        match self.file.change_data(self.client, change).await {
+            Err(error) if error == Errno::EBUSY => return Ok(false),
+            result => result?,
+        };
+        self.file.expire_state();
+        complete_barrier(self.file.get_owner_shard(self.client)).await?;
+        self.abandonment = Abandonment::default();
+        Ok(true)
     }
 
     /// Gives up the unwritten part of the reserved range, which the next append would otherwise leave

@@ -138,7 +138,7 @@ impl OpenFile {
     ) -> Result<u64, Error> {
         let deadline = client.compute_deadline();
         let mut starvation_guard = StarvationGuard::default();
-        // A shared append that is refused leaves a hole if another node has reserved the next range.
+        // A shared append must wait for space if another node has reserved the next range.
         let mut may_be_refused = false;
         loop {
             let (mode, data) = self.gain_write_access(client, deadline).await?;

@@ -386,6 +386,9 @@ impl FileUpdate<'_> {
             DataChange::ReserveWrite { holder, epoch, sequence, start, end, may_be_applied } => {
                 self.reserve_write(holder, epoch, sequence, start..end, may_be_applied)?
             }
+            DataChange::CancelReservation { holder, sequence, end, is_append } => {
+                self.cancel_reservation(holder, sequence, end, is_append)?
+            }
             DataChange::SetLock { .. } | DataChange::SetAttributes { .. } => {
                 unreachable!("{change:?} has its own planner")
             }
@@ -687,6 +690,35 @@ impl FileUpdate<'_> {
             }
             data.lease.pending_appends.push(PendingAppend { holder, sequence, start });
             self.open_leases.renew_appends(self.id, holder);
+        }
+        Ok(())
+    }
+
+    fn cancel_reservation(
+        &mut self,
+        holder: ClientId,
+        sequence: u64,
+        end: u64,
+        is_append: bool,
+    ) -> Result<(), Errno> {
+        let lease = &mut self.data.lease;
+        let is_own = |it: &&PendingAppend| (it.holder, it.sequence) == (holder, sequence);
+        // Only an append starts at the previous end. Otherwise the barrier must free the range,
+        // which it does if nothing is pending.
+        let start =
+            lease.pending_appends.iter().find(is_own).filter(|_| is_append).map(|it| it.start);
+        let mut other_appends = lease.pending_appends.iter().filter(|it| !is_own(it));
+        if self.inode.size.max(lease.reserved_size) > end
+            || other_appends.any(|it| it.start >= start.unwrap_or(0))
+        {
+            record_mark("refused_write_precedes_a_later_range");
+            self.open_leases.try_extend_append(self.id, holder);
+            return Err(Errno::EBUSY);
+        }
+        lease.pending_appends.retain(|it| !is_own(&it));
+        lease.reserved_size = lease.reserved_size.min(start.unwrap_or(u64::MAX));
+        if lease.sharing.is_shared() {
+            self.data.raise_barrier(Barrier::KeepsWriteTimes);
         }
         Ok(())
     }

@@ -3,13 +3,15 @@
 use std::rc::Rc;
 
 use varve_client::{File, OpenOptions};
-use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Space};
+use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Sharing, Space};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
-use crate::file_support::{create_config, open_on_both_clients, open_shared_file};
+use crate::file_support::{create_config, open_on_both_clients, open_shared_file, read_data_state};
 use crate::support::{MILLISECOND, SECOND};
 
 const SERVER: DataServerId = DataServerId(0);
+const LOG_SIZE: u64 = 64 << 10;
+const FIRST_UNIT_REST: usize = (STRIPE_UNIT_BYTES - LOG_SIZE) as usize;
 
 fn start_cluster(seed: u64, data_server_count: u16, free: Space) -> Cluster {
     let data_replica_count = data_server_count.min(2) as u8;
@@ -231,4 +233,57 @@ fn restarts_do_not_increase_the_withheld_space() {
         withheld_sizes.push(statuses[0].as_ref().unwrap().granted_space.bytes);
     }
     assert!(withheld_sizes[11] <= withheld_sizes[1], "{withheld_sizes:?}");
+}
+
+/// Returns a write-shared file of two stripes with `LOG_SIZE` bytes, and the server of its first
+/// stripe, whose disk another program has filled.
+fn open_log_with_full_first_stripe(seed: u64) -> (Cluster, [Rc<File>; 2], DataServerId) {
+    let mut cluster = Cluster::start_cluster(create_config(seed, 2, 1));
+    cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
+    let files = open_on_both_clients(&mut cluster);
+    for index in [0, 1, 0, 1] {
+        let file = files[index].clone();
+        cluster.run_task(index, async move |_| file.append(&[1; 16 << 10]).await.unwrap());
+    }
+    let data = read_data_state(&mut cluster, &files[0]);
+    assert_eq!(data.lease.sharing, Sharing::SharedAppend);
+    let server = data.layout.stripes[0].get_primary().server;
+    cluster.apply_fault(Fault::DataServer(server, DataFault::SetFull(true)));
+    // The first writer learns of the full disk only after the second has reserved its range.
+    cluster.apply_fault(Fault::DataServer(server, DataFault::SetDiskLatency(100 * MILLISECOND)));
+    (cluster, files, server)
+}
+
+#[test]
+fn shared_write_without_space_leaves_no_hole_before_a_later_append() {
+    for (seed, is_append) in (1..=6).map(|seed| (seed, seed % 2 == 0)) {
+        let (mut cluster, files, full_server) = open_log_with_full_first_stripe(seed);
+        let [first_file, second_file] = files.clone();
+        let first_write = cluster.spawn_task(0, async move |_| match is_append {
+            true => first_file.append(&[2; FIRST_UNIT_REST]).await.map(drop),
+            false => first_file.write_at(LOG_SIZE, &[2; FIRST_UNIT_REST]).await,
+        });
+        cluster.run_for(50 * MILLISECOND);
+        let offset = cluster.run_task(1, async move |_| second_file.append(b"end").await.unwrap());
+        assert_eq!(offset, STRIPE_UNIT_BYTES);
+        cluster.run_for(10 * SECOND);
+        cluster.apply_fault(Fault::DataServer(full_server, DataFault::SetFull(false)));
+        let result = cluster.finish_task(&first_write);
+        let bytes = cluster.run_task(1, async move |_| files[1].read_at(0, 2 << 20).await.unwrap());
+        assert!(!bytes.contains(&0), "seed {seed}: {result:?} has left a hole");
+        assert_eq!(result, Ok(()));
+    }
+}
+
+#[test]
+fn concurrent_shared_appends_without_space_are_all_refused() {
+    let (mut cluster, files, full_server) = open_log_with_full_first_stripe(1);
+    let appends = [0, 1].map(|index| {
+        let file = files[index].clone();
+        cluster.spawn_task(index, async move |_| file.append(&[2; 100_000]).await.unwrap_err())
+    });
+    assert_eq!(appends.map(|task| cluster.finish_task(&task)), [Errno::ENOSPC; 2]);
+    cluster.apply_fault(Fault::DataServer(full_server, DataFault::SetFull(false)));
+    let offset = cluster.run_task(1, async move |_| files[1].append(b"end").await.unwrap());
+    assert_eq!(offset, LOG_SIZE);
 }
