@@ -477,10 +477,10 @@ impl Filesystem for Adapter {
             let parent = namespace.get_directory(parent)?;
             let create = files.create_file(client, parent, key.name.clone(), mode.bits(), flags);
             let (attributes, opened) = create.await?;
-            let attributes = namespace.register_creation(caller, key, attributes, start_time);
+            let mut attributes = *namespace.register_creation(caller, key, attributes, start_time);
             let open_file = files.handles.get_handle(opened.handle)?;
-            open_file.reference.file.record_new_size(attributes.size, caller.thread_id);
-            Ok((*attributes, opened))
+            open_file.reference.file.record_new_size(&mut attributes, caller.thread_id);
+            Ok((attributes, opened))
         });
     }
 

@@ -268,43 +268,6 @@ fn is_runnable(thread_id: u32) -> bool {
     status.is_ok_and(|status| status.state.starts_with('R'))
 }
 
-/// How far a thread is with the reply to a SETATTR, LINK or CREATE.
-pub(crate) enum ReplyProgress {
-    Pending,
-    /// It has applied the size, and waits for a page.
-    DroppingPages,
-    /// It sleeps in such a request. A reply would have woken it, so that may be its next one.
-    Sleeping,
-    /// Its stack is hidden. It is runnable, and has used this much CPU time.
-    Runnable(Duration),
-    /// That includes a thread that has exited, and a hidden one that sleeps.
-    Finished,
-}
-
-/// Returns `None` if `thread_id` is on a CPU.
-pub(crate) fn read_reply_progress(thread_id: u32) -> Option<ReplyProgress> {
-    let classify = |stack: &str| {
-        let functions = ["fuse_do_setattr", "fuse_link", "fuse_create_open"];
-        if !functions.iter().any(|name| stack.contains(name)) {
-            classify_stack(stack).map(|_| ReplyProgress::Finished)
-        } else if stack.contains("folio_wait") || stack.contains("_page") {
-            Some(ReplyProgress::DroppingPages)
-        } else if stack.contains("request_wait_answer") && !is_runnable(thread_id) {
-            Some(ReplyProgress::Sleeping)
-        } else {
-            Some(ReplyProgress::Pending)
-        }
-    };
-    let read_cpu_time = || {
-        let text = std::fs::read_to_string(format!("/proc/{thread_id}/schedstat")).ok()?;
-        text.split(' ').next()?.parse().ok().map(Duration::from_nanos)
-    };
-    read_stack(thread_id, classify).unwrap_or_else(|_| match is_runnable(thread_id) {
-        true => read_cpu_time().filter(|time| !time.is_zero()).map(ReplyProgress::Runnable),
-        false => Some(ReplyProgress::Finished),
-    })
-}
-
 /// The kernel truncates the stack of a thread that runs, which gives `None`.
 fn classify_stack(stack: &str) -> Option<KernelCall> {
     let functions = list_functions(stack);

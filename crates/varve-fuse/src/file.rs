@@ -433,6 +433,7 @@ impl OpenFiles {
         thread_id: u32,
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
+        open_file.reference.file.record_request(thread_id);
         let (_running_flush, close_end) = track_close(Arc::downgrade(&open_file), thread_id);
         let unlock = open_file.file.release_descriptor_locks(owner, close_end);
         let (unlock_result, sync_result) = tokio::join!(unlock, open_file.file.flush());

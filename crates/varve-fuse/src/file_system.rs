@@ -141,7 +141,8 @@ impl FileSystem {
                 result => result.map_err(|_| Errno::EIO)?,
             });
         reference.file.prepare_truncation_reply(attributes.size).await?;
-        reference.file.record_new_size(attributes.size, caller.thread_id);
-        Ok(*attributes)
+        let mut attributes = *attributes;
+        reference.file.record_new_size(&mut attributes, caller.thread_id);
+        Ok(attributes)
     }
 }

@@ -14,6 +14,7 @@
 
 mod append_lease;
 mod cached_file;
+mod change_reply;
 mod excess_size;
 mod failed_write;
 mod foreign_change;
@@ -51,6 +52,7 @@ use varve_proto::Errno;
 use varve_proxy::{PageAction, WriteGuard};
 
 pub(crate) use self::cached_file::{CachedFile, PageAccess};
+use self::change_reply::PendingChange;
 pub(crate) use self::failed_write::TruncationEffect;
 pub(crate) use self::inode_directory::{InodeDirectory, OwnEntry};
 pub(crate) use self::mapping_mode::MappingMode;
@@ -116,7 +118,8 @@ impl Drop for FileReference {
         *reference_count -= 1;
         if *reference_count == 0 {
             table.open_files.remove(&number);
-            table.recent_sizes.record_close(number, &self.file.state.lock().size);
+            let state = self.file.state.lock();
+            table.recent_sizes.record_close(number, &state.size, state.pending_change);
         }
     }
 }
@@ -148,8 +151,11 @@ impl PageCache {
     ) -> FileReference {
         let table = &mut *self.table.lock();
         let (file, reference_count) = table.open_files.entry(number).or_insert_with(|| {
+            let change = table.recent_sizes.find_change(number).and_then(|change| *change);
             let size = table.recent_sizes.take_size(number);
-            (Arc::new(CachedFile::new(number, self.context.clone(), size)), 0)
+            let file = CachedFile::new(number, self.context.clone(), size);
+            file.state.lock().pending_change = change;
+            (Arc::new(file), 0)
         });
         *reference_count += 1;
         file.add_handle(&access);
@@ -167,10 +173,13 @@ impl PageCache {
 
     /// Notes a SETATTR, LINK or CREATE of `thread_id`, which has therefore applied its previous one.
     pub(crate) fn record_change_request(&self, thread_id: u32) {
-        let number = self.context.changed_files.lock().remove(&thread_id);
-        if let Some(file) = number.and_then(|number| self.find_open_file(number)) {
-            file.state.lock().change_thread_id.take_if(|it| *it == thread_id);
-        }
+        let Some(number) = self.context.changed_files.lock().remove(&thread_id) else { return };
+        let is_own_change = |change: &mut PendingChange| change.thread_id == thread_id;
+        let table = &mut *self.table.lock();
+        match table.open_files.get(&number) {
+            Some((file, _)) => file.state.lock().pending_change.take_if(is_own_change),
+            None => table.recent_sizes.find_change(number).and_then(|it| it.take_if(is_own_change)),
+        };
     }
 
     /// Returns what the reply to `request` may carry, once the kernel is ready for it.
@@ -186,7 +195,14 @@ impl PageCache {
             let mut table = self.table.lock();
             let Some((file, _)) = table.open_files.get(&reply.ino) else {
                 table.recent_sizes.record_reply(reply.ino, reply.size, request.thread_id);
-                return *reply;
+                let change = table.recent_sizes.find_change(reply.ino).expect("it has a slot");
+                let mut attributes = *reply;
+                change.take_if(|change| change.thread_id == request.thread_id);
+                if request.kind == RequestType::Change {
+                    *change = Some(PendingChange::mark_reply(request.thread_id, &mut attributes));
+                    self.context.record_changed_file(request.thread_id, reply.ino);
+                }
+                return attributes;
             };
             file.clone()
         };

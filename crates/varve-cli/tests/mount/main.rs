@@ -19,6 +19,7 @@ mod fencing;
 mod fixture;
 mod fuse_limits;
 mod kernel_size;
+mod late_replies;
 mod leased_pages;
 mod listings;
 mod local_access;

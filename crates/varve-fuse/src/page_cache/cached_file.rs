@@ -15,6 +15,7 @@ use varve_proto::{ContentState, Errno, Permissions};
 
 use super::MountContext;
 use super::append_lease::AppendState;
+use super::change_reply::PendingChange;
 use super::kernel_size::KernelSize;
 use super::leased_pages::LeaseState;
 use super::page_table::{ALL_PAGES, PageTable};
@@ -62,8 +63,8 @@ pub(super) struct FileState {
     pub(super) has_had_write: bool,
     pub(super) has_had_open: bool,
     pub(super) has_had_writable_open: bool,
-    /// The caller of the latest change of attributes or create, which may not have applied its reply.
-    pub(super) change_thread_id: Option<u32>,
+    /// The latest change of attributes or create, whose caller may not have applied its reply.
+    pub(super) pending_change: Option<PendingChange>,
     pub(super) change_reply_count: u64,
     /// The size in that reply, unless it is a truncation's or create's.
     pub(super) change_reply_size: Option<u64>,
@@ -83,12 +84,13 @@ impl FileState {
     pub(super) fn record_released_lock(&mut self) {
         (self.truncation_lease, self.truncation_reply_time) = (None, None);
         self.size.record_applied_write();
+        self.pending_change.take_if(|change| change.marker.is_some());
     }
 
     /// Notes a request of `thread_id` that is no write or truncation.
     pub(super) fn record_request(&mut self, thread_id: u32) {
         self.size.record_request(thread_id);
-        self.change_thread_id.take_if(|it| *it == thread_id);
+        self.pending_change.take_if(|change| change.thread_id == thread_id);
     }
 
     /// Returns whether the file is used through pages that may become dirty.
@@ -107,7 +109,7 @@ impl FileState {
 
     /// Returns whether the reply to a change of attributes could replace `size` with an earlier one.
     pub(super) fn would_overtake_change_reply(&self, size: u64) -> bool {
-        let reply_size = self.change_thread_id.and(self.change_reply_size);
+        let reply_size = self.pending_change.and(self.change_reply_size);
         self.size_freeze_count > 0
             || (self.pages.has_had_read() && reply_size.is_some_and(|it| it < size))
     }
@@ -233,7 +235,7 @@ impl CachedFile {
             has_had_write: false,
             has_had_open: false,
             has_had_writable_open: false,
-            change_thread_id: None,
+            pending_change: None,
             change_reply_count: 0,
             change_reply_size: None,
             size_freeze_count: 0,
@@ -284,6 +286,10 @@ impl CachedFile {
         is_create: bool,
     ) -> Result<bool, Error> {
         self.context.inode_directory.hold_mount().await;
+        // A marker from before the first open may have been replaced, and an `lseek` would keep the lock.
+        if !self.state.lock().has_had_open {
+            self.protect_marker().await;
+        }
         let (has_stale_pages, is_first_writable) = {
             let mut state = self.state.lock();
             state.has_had_open = true;
@@ -318,6 +324,11 @@ impl CachedFile {
     pub(crate) fn has_unknowable_size(&self) -> bool {
         self.context.inode_directory.is_unreachable()
             && self.state.lock().size.get_expected().is_none()
+    }
+
+    /// Notes a request of `thread_id`, which has therefore applied its earlier replies.
+    pub(crate) fn record_request(&self, thread_id: u32) {
+        self.state.lock().record_request(thread_id);
     }
 
     pub(super) async fn raise_barrier(self: &Arc<Self>) -> Barrier {
@@ -472,16 +483,20 @@ impl CachedFile {
         (change, DropGuard(|| self.state.lock().is_truncating = false))
     }
 
-    /// Notes the `size` in the reply to a truncation or create by `thread_id`.
-    pub(crate) fn record_new_size(&self, size: u64, thread_id: u32) {
+    /// Notes the `attributes` in the reply to a truncation or create by `thread_id`.
+    pub(crate) fn record_new_size(&self, attributes: &mut FileAttr, thread_id: u32) {
         let mut state = self.state.lock();
-        state.size.record_change(Some(size), thread_id);
+        state.size.record_change(Some(attributes.size), thread_id);
         state.truncation_reply_time = state.is_truncating.then(Instant::now);
         state.size.history.discard_replies(Instant::now());
         state.size.history.forget_late_sizes();
         if !state.is_truncating && state.size.get_upper_bound().is_none() {
             state.size.lower_upper_bound();
         }
-        self.record_change_reply(&mut state, thread_id);
+        let change = match state.is_truncating {
+            true => PendingChange::mark_reply(thread_id, attributes),
+            false => PendingChange { thread_id, marker: None },
+        };
+        self.record_change_reply(&mut state, change);
     }
 }

@@ -21,9 +21,6 @@ use super::leased_pages::get_time_slice;
 /// Bound on an ordinary refresh while no READ is running. Otherwise that bound is a time slice, by the
 /// count of the READ's repetitions: a slow READ ends too, and one that waits for the lease costs little.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(20);
-/// Unlike a `statx`, a raise succeeds before the kernel has applied a truncation's reply, which then
-/// replaces it. So without a later request under the file's lock, no raise follows that reply this soon.
-const TRUNCATION_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Only an ordinary refresh lowers the kernel's size. If that waits this long for the lease of a mapped
 /// file, or for a READ, the size stays too large for now. That affects no read and no `stat`, and appends wait.
 const MAPPED_SHRINK_TIMEOUT: Duration = Duration::from_millis(100);
@@ -86,10 +83,6 @@ impl CachedFile {
         start_time: Instant,
     ) -> Result<Option<bool>, Error> {
         let _order = self.size_order.lock().await;
-        let reply_time = self.state.lock().truncation_reply_time;
-        if reply_time.is_some_and(|time| time.elapsed() < TRUNCATION_REPLY_TIMEOUT) {
-            return Ok(None);
-        }
         let size = self.read_attributes().await?.size;
         let accepts_larger_size = self.accepts_larger_size(start_time);
         if !accepts_larger_size && self.state.lock().size.get_expected() > Some(size) {
@@ -107,10 +100,10 @@ impl CachedFile {
     /// `try_raise_size`, this works during a truncation, and leaves no raise running after its return.
     async fn raise_size_if_lower(self: &Arc<Self>, size: u64) -> Result<Option<u64>, Errno> {
         let reply_count = self.state.lock().change_reply_count;
-        self.wait_for_change_reply().await;
+        self.wait_for_change_reply().await?;
         let (mut change_count, is_settled) = {
             let state = self.state.lock();
-            let has_change = state.is_truncating || state.change_thread_id.is_some();
+            let has_change = state.is_truncating || state.pending_change.is_some();
             (state.size.get_change_count(), !has_change && state.size.get_expected() <= Some(size))
         };
         let mut kernel_size = self.context.inode_directory.read_size(self.number, false).await?;

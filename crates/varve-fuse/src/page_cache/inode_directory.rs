@@ -46,6 +46,7 @@ pub(crate) enum OwnEntry {
 pub(super) struct KernelStatus {
     size: u64,
     pub(super) permissions: Permissions,
+    pub(super) access_nanoseconds: u32,
 }
 
 impl InodeDirectory {
@@ -155,8 +156,9 @@ impl InodeDirectory {
     ) -> Result<Option<KernelStatus>, Errno> {
         let suffix = if sends_request { "" } else { CACHED_SUFFIX };
         self.use_file(number, suffix, OFlags::PATH, move |file| {
+            let mask = StatxFlags::SIZE | StatxFlags::ATIME;
             let read_status =
-                |flags| rustix::fs::statx(file, "", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE);
+                |flags| rustix::fs::statx(file, "", AtFlags::EMPTY_PATH | flags, mask);
             if sends_request {
                 read_status(AtFlags::STATX_FORCE_SYNC)?;
             }
@@ -166,7 +168,8 @@ impl InodeDirectory {
                 uid: status.stx_uid,
                 gid: status.stx_gid,
             };
-            Ok(KernelStatus { size: status.stx_size, permissions })
+            let access_nanoseconds = status.stx_atime.tv_nsec;
+            Ok(KernelStatus { size: status.stx_size, permissions, access_nanoseconds })
         })
         .await
     }

@@ -230,7 +230,7 @@ impl CachedFile {
         let mut poll_interval = MIN_SIZE_POLL_INTERVAL;
         loop {
             let reply_count = self.state.lock().change_reply_count;
-            self.wait_for_change_reply().await;
+            self.wait_for_change_reply().await?;
             // Before a reply or a write raises its size, a kernel may wait for the READ of its last page.
             let has_size = self.state.lock().size.get_applied() == Some(lease.get_size());
             let is_usable =

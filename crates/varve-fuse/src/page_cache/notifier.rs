@@ -72,6 +72,21 @@ impl KernelNotifier {
         .await;
     }
 
+    /// Returns when the call that holds the lock of the file `number` has released it. The kernel takes
+    /// the lock of an entry's parent before it finds that this is no directory.
+    pub(super) async fn wait_for_inode_lock(&self, number: INodeNo) -> Result<(), Errno> {
+        let (notifier, device) = self.get_mount().clone();
+        let task = tokio::task::spawn_blocking(move || {
+            run_with_descriptor(Some(device), |_| notifier.inval_entry(number, "x".as_ref()))
+        });
+        match task.await.map_err(|_| Errno::EIO)?.map_err(|_| Errno::EIO)? {
+            Err(error) if !matches!(error.raw_os_error(), Some(libc::ENOTDIR | libc::ENOENT)) => {
+                Err(Errno::EIO)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Makes the kernel write back and drop the pages in `ranges`. It waits for running READs of them.
     pub(super) async fn invalidate_pages(
         &self,

@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 use fuser::INodeNo;
 use rustc_hash::FxBuildHasher;
 
+use super::change_reply::PendingChange;
 use super::kernel_size::KernelSize;
 
 const SLOT_COUNT: usize = 4096;
@@ -22,6 +23,7 @@ struct Slot {
     /// The count of further replies with `size` to `thread_id` after which the kernel has that size.
     missing_reply_count: u8,
     thread_id: u32,
+    change: Option<PendingChange>,
 }
 
 pub(super) struct RecentSizes(Vec<Option<Slot>>);
@@ -34,7 +36,7 @@ impl Default for RecentSizes {
 
 impl Slot {
     fn new(number: INodeNo, size: Option<u64>, upper_bound: Option<u64>) -> Self {
-        Self { number, size, upper_bound, missing_reply_count: 0, thread_id: 0 }
+        Self { number, size, upper_bound, missing_reply_count: 0, thread_id: 0, change: None }
     }
 }
 
@@ -52,9 +54,18 @@ impl RecentSizes {
         }
     }
 
-    pub(super) fn record_close(&mut self, number: INodeNo, size: &KernelSize) {
-        let upper_bound = size.get_upper_bound();
-        *self.get_slot(number) = Some(Slot::new(number, size.get_expected(), upper_bound));
+    pub(super) fn find_change(&mut self, number: INodeNo) -> Option<&mut Option<PendingChange>> {
+        self.get_slot(number).as_mut().filter(|slot| slot.number == number).map(|it| &mut it.change)
+    }
+
+    pub(super) fn record_close(
+        &mut self,
+        number: INodeNo,
+        size: &KernelSize,
+        change: Option<PendingChange>,
+    ) {
+        let slot = Slot::new(number, size.get_expected(), size.get_upper_bound());
+        *self.get_slot(number) = Some(Slot { change, ..slot });
     }
 
     pub(super) fn record_reply(&mut self, number: INodeNo, size: u64, thread_id: u32) {

@@ -9,19 +9,11 @@ use varve_proto::Errno;
 
 use super::OPTIONAL_REFRESH_TIMEOUT;
 use super::cached_file::{CachedFile, DropGuard, FileState};
-use crate::call_stack::{ReplyProgress, read_reply_progress};
 
-const MAX_CHANGE_THREAD_COUNT: usize = 1 << 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A detached mount cannot read the kernel's size. A raise that lasts this long waits for a page.
 const BLOCKED_RAISE_DURATION: Duration = Duration::from_millis(200);
-/// A thread that stays in a change for this long is taken to wait in its next one.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A thread that is on a CPU at this many polls in a row has applied its reply.
-const MAX_RUNNING_POLL_COUNT: usize = 3;
-/// So has one that sleeps at this many, or has used this much CPU time.
-const MAX_SLEEPING_POLL_COUNT: usize = 100;
-const MAX_CPU_TIME: Duration = Duration::from_millis(1);
+const RAISE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A short READ that cannot lower the kernel's size for this long is taken to block a truncation.
 const TRUNCATION_DEADLOCK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -45,17 +37,6 @@ impl DeadlockDetector {
 }
 
 impl CachedFile {
-    pub(super) fn record_change_reply(&self, state: &mut FileState, thread_id: u32) {
-        state.change_thread_id = Some(thread_id);
-        state.change_reply_count += 1;
-        state.change_reply_size = None;
-        let mut changed_files = self.context.changed_files.lock();
-        if changed_files.len() >= MAX_CHANGE_THREAD_COUNT {
-            changed_files.clear();
-        }
-        changed_files.insert(thread_id, self.number);
-    }
-
     /// Returns the kernel's size for the reply to a change of attributes, and a guard that keeps other
     /// replies from changing it. After a reply with any other size, the kernel zeroes the end of the last
     /// page in place, while cached reads copy it. Returns `None` if the size is known, or is unreadable,
@@ -80,35 +61,6 @@ impl CachedFile {
         Some((size.max(raise_size.unwrap_or(0)), guard))
     }
 
-    /// Waits until the kernel has applied the latest reply whose size replaces even a later one.
-    /// Returns false if its caller still has to drop pages for that size, and waits for one.
-    pub(super) async fn wait_for_change_reply(&self) -> bool {
-        let (deadline, mut running_count) = (Instant::now() + REPLY_TIMEOUT, 0);
-        let reply_count = self.state.lock().change_reply_count;
-        let (mut sleeping_count, mut first_cpu_time) = (0, None);
-        loop {
-            let Some(thread_id) = self.state.lock().change_thread_id else { return true };
-            match read_reply_progress(thread_id) {
-                Some(ReplyProgress::DroppingPages) => return false,
-                Some(ReplyProgress::Pending) if Instant::now() < deadline => running_count = 0,
-                Some(ReplyProgress::Sleeping) if sleeping_count < MAX_SLEEPING_POLL_COUNT => {
-                    sleeping_count += 1
-                }
-                Some(ReplyProgress::Runnable(time))
-                    if time < *first_cpu_time.get_or_insert(time) + MAX_CPU_TIME
-                        && Instant::now() < deadline => {}
-                None if running_count < MAX_RUNNING_POLL_COUNT => running_count += 1,
-                _ => break,
-            }
-            sleep(POLL_INTERVAL).await;
-        }
-        let mut state = self.state.lock();
-        if state.change_reply_count == reply_count {
-            state.change_thread_id = None;
-        }
-        true
-    }
-
     /// Raises the kernel's size to at least `size`. Returns that size, or `None` if the mount cannot
     /// reach itself.
     pub(super) async fn raise_size(self: &Arc<Self>, size: u64) -> Result<Option<u64>, Errno> {
@@ -130,7 +82,7 @@ impl CachedFile {
             let is_blocked = start_time.elapsed() >= BLOCKED_RAISE_DURATION;
             if is_finished || kernel_size >= Some(size) || (is_blocked && kernel_size.is_none()) {
                 return Ok(kernel_size);
-            } else if start_time.elapsed() >= REPLY_TIMEOUT {
+            } else if start_time.elapsed() >= RAISE_TIMEOUT {
                 return Err(Errno::EIO);
             }
         }
@@ -142,7 +94,7 @@ impl CachedFile {
         let change_count = {
             let mut state = self.state.lock();
             if state.is_truncating
-                || state.change_thread_id.is_some()
+                || state.pending_change.is_some()
                 || state.size.get_expected() > Some(size)
             {
                 return Ok(false);
@@ -196,7 +148,7 @@ impl CachedFile {
         // With a lower size, the `statx` waits for this READ.
         _ = timeout(size_timeout, directory.read_size(self.number, true)).await;
         let reply_count = self.state.lock().change_reply_count;
-        self.wait_for_change_reply().await;
+        self.wait_for_change_reply().await?;
         // From here on, replies with a larger size are discarded, and so are the earlier ones.
         self.state.lock().short_read_ends.push(end);
         self.discard_pending_attributes(&mut self.state.lock());

@@ -12,6 +12,7 @@ use varve_proto::{Attributes, Errno, FileHandle, FileKind, InodeId, Node, Permis
 
 use super::OPTIONAL_REFRESH_TIMEOUT;
 use super::cached_file::{CachedFile, FileState};
+use super::change_reply::PendingChange;
 use super::leased_pages::LeaseState;
 use crate::attributes::{ReplyAttributes, read_attributes};
 use crate::convert::convert_attributes;
@@ -30,7 +31,7 @@ const SIZE_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy)]
 pub(crate) struct AttributeRequest {
     pub(super) thread_id: u32,
-    kind: RequestType,
+    pub(super) kind: RequestType,
     start_time: Instant,
 }
 
@@ -104,6 +105,7 @@ impl CachedFile {
         let start_time = Instant::now();
         let mut attributes = convert_attributes(&self.read_attributes().await?);
         if !is_discarded {
+            self.protect_marker().await;
             self.drop_padded_pages(attributes.size).await?;
         }
         let state = &mut *self.state.lock();
@@ -141,7 +143,7 @@ impl CachedFile {
             let pauses_writes = attempt > 0 && !self.state.lock().is_mapped();
             let _pause = OptionFuture::from(pauses_writes.then(|| self.write_gate.write())).await;
             let change_reply_count = self.state.lock().change_reply_count;
-            self.wait_for_change_reply().await;
+            self.wait_for_change_reply().await?;
             let (is_mapped, change_count) = {
                 let state = self.state.lock();
                 (state.is_mapped(), state.size.get_change_count())
@@ -253,7 +255,8 @@ impl CachedFile {
         let start_time = Instant::now();
         // An `lseek` holds the file's lock, and may wait for an unresponsive writer.
         let _request = self.begin_locked_request(false);
-        self.state.lock().record_request(thread_id);
+        self.record_request(thread_id);
+        self.protect_marker().await;
         let mut attributes = convert_attributes(&self.refresh_attributes().await?.0);
         // Another node may have read the bytes of a write whose caller has not applied its size.
         if self.state.lock().size.is_pending() {
@@ -276,6 +279,10 @@ impl CachedFile {
         reply: ReplyAttributes,
     ) -> FileAttr {
         let mut attributes = *reply;
+        self.record_request(request.thread_id);
+        if request.kind == RequestType::GetAttributes {
+            self.protect_marker().await;
+        }
         let permissions = Permissions { mode: reply.perm, uid: reply.uid, gid: reply.gid };
         if request.kind == RequestType::Change {
             self.state.lock().applied_permissions = Some(permissions);
@@ -284,7 +291,6 @@ impl CachedFile {
         }
         let needs_refresh = {
             let mut state = self.state.lock();
-            state.record_request(request.thread_id);
             if !reply.is_exact {
                 attributes.size = state.size.get_expected().unwrap_or(reply.size);
             }
@@ -324,7 +330,8 @@ impl CachedFile {
         };
         let mut state = self.state.lock();
         if is_change {
-            self.record_change_reply(&mut state, request.thread_id);
+            let change = PendingChange::mark_reply(request.thread_id, &mut attributes);
+            self.record_change_reply(&mut state, change);
             // `reply` may precede another node's write that the kernel has been given since.
             let leased_size = state.lease_state.as_ref().and_then(LeaseState::get_leased_size);
             let leased_size = leased_size.filter(|_| !state.pages.is_empty());
@@ -341,7 +348,10 @@ impl CachedFile {
             false => state.would_show_padding(attributes.size),
         };
         // An inexact size may be lower than that of a write which has returned.
-        if is_unsafe || (!reply.is_exact && state.size.get_expected().is_none()) {
+        let replaces_marker = request.kind == RequestType::Lookup
+            && state.pending_change.is_some_and(|change| change.marker.is_some());
+        if is_unsafe || replaces_marker || (!reply.is_exact && state.size.get_expected().is_none())
+        {
             self.discard_pending_attributes(&mut state);
         } else if result != Some(Some(true)) {
             state.size.record_attribute_reply(attributes.size, request.start_time);
