@@ -31,7 +31,6 @@ These still took a delay or a missing name for an answer at the time of this aud
 
 | Fact | Guess | If it is wrong |
 |---|---|---|
-| A SETATTR's reply has been applied ([bytes-17](bug-bytes-17-late-change-reply.md)) | Stack, poll counts, CPU time | An old size replaces a newer one |
 | A detached mount's notification has raised the size | 200 ms | The kernel has an older size than the mount expects |
 | A refresh is complete, at an open or for a [notice](subscriptions.md) | Timeouts of 1 and 6 s | The kernel keeps an old size until the next refresh |
 | A READ belongs to the caller's current call ([bytes-6](bug-bytes-6-last-page-and-pinned-pages.md)) | `/proc/TID/syscall` | A linked `io_uring` read into a writable mapping is not protected |
