@@ -300,3 +300,22 @@ fn unsupported_calls_fail_with_their_errno() {
     assert_eq!(result, Err(Errno::OPNOTSUPP));
     assert_eq!(get_errno(File::create(mounts.first.join("n".repeat(256)))), libc::ENAMETOOLONG);
 }
+
+/// The `utime` makes the grant of the lease skip the generation that the writer knows.
+#[test]
+fn write_to_an_inline_file_returns_after_a_readers_utime() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(
+        r#"
+writer = os.open("file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+os.write(writer, b"first")
+reader = os.open(f"{SECOND}/file", os.O_RDONLY)
+os.pread(reader, 100, 0)
+os.utime(f"{SECOND}/file", (1, 1))
+with repeat_calls(lambda: (os.pread(reader, 100, 0), time.sleep(0.1))):
+    assert Call(os.write, writer, b" second").wait_for_result() == "ok"
+print(os.pread(reader, 100, 0))
+"#,
+    );
+    assert_eq!(output, "b'first second'\n");
+}

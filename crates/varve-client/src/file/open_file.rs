@@ -233,6 +233,8 @@ impl OpenFile {
             let mut state = self.state.lock();
             if granted_generation == generation.get_next() {
                 state.cache.apply_transition(generation, Sharing::Exclusive(holder));
+            } else {
+                state.cache.expire_state();
             }
             state
         };
