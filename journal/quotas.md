@@ -1,0 +1,25 @@
+# Quotas
+
+**Counters.** Each shard counts, per user, group and project, the inodes that it owns and their sizes. `apply_action` updates them and the checkpoint stores them, so they are exact after any crash.
+They are 128 bits wide, because a million sparse files of 15 TiB exceed 64.
+
+| Where to store them | Verdict |
+|---|---|
+| One key per ID, written when dirty | A follower would scan all keys at each checkpoint, and a damaged table that hides some needs a checksum and a recount per replica |
+| One record in the checkpoint's state | Chosen. It is about 12 bytes per ID and checkpoint, and is never partly lost |
+
+**Existing files.** The plan was to count changes from a checkpoint on, scan that checkpoint, and log the base. No coordination is needed: any snapshot of the store holds both the inodes and
+the counters of its checkpoint, and their difference stays true afterwards. One action adds that difference, unless another correction came first. fsck's repair is the same action.
+
+**Limits have no owner.** The plan had shard 0 log them, so nobody could raise a limit while it was down, and its lost disk would lose them. Each limit is a register in which the highest version wins.
+The command chooses the version, so a delayed request replaces nothing. Every shard logs all limits, and peers compare a digest when their link opens.
+
+**Shards pull, and hold budgets.** The plan had each shard push its counters every second and after a growth of Q. That allows an overshoot of shards × Q, or of shards times the largest
+`ftruncate`, and it refuses a write for up to a second after an `rm` has made room. Instead a shard admits growth up to a *ceiling*, and raises that by asking all peers for their levels and unspent budgets.
+Logical clocks order concurrent rounds, as in Ricart and Agrawala's lock, so two never grant the same remainder. A shard refuses only after a round that began after the request, and first revokes the others' budgets.
+An ID without a limit causes no message, and neither does one that stays below its ceiling.
+
+**The allowance is a query, not a field of the lease.** Replies of changes are stored types with a dozen producers, and shared writes have no lease. A writer asks for the file size up to which it may write in the present generation.
+Clients ask only after a shard has told them that a byte limit exists, so a cluster without limits sends no further request, and a lease holder still writes while its shard is down.
+
+**The project ID is a virtual extended attribute.** A new kind of change would have needed its own saved form, proxy call and mount interface. It is not listed, so `cp -a` does not carry it into another project.
