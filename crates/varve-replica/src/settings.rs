@@ -10,7 +10,8 @@ pub(crate) const BALLOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Uptime at which a server rewrites the register. No ballot from before its start is active then.
 pub(crate) const REWRITE_DELAY: Duration = Duration::from_secs(11);
 
-pub(crate) const MAX_VOTER_COUNT: usize = 8;
+/// Any seven of this many voters may fail at once. Each ballot sends the whole map to each of them.
+pub(crate) const MAX_VOTER_COUNT: usize = 16;
 
 #[derive(Debug, Clone)]
 pub struct Config {

@@ -59,6 +59,28 @@ fn cluster_that_gains_domains_survives_the_loss_of_one() {
     assert!(shards.iter().all(|shard| shard.in_sync.len() == 2), "{shards:?}");
 }
 
+#[test]
+fn new_jobs_run_after_four_of_ten_servers_fail_with_all_copies_of_a_shard() {
+    let cluster = start_cluster(10);
+    wait_for_redundancy(&cluster, "all servers lead", Redundancy::is_settled);
+    make_directory_on_shard(&cluster.get_config_path(), "/jobs", 0);
+    let failed_servers = [4, 5, 6, 7].map(MetadataServerId);
+    let shards = fetch_redundancy(&cluster).list_shards().into_iter();
+    let has_copy =
+        Vec::from_iter(shards.map(|it| it.in_sync.iter().any(|it| !failed_servers.contains(it))));
+    assert!(has_copy[0] && has_copy[1] && has_copy.contains(&false), "{has_copy:?}");
+    cluster.kill_servers(&failed_servers.map(Into::into)).unwrap();
+    wait_for_redundancy(&cluster, "each shard with a copy has a leader", |redundancy| {
+        redundancy.list_shards().iter().map(|it| it.leader.is_some()).eq(has_copy.iter().copied())
+    });
+    for (index, option) in ["--stripe-count=1", "--stripe-count=-1"].repeat(10).iter().enumerate() {
+        let directory = format!("/jobs/{index}");
+        cluster.run_successfully(["mkdir", option, &directory]);
+        cluster.run_successfully(["touch", &format!("{directory}/file")]);
+        assert_eq!(cluster.run_successfully(["ls", &directory]), "file\n");
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn make_directory_on_shard(config_path: &std::path::Path, path: &str, shard: u8) {
     let client = varve_client::Client::from_cluster_file(config_path).unwrap();

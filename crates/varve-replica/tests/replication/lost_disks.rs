@@ -130,8 +130,8 @@ fn empty_voters_do_not_revive_the_map_of_an_outdated_one() {
 
 #[test]
 fn empty_voters_wait_for_the_server_that_has_the_latest_map() {
-    let mut cluster = start_cluster(10);
-    let [outdated, current] = [8, 9].map(MetadataServerId);
+    let mut cluster = start_cluster(18);
+    let [outdated, current] = [16, 17].map(MetadataServerId);
     cluster.crash_server(outdated);
     cluster.run_for(5 * SECOND);
     cluster.crash_all();
@@ -141,7 +141,7 @@ fn empty_voters_wait_for_the_server_that_has_the_latest_map() {
     cluster.run_for(30 * SECOND);
     assert_eq!(cluster.get_map(), expected_map);
     cluster.start_server(current);
-    recover_unconfirmed_group(&mut cluster, GroupId(8));
+    recover_unconfirmed_group(&mut cluster, GroupId(16));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod administration;
 mod cluster;
 mod disk;
+mod large_failures;
 mod lost_disks;
 mod network;
 mod oracle;

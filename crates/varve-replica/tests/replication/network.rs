@@ -6,7 +6,7 @@ use std::time::Duration;
 use varve_proto::MetadataServerId;
 use varve_replica::Message;
 
-pub(crate) const MAX_SERVER_COUNT: usize = 16;
+pub(crate) const MAX_SERVER_COUNT: usize = 20;
 
 #[derive(Default)]
 struct Link {
