@@ -2,23 +2,31 @@
 //!
 //! Any server may be suspected at any time, so nothing here affects correctness.
 
+mod stability;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{MetadataServerId, MonotonicTime};
 
+use self::stability::Stability;
 use crate::disk_monitor::DiskMonitor;
 use crate::{ClusterMap, Settings};
 
 /// A disk counts as slow or hung only at this multiple of the other servers' median latency.
 /// Moving work does not help when all disks are slow.
 const OUTLIER_FACTOR: u32 = 4;
+/// Each tick at which the disk is no outlier cancels this many at which it was.
+const OUTLIER_DECAY_FACTOR: u32 = 3;
 
 /// What a server reports about itself in each heartbeat.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct HealthReport {
     peak_disk_latency: Duration,
+    sustained_disk_latency: Duration,
+    /// The disk has recently been an outlier, which may not have lasted long enough for `is_slow`.
+    is_disk_outlier: bool,
     is_slow: bool,
     is_stopping: bool,
     /// It has lost its link to another running server, and gives up its roles.
@@ -34,8 +42,9 @@ struct ServerHealth {
     is_connected: bool,
     is_reachable: bool,
     receive_time: MonotonicTime,
-    /// When the server was last reachable and not slow.
+    /// When the server was last reachable, not slow and stable.
     healthy_time: MonotonicTime,
+    stability: Stability,
     report: HealthReport,
 }
 
@@ -46,6 +55,8 @@ pub(crate) struct Health {
     /// When this server was last paused or without a quorum. An earlier unresponsive period proves nothing.
     observation_start: MonotonicTime,
     slow_deadline: MonotonicTime,
+    /// For how long the disk has been an outlier, less `OUTLIER_DECAY_FACTOR` times any pause in that.
+    outlier_time: Duration,
     /// One recent write was slow.
     is_disk_suspect: bool,
     is_disk_hung: bool,
@@ -61,6 +72,7 @@ impl Health {
                 .into(),
             observation_start: now,
             slow_deadline: now,
+            outlier_time: Duration::ZERO,
             is_disk_suspect: false,
             is_disk_hung: false,
             is_store_hung: false,
@@ -111,9 +123,6 @@ impl Health {
         self.record_message(self.server, now);
         for health in self.servers.values_mut() {
             health.is_reachable &= now - health.receive_time < settings.failure_timeout;
-            if health.is_reachable && !health.report.is_slow && !health.report.is_yielding {
-                health.healthy_time = now;
-            }
         }
         let has_quorum = map.has_quorum(|voter| self.is_reachable(voter));
         if !has_quorum {
@@ -124,11 +133,18 @@ impl Health {
         self.is_disk_suspect = disk.get_peak_latency(now) >= slow_latency;
         self.is_disk_hung =
             disk.get_stall_time(now) >= settings.hung_disk_latency.max(outlier_latency);
-        if self.is_disk_hung || self.is_store_hung || disk.get_sustained_latency() >= slow_latency {
+        self.update_outlier_time(disk.get_sustained_latency(), map, settings);
+        if self.is_disk_hung
+            || self.is_store_hung
+            || disk.get_sustained_latency() >= slow_latency
+            || self.outlier_time >= settings.stabilization_delay
+        {
             self.slow_deadline = now + settings.stabilization_delay;
         }
         let report = HealthReport {
             peak_disk_latency: disk.get_peak_latency(now),
+            sustained_disk_latency: disk.get_sustained_latency(),
+            is_disk_outlier: self.outlier_time > Duration::ZERO,
             is_slow: now < self.slow_deadline,
             is_stopping: self.is_stopping(),
             is_yielding: self.is_yielding(),
@@ -138,11 +154,57 @@ impl Health {
         self.record_report(self.server, report);
     }
 
+    /// Tracks a disk that is not slow by `Settings::slow_disk_latency`, but delays all its groups.
+    fn update_outlier_time(&mut self, latency: Duration, map: &ClusterMap, settings: &Settings) {
+        let latencies = self.list_peer_latencies(|report| report.sustained_disk_latency);
+        // A hot group keeps the disks of all its members busy, and would do so on other servers too.
+        let index = latencies.len().saturating_sub(map.replica_count.max(3) - 1);
+        let is_outlier = latency >= settings.outlier_disk_latency
+            && (latencies.get(index.max(latencies.len() / 2)))
+                .is_some_and(|reference| latency / OUTLIER_FACTOR >= *reference);
+        self.outlier_time = match is_outlier {
+            true => (self.outlier_time + settings.tick_interval).min(settings.stabilization_delay),
+            false => {
+                self.outlier_time.saturating_sub(settings.tick_interval * OUTLIER_DECAY_FACTOR)
+            }
+        };
+    }
+
+    /// Returns each peer whose backoff has grown, with that backoff.
+    pub(crate) fn update_stability(
+        &mut self,
+        now: MonotonicTime,
+        settings: &Settings,
+    ) -> Vec<(MetadataServerId, Duration)> {
+        let mut backoffs = Vec::new();
+        for (&server, health) in &mut self.servers {
+            let HealthReport { is_slow, is_yielding, is_stopping, .. } = health.report;
+            let is_available = health.is_reachable && !is_slow && !is_yielding;
+            if !is_available {
+                health.stability.record_outage(is_stopping, now);
+            } else if server != self.server {
+                let backoff =
+                    health.stability.record_availability(self.observation_start, now, settings);
+                backoffs.extend(backoff.map(|backoff| (server, backoff)));
+            }
+            if is_available && health.stability.is_stable(now) {
+                health.healthy_time = now;
+            }
+        }
+        backoffs
+    }
+
     fn get_median_peer_latency(&self) -> Duration {
-        let peers = self.iterate_reachable().filter(|(server, _)| *server != self.server);
-        let mut latencies: Vec<_> = peers.map(|(_, report)| report.peak_disk_latency).collect();
-        latencies.sort_unstable();
+        let latencies = self.list_peer_latencies(|report| report.peak_disk_latency);
         latencies.get(latencies.len() / 2).copied().unwrap_or(Duration::MAX)
+    }
+
+    /// Returns the latencies in ascending order.
+    fn list_peer_latencies(&self, get_latency: fn(HealthReport) -> Duration) -> Vec<Duration> {
+        let peers = self.iterate_reachable().filter(|(server, _)| *server != self.server);
+        let mut latencies = Vec::from_iter(peers.map(|(_, report)| get_latency(report)));
+        latencies.sort_unstable();
+        latencies
     }
 
     fn iterate_reachable(&self) -> impl Iterator<Item = (MetadataServerId, HealthReport)> {
@@ -153,7 +215,9 @@ impl Health {
     /// Returns whether some disk is suspect. Idle servers then write too, to provide a comparison.
     pub(crate) fn needs_disk_probe(&self, settings: &Settings) -> bool {
         self.iterate_reachable().any(|(_, report)| {
-            report.is_slow || report.peak_disk_latency >= settings.slow_disk_latency
+            report.is_slow
+                || report.is_disk_outlier
+                || report.peak_disk_latency >= settings.slow_disk_latency
         })
     }
 
@@ -220,9 +284,13 @@ impl Health {
         self.servers.get(&server).is_some_and(|health| health.report.is_yielding)
     }
 
-    /// Returns whether `server` should be given replicas and leaderships.
     pub(crate) fn is_usable(&self, server: MetadataServerId) -> bool {
         self.is_reachable(server) && self.describe_impairment(server).is_none()
+    }
+
+    /// Returns whether `server` should be given replicas and leaderships.
+    pub(crate) fn is_stable(&self, server: MetadataServerId, now: MonotonicTime) -> bool {
+        self.is_usable(server) && self.servers[&server].stability.is_stable(now)
     }
 
     pub(crate) fn get_receive_time(&self, server: MetadataServerId) -> MonotonicTime {

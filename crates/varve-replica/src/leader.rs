@@ -375,6 +375,7 @@ impl Leader {
         environment: &Environment,
     ) -> Option<&'static str> {
         let is_return_due = entry.targets.first() == Some(&successor)
+            && environment.health.is_stable(successor, environment.now)
             && self.in_sync_set.get_membership_time(successor, environment)
                 >= Some(self.compute_return_delay(successor, environment));
         let [penalty, own_penalty] = [successor, environment.server]

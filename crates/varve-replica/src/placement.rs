@@ -123,7 +123,8 @@ struct Plan<'a> {
 impl<'a> Plan<'a> {
     fn new(map: &'a ClusterMap, environment: &'a Environment) -> Self {
         let candidates = map.iterate_active_servers().filter(|&server| {
-            environment.health.is_usable(server) && !environment.storage.is_full(server)
+            environment.health.is_stable(server, environment.now)
+                && !environment.storage.is_full(server)
         });
         Self {
             map,
@@ -231,7 +232,7 @@ impl<'a> Plan<'a> {
             let is_ready = |&server: &MetadataServerId| {
                 entry.has_member(server)
                     && self.may_keep(entry, server)
-                    && self.environment.health.is_usable(server)
+                    && self.environment.health.is_stable(server, self.environment.now)
             };
             entry.members.len() == targets.len()
                 && targets.len() <= self.map.replica_count

@@ -198,8 +198,15 @@ impl Replicator {
         self.next_tick_time = *now + settings.tick_interval;
         health.update_state(*now, disk, map, settings);
         health.set_yielding(connectivity.update_report(*now, health, settings));
+        let backoffs = health.update_stability(*now, settings);
         let log_count = self.replicas.iter().filter_map(Replica::get_log).count();
         let retained_bytes = settings.retained_bytes / log_count.max(1) as u64;
+        for (server, backoff) in backoffs {
+            let text = format!(
+                "server {server} keeps failing, and gets no shards until it has been stable for {backoff:?}"
+            );
+            self.environment.log_event(true, text);
+        }
         for replica in &mut self.replicas {
             replica.handle_tick(retained_bytes, &mut self.environment);
         }

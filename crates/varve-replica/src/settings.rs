@@ -44,6 +44,8 @@ pub struct Settings {
     pub stalled_follower_timeout: Duration,
     /// A disk is slow if its writes take this long, and much longer than those of other servers.
     pub slow_disk_latency: Duration,
+    /// The same for writes that stay much longer than those of other servers for `stabilization_delay`.
+    pub outlier_disk_latency: Duration,
     /// A disk is hung if one write takes this long, and much longer than those of other servers.
     pub hung_disk_latency: Duration,
     /// How long a server must stay healthy before it rejoins after slowness, or leads again.
@@ -92,6 +94,7 @@ impl Settings {
             last_follower_timeout: lease_term * 6 / 5,
             stalled_follower_timeout: lease_term * 5,
             slow_disk_latency: lease_term / 10,
+            outlier_disk_latency: lease_term / 50,
             hung_disk_latency: lease_term / 2,
             stabilization_delay: lease_term * 3,
             rebuild_delay: Duration::from_secs(600),

@@ -144,7 +144,7 @@ impl InSyncSet {
         let server = member.server;
         // A slow second copy is better than none.
         let is_acceptable = || {
-            health.is_usable(server)
+            health.is_stable(server, now)
                 || (self.lacks_second_copy() && !health.is_server_stopping(server))
         };
         if self.is_awaited(member)

@@ -18,7 +18,7 @@ pub(super) fn plan_voters(map: &ClusterMap, environment: &Environment) -> Option
     }
     let is_eligible = |server: &MetadataServerId| {
         let unresponsive_time = environment.measure_wait(health.get_receive_time(*server));
-        health.is_usable(*server)
+        health.is_stable(*server, environment.now)
             || (map.voters.contains(server) && unresponsive_time < settings.voter_replacement_delay)
     };
     let voters = choose_voters(map, map.iterate_active_servers().filter(is_eligible).collect());

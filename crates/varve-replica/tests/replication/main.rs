@@ -12,3 +12,4 @@ mod scenarios;
 mod second_copy;
 mod seeds;
 mod server;
+mod unstable_servers;
