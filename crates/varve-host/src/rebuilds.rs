@@ -165,11 +165,14 @@ impl Rebuilds {
             copy.advance_copy(context);
             if let CopyState::Complete(time) = *copy.get_state()
                 && copy.purpose == CopyPurpose::Repair
-                && context.now - time >= INSTALL_TIMEOUT
             {
-                copy.abort_copy(
-                    "this server leads the shard, or its log does not continue the copy",
-                );
+                let group = to_group(copy.target.shard);
+                context.logs.replicator.record_peer_checkpoint(group, copy.get_point());
+                if context.now - time >= INSTALL_TIMEOUT {
+                    copy.abort_copy(
+                        "this server leads the shard, or its log does not continue the copy",
+                    );
+                }
             }
         }
         let has_failed = |copy: &mut IncomingCopy| {

@@ -481,6 +481,14 @@ impl Replica {
         self.send_summary(environment);
     }
 
+    pub(crate) fn record_peer_checkpoint(&mut self, point: LogPoint) {
+        if let (None, Some(log)) = (&self.leader, &mut self.log)
+            && log.contains_point(point)
+        {
+            log.raise_durable_position(point.position.min(log.get_synced_position()));
+        }
+    }
+
     pub(crate) fn set_checkpoint_position(&mut self, position: LogPosition) {
         if let Some(log) = &mut self.log {
             log.set_checkpoint_position(position);

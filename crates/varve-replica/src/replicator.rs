@@ -528,6 +528,12 @@ impl Replicator {
         self.get_log(group).map(ReplicaLog::get_end)
     }
 
+    /// Reports another replica's checkpoint, which shows that the log is durable through `point`. A
+    /// restarted replica without a leader has no other evidence.
+    pub fn record_peer_checkpoint(&mut self, group: GroupId, point: LogPoint) {
+        self.update_replica(group, |replica, _| replica.record_peer_checkpoint(point));
+    }
+
     /// Reports that the group's store durably contains the log below `position`.
     pub fn trim_log(&mut self, group: GroupId, position: LogPosition) {
         self.update_replica(group, |replica, _| replica.set_checkpoint_position(position));

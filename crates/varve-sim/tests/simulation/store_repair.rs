@@ -6,7 +6,7 @@ use varve_host::StoreId;
 use varve_proto::{InodeId, LogPosition, MetadataServerId, ShardId};
 use varve_sim::{Cluster, ClusterConfig, Fault};
 
-use crate::support::{SECOND, Script};
+use crate::support::{SECOND, Script, get_machine};
 
 const SHARD: ShardId = ShardId(0);
 const CHECKPOINT_LOG_BYTES: u64 = 2000;
@@ -28,35 +28,40 @@ fn extend_log(cluster: &mut Cluster, leader: MetadataServerId, end_position: u64
     }
 }
 
+/// Returns the leader, a follower with a later checkpoint, and the inode of a file.
+fn start_with_follower_ahead(replica_count: usize) -> (Cluster, [MetadataServerId; 2], InodeId) {
+    let mut config = ClusterConfig { replica_count, ..ClusterConfig::new(4, 1) };
+    config.settings.checkpoint_interval = 3600 * SECOND;
+    config.settings.checkpoint_log_bytes = CHECKPOINT_LOG_BYTES;
+    config.host_settings.min_scrub_pause = SECOND / 10;
+    // Without shipped tables, the leader does not repeat its checkpoint announcements.
+    config.host_settings.ships_tables = false;
+    let mut cluster = Cluster::start_cluster(config);
+    cluster.wait_until_replicated();
+    cluster.create_directory("/directory", &[SHARD.0]);
+    let inode = cluster.run_task(0, async |client| {
+        client.create("/directory/file", 0o644).await.unwrap().handle.inode
+    });
+    let entry = cluster.get_map().groups[SHARD.to_index()].clone();
+    let leader = entry.leader;
+    let follower = entry.iterate_servers().find(|&server| server != leader).unwrap();
+
+    // The follower returns to a backlog of two intervals, so it writes its own checkpoint.
+    let base_position = get_checkpoint(&cluster, follower).1.0;
+    cluster.apply_fault(Fault::KillServer(follower));
+    extend_log(&mut cluster, leader, base_position + CHECKPOINT_LOG_BYTES * 3 / 2);
+    cluster.apply_fault(Fault::RequestCheckpoint(leader));
+    extend_log(&mut cluster, leader, base_position + CHECKPOINT_LOG_BYTES * 2);
+    cluster.apply_fault(Fault::StartServer(follower));
+    cluster.run_for(3 * SECOND);
+    assert!(get_checkpoint(&cluster, follower).1 > get_checkpoint(&cluster, leader).1);
+    (cluster, [leader, follower], inode)
+}
+
 #[test]
 fn follower_ahead_of_idle_leader_is_repaired_by_first_copy() {
     for replica_count in [2, 3] {
-        let mut config = ClusterConfig { replica_count, ..ClusterConfig::new(4, 1) };
-        config.settings.checkpoint_interval = 3600 * SECOND;
-        config.settings.checkpoint_log_bytes = CHECKPOINT_LOG_BYTES;
-        config.host_settings.min_scrub_pause = SECOND / 10;
-        // Without shipped tables, the leader does not repeat its checkpoint announcements.
-        config.host_settings.ships_tables = false;
-        let mut cluster = Cluster::start_cluster(config);
-        cluster.wait_until_replicated();
-        cluster.create_directory("/directory", &[SHARD.0]);
-        let inode = cluster.run_task(0, async |client| {
-            client.create("/directory/file", 0o644).await.unwrap().handle.inode
-        });
-        let entry = cluster.get_map().groups[SHARD.to_index()].clone();
-        let leader = entry.leader;
-        let follower = entry.iterate_servers().find(|&server| server != leader).unwrap();
-
-        // The follower returns to a backlog of two intervals, so it writes its own checkpoint.
-        let base_position = get_checkpoint(&cluster, follower).1.0;
-        cluster.apply_fault(Fault::KillServer(follower));
-        extend_log(&mut cluster, leader, base_position + CHECKPOINT_LOG_BYTES * 3 / 2);
-        cluster.apply_fault(Fault::RequestCheckpoint(leader));
-        extend_log(&mut cluster, leader, base_position + CHECKPOINT_LOG_BYTES * 2);
-        cluster.apply_fault(Fault::StartServer(follower));
-        cluster.run_for(3 * SECOND);
-        assert!(get_checkpoint(&cluster, follower).1 > get_checkpoint(&cluster, leader).1);
-
+        let (mut cluster, [_, follower], inode) = start_with_follower_ahead(replica_count);
         let [start, end] = [0, 1].map(|it| StoreKey::Inode(InodeId(inode.0 + it)).encode());
         cluster.add_bad_block(follower, SHARD, start..end);
         cluster.run_for(3 * SECOND);
@@ -64,6 +69,22 @@ fn follower_ahead_of_idle_leader_is_repaired_by_first_copy() {
         let is_intact = cluster.get_disk(follower).find_store(store).unwrap().is_intact();
         assert!(is_intact, "{store} is not repaired with replica_count {replica_count}");
     }
+}
+
+#[test]
+fn damaged_member_with_the_longest_log_is_repaired_from_a_later_checkpoint_after_a_power_loss() {
+    let (mut cluster, [leader, follower], _) = start_with_follower_ahead(2);
+    cluster.run_for(10 * SECOND);
+    assert!(get_checkpoint(&cluster, follower).1 > get_checkpoint(&cluster, leader).1);
+    cluster.set_blocked(get_machine(leader.0), get_machine(follower.0), true);
+    cluster.spawn_task(0, async |client| drop(client.create("/directory/last", 0o644).await));
+    cluster.run_for(SECOND / 10);
+    cluster.add_bad_block(leader, SHARD, StoreKey::ShardState.encode()..vec![b'z' + 1]);
+    [leader, follower].into_iter().for_each(|it| cluster.apply_fault(Fault::CutPower(it)));
+    cluster.set_blocked(get_machine(leader.0), get_machine(follower.0), false);
+    [leader, follower].into_iter().for_each(|it| cluster.apply_fault(Fault::StartServer(it)));
+    cluster.wait_until_replicated();
+    cluster.run_task(0, async |client| client.stat("/directory/file").await).unwrap();
 }
 
 #[test]
