@@ -12,6 +12,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [replication](replication.md) | How does a shard fail over, also from an old disk? |
 | | [empty-disks-and-recovery](empty-disks-and-recovery.md) | What may a formatted server assume, and which copy does a recovery take? |
 | | [placement](placement.md) | When does a member leave, and where do copies and successors go? |
+| | [large-failures](large-failures.md) | How many servers vote, and when is a server slow or flapping? |
 | | [client-caching](client-caching.md) | Which reads can a client answer itself? |
 | | [link-counts](link-counts.md) | How do many links to one file commit at once? |
 | Metadata server | [server-runtime](server-runtime.md) | Which threads and connections does a server have? |
