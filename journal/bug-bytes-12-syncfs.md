@@ -58,6 +58,8 @@ distributions backport such changes, so the mount tests it.
 | The unanswered WRITE | Works, but was not built. On 7.3, `munmap` waits for it, so a second process would hold the superblock and prevent the unmount. By the source, `sync` waits for it on 6.16 and 6.17, and a request timeout aborts the connection. Each discard uses one up. It is the way to buffer by default on 6.6 to 6.15, where `munmap` does not wait. Its tests would need such a kernel |
 | The start-up test fails one barrier write. Unless two open files report that, each write is durable | Kept. That is the default of the last release on those kernels, and `--buffer-writes` again overrides it. The kernel logs the failed write |
 
+The mount then buffered its writes on 6.1.196, and fell back on 6.12.124.
+
 **Changed tests.** Three tests of `durable_writes` need buffered writes behind the barrier, and so pass `--buffer-writes`. Their scripts are the same.
 `syncfs_after_a_kill_confirms_no_lost_write` covers the default.
 
