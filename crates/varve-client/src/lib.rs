@@ -46,7 +46,7 @@ mod status;
 mod transport;
 mod walk;
 
-pub use cache::{EntryRevocationListener, InodeLease};
+pub use cache::{EntryRevocationListener, InodeLease, PermissionPin};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
 #[doc(hidden)]

@@ -18,7 +18,7 @@ use fuser::{
 use futures::{FutureExt, TryFutureExt};
 use varve_client::engine::Clock;
 use varve_client::proxy::ConnectionRequest;
-use varve_client::{BootClock, Error, SOCKET_XATTR_NAME};
+use varve_client::{BootClock, Client, Error, SOCKET_XATTR_NAME};
 use varve_proto::{Errno, InodeId, LockClass, LockRequest, NewFile, WIRE_VERSIONS, XattrChange};
 
 use crate::attributes::ReplyAttributes;
@@ -405,8 +405,10 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, number);
         self.dispatcher.run_operation(request, MetadataRead, reply, async move {
             let directory = namespace.get_directory(number)?;
-            let open_directory =
-                |client| directories.open_directory(client, caller.call_label, directory);
+            let open_directory = |client: Client| async move {
+                let watch_owner = namespace.watch_owner(&client, number);
+                directories.open_directory(client.clone(), caller.call_label, directory, watch_owner).await
+            };
             namespace.run_checked_read(caller, open_directory).await
         });
     }
@@ -450,10 +452,10 @@ impl Filesystem for Adapter {
         let caller = Caller::from(request);
         // The kernel repeats a path walk only once, so a file that is replaced again and again
         // has to be opened as the lookup found it.
-        let link_time = namespace.end_lookups(caller, number);
+        let lookup = namespace.end_lookups(caller, number);
         self.dispatcher.run_operation(request, MetadataRead, reply, async move {
             let file = namespace.get_file(number)?;
-            let open_file = |client| files.open_file(client, file, flags, link_time);
+            let open_file = |client| files.open_file(client, file, flags, lookup);
             if flags.acc_mode() == OpenAccMode::O_RDONLY {
                 namespace.run_checked_read(caller, open_file).await
             } else {

@@ -18,6 +18,7 @@ use varve_proto::{ACCESS_READ, DirectoryEntry, DirectoryHandle, Errno, Node};
 use self::snapshot::{SPOOL_DIRECTORY, Snapshot, SnapshotTable};
 use crate::convert::{convert_inode, get_file_type};
 use crate::handle_table::HandleTable;
+use crate::namespace::OwnerWatch;
 use crate::reply::Opened;
 
 /// The offset after `.`.
@@ -54,6 +55,7 @@ struct OpenDirectory {
     /// Acts as the process that opened the directory.
     client: Client,
     directory: DirectoryHandle,
+    _owner_watch: Option<OwnerWatch>,
     snapshot: Option<Arc<Snapshot>>,
     /// The entries of one batch that follow `window`.
     unread_entries: VecDeque<DirectoryEntry>,
@@ -159,6 +161,7 @@ impl OpenDirectories {
         client: Client,
         call_label: u32,
         directory: DirectoryHandle,
+        watch_owner: impl Future<Output = Result<Option<OwnerWatch>, Error>>,
     ) -> Result<Opened, Error> {
         match client.get_permissions_of(Node::Directory(directory)).await {
             // As on a local file system, a removed directory opens, and reading it gives `ENOENT`.
@@ -168,6 +171,7 @@ impl OpenDirectories {
         let directory = OpenDirectory {
             client: client.clone(),
             directory,
+            _owner_watch: watch_owner.await?,
             snapshot: None,
             unread_entries: VecDeque::new(),
             next_batch_index: 0,

@@ -11,7 +11,7 @@ use fuser::{
 use varve_client::{Client, Error, File, FileSubscription, OpenOptions};
 use varve_proto::{
     AttributeChanges, Attributes, CapabilitySet, ContentState, Credentials, DirectoryHandle, Errno,
-    FileHandle, FileKind, MonotonicTime, Name, Node, TimeChange,
+    FileHandle, FileKind, Name, Node, Permissions, TimeChange,
 };
 
 use crate::attributes::read_attributes;
@@ -24,6 +24,7 @@ use crate::lock::{ReleaseDelay, track_close};
 use crate::page_cache::{
     CachedFile, FileReference, MappingMode, OWN_HANDLE, PageCache, TruncationEffect, WriteRequest,
 };
+use crate::recent_lookup::RecentInode;
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -146,6 +147,7 @@ impl OpenFiles {
         file: Arc<File>,
         flags: OpenFlags,
         is_create: bool,
+        looked_up_permissions: Option<Permissions>,
     ) -> Result<Opened, Error> {
         let options = convert_open_flags(flags);
         let number = convert_inode(file.get_handle().inode);
@@ -155,6 +157,7 @@ impl OpenFiles {
         let is_read_only = flags.acc_mode() == OpenAccMode::O_RDONLY;
         let mut open_flags = self.page_cache.context.mapping_mode.get_open_flags(is_read_only);
         let keeps_pages = reference.file.prepare_open(&file, is_create).await?;
+        reference.file.refresh_owner(looked_up_permissions).await?;
         if options.write {
             reference.file.record_writable_open();
         } else if reference.file.has_unknowable_size() {
@@ -173,16 +176,18 @@ impl OpenFiles {
         Ok(Opened { handle, flags: open_flags })
     }
 
-    /// Opens `file` as `client`. `link_time` is the start of the caller's lookup of it.
+    /// Opens `file` as `client`. `lookup` is the caller's lookup of it.
     pub(crate) async fn open_file(
         &self,
         client: Client,
         file: FileHandle,
         flags: OpenFlags,
-        link_time: Option<MonotonicTime>,
+        lookup: Option<RecentInode>,
     ) -> Result<Opened, Error> {
+        let link_time = lookup.map(|it| it.link_time);
         let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
-        self.register_file(&client, result.map_err(report_stale_inode)?.into(), flags, false).await
+        let file = result.map_err(report_stale_inode)?.into();
+        self.register_file(&client, file, flags, false, lookup.map(|it| it.attributes.permissions)).await
     }
 
     /// Creates and opens a file that the kernel has just found absent.
@@ -234,7 +239,7 @@ impl OpenFiles {
         };
         // The file exists by now, so an error must not be `EAGAIN`.
         let file = Arc::new(file);
-        let result = self.register_file(&client, file.clone(), flags, true).await;
+        let result = self.register_file(&client, file.clone(), flags, true, None).await;
         let opened = result.map_err(|error| error.to_data_errno())?;
         // Without the lease of the create, another node may have written before the subscription.
         if file.needs_publication()

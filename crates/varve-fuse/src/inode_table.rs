@@ -10,7 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
-use varve_proto::{Attributes, DirectoryHandle, FileHandle, FileKind, InodeId, Name, Node};
+use varve_proto::{Attributes, DirectoryHandle, FileHandle, FileKind, InodeId, Name, Node, Permissions};
 
 use crate::convert::convert_inode;
 use crate::dentry_table::DentryTable;
@@ -193,6 +193,15 @@ impl InodeTable {
         self.inodes.get(&number)?.pending_refresh.clone()
     }
 
+    /// Returns whether the kernel has `permissions` for the directory `number`, and no reply with others.
+    pub(crate) fn has_applied_permissions(&self, number: INodeNo, permissions: Permissions) -> bool {
+        self.inodes.get(&number).is_some_and(|inode| {
+            inode.attributes.is_some_and(|it| it.permissions == permissions)
+                && !inode.has_unverified_reply
+                && inode.pending_refresh.is_none()
+        })
+    }
+
     pub(crate) fn end_refresh(&mut self, number: INodeNo, refresh: &Arc<PendingRefresh>) {
         if let Some(inode) = self.inodes.get_mut(&number) {
             inode.pending_refresh.take_if(|it| Arc::ptr_eq(it, refresh));
@@ -216,8 +225,6 @@ fn create_regular_file(number: INodeNo) -> Node {
 
 #[cfg(test)]
 mod tests {
-    use varve_proto::Permissions;
-
     use super::*;
     use crate::attributes::create_partial_attributes;
 

@@ -3,6 +3,7 @@
 mod attribute_reads;
 mod entry_changes;
 mod entry_lookup;
+mod owner_watch;
 mod permission_refresh;
 mod rename_checks;
 mod replaced_file;
@@ -21,6 +22,7 @@ use varve_proto::{
     MonotonicTime, NewFile, Node, Permissions,
 };
 
+pub(crate) use self::owner_watch::OwnerWatch;
 pub(crate) use self::permission_refresh::PendingRefresh;
 use crate::attributes::{
     ReplyAttributes, create_partial_attributes, create_placeholder, read_directory_permissions,
@@ -123,13 +125,13 @@ impl Namespace {
     }
 
     /// Notes a request of `caller` other than LOOKUP and GETATTR. If the caller has just looked
-    /// `number` up, returns a time after which that inode had a link.
-    pub(crate) fn end_lookups(&self, caller: Caller, number: INodeNo) -> Option<MonotonicTime> {
+    /// `number` up, returns the result.
+    pub(crate) fn end_lookups(&self, caller: Caller, number: INodeNo) -> Option<RecentInode> {
         let recent = self.with_record(caller, |record| {
             record.end_adjacency();
             std::mem::take(&mut record.walk).inode
         })?;
-        (recent.attributes.node.get_inode().0 == number.0).then_some(recent.link_time)
+        (recent.attributes.node.get_inode().0 == number.0).then_some(recent)
     }
 
     /// Runs `read` on the inode `number`. If the caller has just found it under a name, and another

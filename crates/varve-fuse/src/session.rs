@@ -73,10 +73,6 @@ impl Session {
         let write_listener: WriteListener = Box::new(move |inode, action| {
             Box::pin(page_cache.clone().begin_socket_call(convert_inode(inode), action))
         });
-        let page_cache = files.page_cache.clone();
-        client.set_change_listener(Box::new(move |inode| {
-            Box::pin(page_cache.clone().apply_foreign_change(convert_inode(inode)))
-        }))?;
         let proxy_server = ProxyServer::new(client.clone(), connector, write_listener)
             .context("cannot read the client credentials")?;
         let namespace = Namespace::new(client.clone(), classifier.clone());
@@ -90,6 +86,13 @@ impl Session {
             client,
             proxy_server,
         }));
+        file_system.client.set_change_listener(Box::new(move |inode| {
+            Box::pin(async move {
+                let page_cache = file_system.files.page_cache.clone();
+                page_cache.apply_foreign_change(convert_inode(inode)).await;
+                file_system.namespace.refresh_directory(inode).await;
+            })
+        }))?;
         file_system.attach_barrier();
         let readers = Arc::new(ReaderPool::default());
         let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);

@@ -94,7 +94,9 @@ impl<'a> Executor<'a> {
                     self.files.write_back_pages(node.get_inode()).await?;
                     Box::pin(client.sync_file(node.get_inode())).await?;
                 }
-                client.change(change).await?.into()
+                let changed = client.change(change.clone()).await?;
+                client.run_change_listener(&change).await;
+                changed.into()
             }
             ProxyCall::Probe(shard) | ProxyCall::Query(Query::GetStatus { shard })
                 if shard.to_index() >= client.get_shard_count() =>
@@ -163,7 +165,9 @@ impl<'a> Executor<'a> {
             }
             ProxyCall::Submit(request) => {
                 let request = verify_request(&request)?;
-                Box::pin(client.submit_request(&request)).await?.into()
+                let changed = Box::pin(client.submit_request(&request)).await?;
+                client.run_change_listener(&request.change).await;
+                changed.into()
             }
             ProxyCall::Acknowledge(request) => {
                 let request = verify_request(&request)?;

@@ -4,6 +4,7 @@ mod appends;
 mod bench;
 mod byte_model;
 mod cached_reads;
+mod changed_owners;
 mod changed_permissions;
 mod coherence;
 mod command;

@@ -5,6 +5,7 @@
 //! affects it.
 
 mod lost;
+mod pin;
 mod policy;
 mod reader;
 mod shard;
@@ -22,6 +23,9 @@ use varve_proto::{
 };
 
 use self::lost::LostLeases;
+pub use self::pin::PermissionPin;
+pub(crate) use self::pin::PinId;
+use self::pin::Pins;
 pub(crate) use self::policy::GrantOrigin;
 use self::policy::RequestPolicy;
 pub(crate) use self::reader::CacheReader;
@@ -58,6 +62,7 @@ pub(crate) struct Cache {
     /// Indexed by shard. `leases` has keys only of the shards that are `Some`.
     shards: Vec<Option<Box<ShardLease>>>,
     lost_leases: LostLeases,
+    pins: Pins,
     policy: RequestPolicy,
     lease_term: Duration,
     capacity: usize,
@@ -89,6 +94,7 @@ impl Cache {
             leases: IndexMap::default(),
             shards: Vec::new(),
             lost_leases: LostLeases::default(),
+            pins: Pins::default(),
             policy: RequestPolicy::new(capacity),
             lease_term,
             capacity,
@@ -123,6 +129,7 @@ impl Cache {
 
     /// Drops the leases of a connection that has ended, because it may have lost revocations.
     pub(crate) fn detach_shard(&mut self, shard: ShardId) {
+        self.pins.unconfirmed_revocations.remove(&shard);
         if self.shards.get_mut(shard.to_index()).and_then(Option::take).is_some() {
             let leases =
                 self.leases.extract_if(.., |&(granting_shard, _), _| granting_shard == shard);
@@ -248,6 +255,9 @@ impl Cache {
     }
 
     pub(crate) fn apply_revocation(&mut self, shard: ShardId, revocation: &Revocation) {
+        if revocation.needs_confirmation {
+            self.pins.unconfirmed_revocations.insert(shard, revocation.sequence);
+        }
         match self.find_shard(shard) {
             Some(lease) if lease.attachment.incarnation == revocation.incarnation => {
                 lease.last_revocation = revocation.sequence;
@@ -255,6 +265,7 @@ impl Cache {
             _ => return,
         }
         for &key in &revocation.keys {
+            self.pins.record_revocation(shard, key);
             let Some(lease) = self.end_grants(shard, key, revocation.sequence) else { continue };
             notify_listener(&self.listener, key);
             if revocation.needs_confirmation && !lease.is_for_path_walks {
@@ -287,6 +298,9 @@ impl Cache {
             }
             let sequence = lease.sequence;
             self.end_grants(shard, key, sequence);
+            if self.pins.find_pin(shard, key).is_some() {
+                continue;
+            }
             let lease = self.find_shard(shard).expect("the shard of a lease is attached");
             lease.queue_release(GrantId {
                 shard,
@@ -427,6 +441,9 @@ impl Cache {
         for shard in shards.iter() {
             self.lost_leases.remove_key(shard, key);
             let Some(lease) = self.leases.get_mut(&(shard, key)) else { continue };
+            if self.pins.find_pin(shard, key).is_some() {
+                continue;
+            }
             lease.is_suspended = true;
             let sequence = lease.sequence;
             let lease = self.find_shard(shard).expect("the shard of a lease is attached");

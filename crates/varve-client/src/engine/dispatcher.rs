@@ -96,6 +96,16 @@ impl Dispatcher {
         result
     }
 
+    pub(super) fn confirm_revocations(
+        &mut self,
+        shard: ShardId,
+        get_time: impl Fn() -> MonotonicTime,
+    ) {
+        if let Some(sequence) = self.cache.take_confirmation(shard) {
+            self.send_message(shard, &ClientMessage::ConfirmRevocation { sequence }, get_time());
+        }
+    }
+
     pub(super) fn send_message(
         &mut self,
         shard: ShardId,

@@ -38,17 +38,18 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{
     ClientId, ClientMessage, DirectoryHandle, MetadataServerId, MonotonicTime, Notice, ShardId,
-    ShardSet,
+    ShardSet, Permissions,
 };
 
 pub(crate) use self::call::{CallRequest, CallResponse};
 use self::dispatcher::Dispatcher;
 pub(crate) use self::pending_call::PendingCall;
 pub use self::receive::ProtocolError;
-use crate::cache::CacheReader;
+use crate::cache::{CacheReader, PinId};
 use crate::{Cause, ClientOptions, EntryRevocationListener, Error};
 
 /// The engine's only source of time. It must keep running while the process is suspended.
@@ -334,6 +335,20 @@ impl Engine {
     #[inline]
     pub(crate) fn read_cache<T>(&self, read: impl FnOnce(&mut CacheReader<'_>) -> T) -> T {
         self.update_state(|state| state.read_cache(read, self.get_time()))
+    }
+
+    pub(crate) fn add_pin(
+        &self,
+        directory: &DirectoryHandle,
+    ) -> Option<(PinId, oneshot::Receiver<()>, Permissions)> {
+        self.dispatcher.lock().cache.add_pin(directory, self.get_time())
+    }
+
+    pub(crate) fn remove_pin(&self, id: PinId) {
+        self.update_state(|state| {
+            state.cache.remove_pin(id);
+            state.confirm_revocations(id.0, || self.get_time());
+        });
     }
 
     pub(crate) fn set_entry_revocation_listener(&self, listener: EntryRevocationListener) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use varve_proto::codec::{DecodeError, decode_next, decode_value};
 use varve_proto::{
-    ChannelHeader, ClientMessage, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal,
+    ChannelHeader, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal,
     SectionKind, ShardId, ShardMessage,
 };
 
@@ -164,11 +164,7 @@ impl Receiver<'_> {
             ShardMessage::Revoke(revocation) => {
                 self.dispatcher.counters.revocation_count += 1;
                 self.dispatcher.cache.apply_revocation(shard, &revocation);
-                if revocation.needs_confirmation {
-                    let message =
-                        ClientMessage::ConfirmRevocation { sequence: revocation.sequence };
-                    self.dispatcher.send_message(shard, &message, now);
-                }
+                self.dispatcher.confirm_revocations(shard, || now);
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use varve_proto::{
     AttributeChanges, Attributes, Change, ChangeOutput, ContentState, DataChange, DataState, Errno,
-    FileIntent, FileState, FileUse, MonotonicTime, Node, Query, Sharing, Timestamp,
+    FileIntent, FileKind, FileState, FileUse, MonotonicTime, Node, Query, Sharing, Timestamp,
 };
 
 use super::holder_probe::{HolderWait, find_foreign_holder};
@@ -184,8 +184,8 @@ pub(crate) async fn change_attributes(
     finish_attribute_change(client, node, changes, changed).await
 }
 
-/// Completes the barrier that a change of the attributes of `node` has raised, if any. A client
-/// without a data engine leaves that to the file's next user.
+/// Completes the barrier that a change of the attributes of `node` has raised, if any, and publishes
+/// a new owner. A client without a data engine leaves the barrier to the file's next user.
 pub(crate) async fn finish_attribute_change(
     client: &Client,
     node: Node,
@@ -200,7 +200,29 @@ pub(crate) async fn finish_attribute_change(
         Box::pin(complete_barrier(owner_shard)).await?;
         changed.output = ChangeOutput::Done;
     }
+    if needs_publication(node, changes) && client.get_data_service().is_ok() {
+        Box::pin(client.publish_change(node.get_inode())).await?;
+    }
     Ok(changed)
+}
+
+/// A kernel checks its own copy of an open inode's owner and group, without a request.
+fn needs_publication(node: Node, changes: AttributeChanges) -> bool {
+    (changes.uid.is_some() || changes.gid.is_some())
+        && !matches!(node, Node::File(file) if file.kind != FileKind::Regular)
+}
+
+impl Client {
+    /// Runs this client's own change listener for its applied `change`, if other subscribers had to.
+    pub async fn run_change_listener(&self, change: &Change) {
+        if let Change::SetAttributes { node, changes } = *change
+            && needs_publication(node, changes)
+            && let Ok(service) = self.get_data_service()
+            && let Some(listener) = service.subscriptions.listener.get()
+        {
+            listener(node.get_inode()).await;
+        }
+    }
 }
 
 impl OpenFile {

@@ -60,6 +60,8 @@ pub(super) struct FileState {
     pub(super) truncation_reply_time: Option<Instant>,
     /// The latest that the kernel is known to have had.
     pub(super) applied_permissions: Option<Permissions>,
+    /// From the read that has started last, with its start time.
+    pub(super) read_permissions: Option<(Instant, Permissions)>,
     pub(super) has_had_write: bool,
     pub(super) has_had_open: bool,
     pub(super) has_had_writable_open: bool,
@@ -232,6 +234,7 @@ impl CachedFile {
             truncation_lease: None,
             truncation_reply_time: None,
             applied_permissions: None,
+            read_permissions: None,
             has_had_write: false,
             has_had_open: false,
             has_had_writable_open: false,

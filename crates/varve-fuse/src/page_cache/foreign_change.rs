@@ -38,7 +38,7 @@ impl CachedFile {
             result => result?,
         }
         self.retire_earlier_sizes().await;
-        Ok(())
+        self.refresh_owner(None).await
     }
 
     async fn refresh_changed_file(self: &Arc<Self>) -> Result<(), Error> {

@@ -4,10 +4,11 @@
 //! continually would keep old permissions. `fchmod` and `futimens` use the copy without a request.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use tokio::time::timeout;
 use varve_client::Error;
-use varve_proto::Permissions;
+use varve_proto::{Errno, Permissions};
 
 use super::OPTIONAL_REFRESH_TIMEOUT;
 use super::cached_file::CachedFile;
@@ -25,6 +26,37 @@ impl CachedFile {
             _ = timeout(OPTIONAL_REFRESH_TIMEOUT, Box::pin(self.apply_permissions(permissions)))
                 .await;
         }
+    }
+
+    /// Notes the result of a read that began at `start_time`.
+    pub(super) fn record_permissions(&self, start_time: Instant, permissions: Permissions) {
+        let latest = &mut self.state.lock().read_permissions;
+        if latest.is_none_or(|(time, _)| time <= start_time) {
+            *latest = Some((start_time, permissions));
+        }
+    }
+
+    /// Returns when the kernel has the owner and group of the latest read. It has had `looked_up`.
+    pub(crate) async fn refresh_owner(
+        self: &Arc<Self>,
+        looked_up: Option<Permissions>,
+    ) -> Result<(), Error> {
+        let find_unapplied = || {
+            let state = self.state.lock();
+            let (_, read) = state.read_permissions.filter(|_| !state.is_truncating)?;
+            let applied = state.applied_permissions.or(looked_up);
+            applied.is_none_or(|it| (it.uid, it.gid) != (read.uid, read.gid)).then_some(read)
+        };
+        // The timeout lets the paused writes continue.
+        while let Some(permissions) = find_unapplied() {
+            let application = Box::pin(self.apply_permissions(permissions));
+            match timeout(OPTIONAL_REFRESH_TIMEOUT, application).await {
+                Ok(Err(error)) if error == Errno::ESTALE => break,
+                Ok(result) => return result,
+                Err(_) => {}
+            }
+        }
+        Ok(())
     }
 
     async fn apply_permissions(

@@ -68,7 +68,9 @@ enum SizeTarget {
 impl CachedFile {
     pub(super) async fn read_attributes(&self) -> Result<Attributes, Error> {
         let file = FileHandle { inode: InodeId(self.number.0), kind: FileKind::Regular };
-        read_attributes(&self.context.client, Node::File(file)).await.map_err(report_stale_inode)
+        let start_time = Instant::now();
+        let result = read_attributes(&self.context.client, Node::File(file)).await;
+        result.inspect(|it| self.record_permissions(start_time, it.permissions)).map_err(report_stale_inode)
     }
 
     pub(super) fn discard_pending_attributes(&self, state: &mut FileState) {
