@@ -20,6 +20,7 @@ use rustix::mount::{MountAttrFlags, MoveMountFlags};
 
 pub(crate) use self::barrier::{SyncBarrier, SyncTarget};
 use self::detached_mount::DetachedMount;
+pub(crate) use self::detached_mount::remount_device;
 pub(crate) use self::probe::ErrorScope;
 use crate::own_thread::hold_mount_namespace;
 

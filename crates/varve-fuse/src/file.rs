@@ -187,7 +187,8 @@ impl OpenFiles {
         let link_time = lookup.map(|it| it.link_time);
         let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
         let file = result.map_err(report_stale_inode)?.into();
-        self.register_file(&client, file, flags, false, lookup.map(|it| it.attributes.permissions)).await
+        self.register_file(&client, file, flags, false, lookup.map(|it| it.attributes.permissions))
+            .await
     }
 
     /// Creates and opens a file that the kernel has just found absent.

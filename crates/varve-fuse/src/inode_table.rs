@@ -10,7 +10,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
-use varve_proto::{Attributes, DirectoryHandle, FileHandle, FileKind, InodeId, Name, Node, Permissions};
+use varve_proto::{
+    Attributes, DirectoryHandle, FileHandle, FileKind, InodeId, Name, Node, Permissions,
+};
 
 use crate::convert::convert_inode;
 use crate::dentry_table::DentryTable;
@@ -194,7 +196,11 @@ impl InodeTable {
     }
 
     /// Returns whether the kernel has `permissions` for the directory `number`, and no reply with others.
-    pub(crate) fn has_applied_permissions(&self, number: INodeNo, permissions: Permissions) -> bool {
+    pub(crate) fn has_applied_permissions(
+        &self,
+        number: INodeNo,
+        permissions: Permissions,
+    ) -> bool {
         self.inodes.get(&number).is_some_and(|inode| {
             inode.attributes.is_some_and(|it| it.permissions == permissions)
                 && !inode.has_unverified_reply

@@ -4,10 +4,12 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, makedev};
 use rustix::io::Errno;
 use rustix::mount::OpenTreeFlags;
 use varve_proto::Name;
+
+use crate::block_mount::remount_device;
 
 /// The largest READ request, in KiB.
 const READ_AHEAD_KIB: &str = "1024";
@@ -89,12 +91,20 @@ impl MountPoint {
     }
 
     /// Makes the kernel request the attributes of the directory at `names`, from the root of the mount.
+    /// A mount that is detached or covered must be of type `fuseblk`.
     pub(crate) fn request_attributes(&self, names: &[Name]) -> Result<(), Errno> {
+        let root = match self.open_root() {
+            Ok(_) if !names.is_empty() => return self.walk_path(names, || {}).map(drop),
+            Ok(root) => root,
+            Err(errno) => {
+                remount_device(makedev(self.device.0, self.device.1)).map_err(|_| errno)?
+            }
+        };
         if !names.is_empty() {
-            return self.walk_path(names, || {}).map(drop);
+            return walk_from(root, names, || {}).map(drop);
         }
         let flags = AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH;
-        rustix::fs::statx(self.open_root()?, "", flags, StatxFlags::MODE).map(drop)
+        rustix::fs::statx(root, "", flags, StatxFlags::MODE).map(drop)
     }
 
     /// Makes the kernel look up the directories `names`, from the root of the mount. Calls

@@ -106,7 +106,7 @@ impl Namespace {
                     LockConflicts::Held(lock) => Ok(QueryOutput::Lock(Some(lock))),
                     LockConflicts::Closing(lock)
                         if ignores_closes
-                            && !self.file_locks.is_close_renewed(inode, lock.get_owner())
+                            && !self.file_locks.is_close_renewed(inode, lock.get_owner(), now)
                             && !self.may_have_lost_hint(inode, lock.get_owner()) =>
                     {
                         Ok(QueryOutput::Lock(Some(lock)))
@@ -149,8 +149,16 @@ impl Namespace {
     /// Returns whether the shard's previous leader may have had a `BeginClose` of `owner`, whose next
     /// renewal may still arrive.
     fn may_have_lost_hint(&self, inode: InodeId, owner: LockOwner) -> bool {
-        self.holds.get_serving_time() < LOCK_HINT_TERM
+        let times = self.holds.find_renewal_times(owner.holder);
+        times.is_none_or(|(first_time, _)| self.holds.get_time() < first_time + LOCK_HINT_TERM)
             && self.file_locks.is_granted_before(inode, owner, self.holds.get_start_time())
+    }
+
+    /// A hint expires only if its holder is heard from afterwards, and so could have renewed it.
+    fn is_closing(&self, inode: InodeId, owner: LockOwner) -> bool {
+        let times = self.holds.find_renewal_times(owner.holder);
+        let time = times.map_or(self.holds.get_time(), |(_, latest_time)| latest_time);
+        self.file_locks.is_closing(inode, owner, time)
     }
 
     pub(crate) fn find_lock_conflicts(
@@ -172,7 +180,7 @@ impl Namespace {
                 expired_holders.insert(lock.holder);
             } else if self.holds.is_expiry_pending(lock.holder) {
                 is_expiry_pending = true;
-            } else if self.file_locks.is_closing(inode, lock.get_owner(), self.holds.get_time())
+            } else if self.is_closing(inode, lock.get_owner())
                 || self.may_have_lost_hint(inode, lock.get_owner())
             {
                 closing_lock = Some(lock);

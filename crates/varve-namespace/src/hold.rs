@@ -34,6 +34,8 @@ pub struct OpenFileLeases {
     lost_lock_holders: Option<LostLockHolders>,
     file_expiries: FxHashMap<InodeId, MonotonicTime>,
     holder_expiries: FxHashMap<ClientId, MonotonicTime>,
+    /// The first and the latest of each of those holders.
+    renewal_times: FxHashMap<ClientId, (MonotonicTime, MonotonicTime)>,
     /// The clients that have closed, each until no request of it can still have renewed a lease.
     closed_holders: FxHashMap<ClientId, MonotonicTime>,
     append_expiries: FxHashMap<(InodeId, ClientId), MonotonicTime>,
@@ -109,6 +111,14 @@ impl OpenFileLeases {
         self.holder_expiries.get(&holder).copied()
     }
 
+    /// Returns the times of the first and of the latest renewal of `holder`.
+    pub(crate) fn find_renewal_times(
+        &self,
+        holder: ClientId,
+    ) -> Option<(MonotonicTime, MonotonicTime)> {
+        self.renewal_times.get(&holder).copied()
+    }
+
     pub(crate) fn get_start_time(&self) -> MonotonicTime {
         self.start_time
     }
@@ -127,6 +137,7 @@ impl OpenFileLeases {
             self.closed_holders.retain(|_, expiry| now < *expiry);
             self.append_expiries.retain(|_, expiry| now < *expiry);
             self.local_holders.retain(|holder| self.holder_expiries.contains_key(holder));
+            self.renewal_times.retain(|holder, _| self.holder_expiries.contains_key(holder));
         }
         if self.is_cut_off {
             self.local_holders.insert(holder);
@@ -139,6 +150,8 @@ impl OpenFileLeases {
             }
         }
         self.holder_expiries.insert(holder, expiry);
+        let time = self.get_time();
+        self.renewal_times.entry(holder).or_insert((time, time)).1 = time;
         self.file_expiries.extend(inodes.iter().map(|&inode| (inode, expiry)));
     }
 

@@ -84,8 +84,8 @@ pub struct LockWait {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockQuery {
     /// Returns `Lock`, or `EBUSY` if all conflicts have a `BeginClose`. With `ignores_closes`, that
-    /// of the reported conflict must also have been renewed. For `LOCK_HINT_TERM` after a shard's start,
-    /// all earlier locks count as having a renewed one.
+    /// of the reported conflict must also be renewed or overdue. A lock from before the shard's start counts
+    /// as having a renewed one, until `LOCK_HINT_TERM` after its holder's first renewal of its open leases.
     FindConflict { holder: ClientId, request: LockRequest, ignores_closes: bool },
     /// Returns `Lock`, with any one lock of `owner`.
     FindLock { owner: LockOwner },

@@ -65,3 +65,32 @@ async fn request_waits_for_a_close_that_began_before_a_restart_of_the_owner_shar
     };
     assert_eq!(tokio::join!(other.set_lock(lock), close_later), (Ok(()), Ok(())));
 }
+
+/// The holder's runtime runs only within `block_on`, so the holder is paused between two of those.
+#[test]
+fn request_waits_for_a_close_whose_holder_is_paused() {
+    let cluster = start_inline_cluster(1);
+    let lock = LockRequest { class: LockClass::Flock, ..create_lock(0, u64::MAX) };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let holder_runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    for (path, restarts_server) in [("/first", false), ("/second", true)] {
+        let holder = holder_runtime.block_on(async {
+            let holder = create_client(&cluster).create_and_open(path, 0o644).await.unwrap();
+            holder.set_lock(lock).await.unwrap();
+            holder.release_descriptor_locks(2, pending()).await.unwrap();
+            holder
+        });
+        let open = async { create_client(&cluster).open(path, OpenOptions::READ).await };
+        let other = runtime.block_on(open).unwrap();
+        if restarts_server {
+            let shard = other.get_handle().inode.get_owner_shard();
+            cluster.kill_server(shard.to_unreplicated_server()).unwrap();
+            cluster.start_all().unwrap();
+        }
+        let request = runtime.spawn(async move { other.set_lock(lock).await });
+        std::thread::sleep(2 * LOCK_HINT_TERM + Duration::from_secs(1));
+        holder_runtime.block_on(holder.close()).unwrap();
+        assert_eq!(runtime.block_on(request).unwrap(), Ok(()), "{path}");
+    }
+}

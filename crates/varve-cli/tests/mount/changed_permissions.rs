@@ -107,13 +107,27 @@ with contextlib.ExitStack() as stack:
     assert_eq!(run_outage_script(&mounts, 1, script), "{'ok'}\n");
 }
 
-/// A reply with the old mode may reach the kernel's inode after the next check has sent its request.
 #[test]
 fn check_that_starts_after_a_chmod_on_another_mount_uses_the_new_mode() {
+    race_checks_with_chmod("pass");
+}
+
+#[test]
+fn check_on_a_covered_mount_uses_the_new_mode() {
+    race_checks_with_chmod(
+        r#"subprocess.run(["mount", "-t", "tmpfs", "none", FIRST], check=True)
+import atexit; atexit.register(subprocess.run, ["umount", FIRST], check=True)"#,
+    );
+}
+
+/// A reply with the old mode may reach the kernel's inode after the next check has sent its request.
+/// The Python statement `setup` precedes the checks.
+fn race_checks_with_chmod(setup: &str) {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"
 os.mkdir("directory")
 descriptor = os.open("directory", os.O_PATH)
+SETUP
 first_cpu, *other_cpus = os.sched_getaffinity(0)
 def repeat_stat():
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
@@ -138,5 +152,6 @@ with contextlib.ExitStack() as stack:
         stack.enter_context(run_in_background(repeat_stat))
     print(Call(check_modes).wait_for_result())
 "#;
-    assert_eq!(mounts.run_race(&[include_str!("paused_mounts.py"), script].concat()), "ok\n");
+    let script = script.replace("SETUP", setup);
+    assert_eq!(mounts.run_race(&[include_str!("paused_mounts.py"), &script].concat()), "ok\n");
 }

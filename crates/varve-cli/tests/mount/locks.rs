@@ -282,3 +282,24 @@ print(request.wait_for_result())
 "#;
     assert_eq!(mounts.run_race(script), "ok\n");
 }
+
+#[test]
+fn lock_is_free_after_a_close_on_a_mount_that_was_cut_off() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"
+create_file("file")
+with start_observer(VARVE) as (root, _, proxy_id), concurrent.futures.ThreadPoolExecutor() as executor:
+    descriptor, other = os.open(f"{root}/file", os.O_RDONLY), os.open("file", os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    with pause_process(proxy_id):
+        result = executor.submit(lambda: os.close(descriptor) or capture_errno(fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB))
+        # This exceeds twice `LOCK_HINT_TERM`.
+        concurrent.futures.wait([result], timeout=7)
+    print(result.result())
+"#;
+    let program = format!("VARVE = {:?}\n", env!("CARGO_BIN_EXE_varve"));
+    assert_eq!(
+        mounts.run_race(&[include_str!("paused_mounts.py"), &program, script].concat()),
+        "ok\n"
+    );
+}

@@ -16,14 +16,14 @@ fn check_output(mounts: &MountedCluster, script: &str, expected: &str) -> anyhow
 }
 
 #[test]
-fn new_owner_is_refused_on_a_descriptor() {
+fn new_owner_is_refused_on_a_path_descriptor() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"
 def change_mode_as_new_owner(name):
     os.mkdir(name)
-    descriptor = os.open(name, os.O_RDONLY)
+    descriptor = os.open(name, os.O_PATH)
     os.chown(f"{SECOND}/{name}", 1002, 1002)
-    return Call(lambda: (become_user(), os.fchmod(descriptor, 0o700))).wait_for_result()
+    return Call(lambda: (become_user(), os.chmod(f"/proc/self/fd/{descriptor}", 0o700))).wait_for_result()
 results = {change_mode_as_new_owner(str(index)) for index in range(10)}
 assert results <= {"ok", "EPERM"}, results
 print(*sorted(results))

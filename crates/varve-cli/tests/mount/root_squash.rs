@@ -1,12 +1,20 @@
 //! The checks that only the kernel makes, for a root user whom the servers treat as `nobody`.
 
 use varve_cluster::ClusterSpecification;
-use varve_cluster::testing::{TestCluster, require_fuse, require_root};
+use varve_cluster::testing::{TestCluster, expect_failure, require_fuse, require_root};
 
 use crate::fixture::MountedCluster;
+use crate::other_kernels::{UNKNOWN_SYMBOLS, mount_with_filter};
 
 /// Runs `script` in a directory whose entries belong to user 1002, and are named by type and mode.
 fn run_as_squashed_root(script: &str) -> Option<String> {
+    run_on_mounts(|cluster| MountedCluster::mount_cluster(cluster, &[]), script)
+}
+
+fn run_on_mounts(
+    mount: impl FnOnce(TestCluster) -> MountedCluster,
+    script: &str,
+) -> Option<String> {
     if !require_fuse() || !require_root() {
         return None;
     }
@@ -28,7 +36,7 @@ for mode in (0o600, 0o644, 0o666, 0o711, 0o755, 0o777):
 os.mknod("directory-711/file", 0o666)
 os.seteuid(0)
 "#;
-    Some(MountedCluster::mount_cluster(cluster, &[]).run_race(&[setup, script].concat()))
+    Some(mount(cluster).run_race(&[setup, script].concat()))
 }
 
 #[test]
@@ -72,4 +80,57 @@ subprocess.run(["unshare", "--mount", "sh", "-ec", commands], check=True)
 "#;
     let Some(output) = run_as_squashed_root(script) else { return };
     assert_eq!(output, "data\n");
+}
+
+#[test]
+fn overlay_needs_to_read_the_lower_file() {
+    let script = r#"
+os.chdir(os.environ["LOCAL"])
+commands = f"""mount -t tmpfs none .; cd "$PWD"; mkdir upper work merged
+    mount -t overlay none -o lowerdir={FIRST}/home,upperdir=upper,workdir=work merged
+    for option in -r -w; do /usr/bin/test $option merged/file-600 || echo refused; done"""
+subprocess.run(["unshare", "--mount", "sh", "-ec", commands], check=True)
+"#;
+    let Some(output) = run_as_squashed_root(script) else { return };
+    assert_eq!(output, "refused\nrefused\n");
+}
+
+/// The flags of `openat2` are as unknown as those of `io_uring`.
+#[test]
+fn open_of_a_fifo_with_unknown_flags_needs_all_permissions() {
+    let script = r#"
+def open_fifo(name, flags):
+    if LIBC.syscall(437, AT_FDCWD, name, (ctypes.c_uint64 * 3)(flags), ctypes.c_size_t(24)) < 0:
+        raise OSError(ctypes.get_errno(), "openat2")
+print(*(capture_errno(open_fifo, *arguments) for arguments in [(b"fifo-600", os.O_RDWR), (b"fifo-666", os.O_RDWR), (b"fifo-600", os.O_PATH)]))
+print(capture_errno(os.stat, "fifo-600"))
+"#;
+    let Some(output) = run_as_squashed_root(script) else { return };
+    assert_eq!(output, "EACCES ok ok\nok\n");
+}
+
+#[test]
+fn permissions_are_checked_before_the_type() {
+    let script = r#"
+os.seteuid(1002), os.mknod("socket-600", 0o140600), os.seteuid(0)
+print(capture_errno(os.open, "socket-600", os.O_RDONLY), os.access("directory-600/.", os.F_OK), os.access("directory-711/.", os.F_OK))
+print(*(capture_errno(socket.socket(socket.AF_UNIX).connect, name) for name in ("file-644", "directory-755", "file-666")))
+"#;
+    let Some(output) = run_as_squashed_root(script) else { return };
+    assert_eq!(output, "EACCES False True\nEACCES EACCES ECONNREFUSED\n");
+}
+
+#[test]
+fn access_to_a_directory_is_granted_without_kernel_stacks() {
+    let mount = |cluster| {
+        let [first, second] =
+            ["first", "second"].map(|name| mount_with_filter(&cluster, name, UNKNOWN_SYMBOLS, &[]));
+        MountedCluster { cluster, first, second }
+    };
+    let script = r#"print(os.access("directory-755", os.W_OK))"#;
+    let Some(output) = run_on_mounts(mount, script) else { return };
+    expect_failure("names-20", || {
+        anyhow::ensure!(output == "False\n", "`access` gave {output:?}");
+        Ok(())
+    });
 }

@@ -41,8 +41,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{
-    ClientId, ClientMessage, DirectoryHandle, MetadataServerId, MonotonicTime, Notice, ShardId,
-    ShardSet, Permissions,
+    ClientId, ClientMessage, DirectoryHandle, MetadataServerId, MonotonicTime, Notice, Permissions,
+    ShardId, ShardSet,
 };
 
 pub(crate) use self::call::{CallRequest, CallResponse};

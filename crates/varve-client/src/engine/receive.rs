@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use varve_proto::codec::{DecodeError, decode_next, decode_value};
 use varve_proto::{
-    ChannelHeader, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal,
-    SectionKind, ShardId, ShardMessage,
+    ChannelHeader, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal, SectionKind,
+    ShardId, ShardMessage,
 };
 
 use super::channel::{FIRST_CALL_TAG, SESSION_TAG};

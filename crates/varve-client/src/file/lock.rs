@@ -176,7 +176,7 @@ impl FileLocks<'_> {
         };
         let unlock = self.shared.start_unlock(LockRequest::create_release(owner));
         async move {
-            self.announce_close(close_end).await;
+            self.announce_close(close_end).await?;
             unlock.wait_for_result(self.client).await
         }
     }

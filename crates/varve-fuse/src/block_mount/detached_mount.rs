@@ -45,6 +45,16 @@ pub(super) fn open_root(root: &OwnedFd, flags: OFlags) -> rustix::io::Result<Own
     rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty())
 }
 
+/// Returns the root of another mount of the `fuseblk` file system that exists on `device`. Without
+/// the option `fd`, the kernel cannot create a new one.
+pub(crate) fn remount_device(device: Dev) -> anyhow::Result<OwnedFd> {
+    let create_root = || {
+        enter_device_root(device, Path::new("/device"))?;
+        create_mount("fuseblk", &[("source", "/device")], MountAttrFlags::MOUNT_ATTR_NOATIME)
+    };
+    std::thread::scope(|scope| scope.spawn(create_root).join().expect("it does not panic"))
+}
+
 pub(super) struct DetachedMount {
     /// The `/dev/fuse` of the file system.
     pub(super) connection: OwnedFd,

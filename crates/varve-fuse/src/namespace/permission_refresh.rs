@@ -60,7 +60,11 @@ impl Namespace {
     }
 
     /// Returns false if the mount cannot reach the directory `number` to complete `refresh`.
-    pub(super) async fn complete_refresh(&self, number: INodeNo, refresh: &Arc<PendingRefresh>) -> bool {
+    pub(super) async fn complete_refresh(
+        &self,
+        number: INodeNo,
+        refresh: &Arc<PendingRefresh>,
+    ) -> bool {
         let Some(relocator) = self.relocator.get() else { return false };
         let walk = async {
             let mut progress = refresh.progress.lock().await;

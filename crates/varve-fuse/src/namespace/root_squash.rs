@@ -1,12 +1,23 @@
 //! Refuses squashed root at the GETATTR of a permission check. The kernel does not know of root squash.
 
 use varve_client::Client;
-use varve_proto::{ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Errno};
+use varve_proto::{
+    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Errno, FileHandle, FileKind, Node,
+};
 
 use super::Namespace;
 use crate::call_stack::{KernelCall, is_in_function};
 use crate::caller::Caller;
 use crate::system_call::SystemCall;
+
+/// Returns the most that a call can need of `node`, if the kernel uses that without a request.
+fn find_special_access(node: Node) -> Option<u16> {
+    match node {
+        Node::File(FileHandle { kind: FileKind::Fifo, .. }) => Some(ACCESS_READ | ACCESS_WRITE),
+        Node::File(FileHandle { kind: FileKind::Socket, .. }) => Some(ACCESS_WRITE),
+        _ => None,
+    }
+}
 
 impl Namespace {
     /// Gives `EACCES` if `caller` is known to wait in a check of `attributes` that the kernel would
@@ -33,11 +44,26 @@ impl Namespace {
             }
         }
         let call = SystemCall::read_call(caller.thread_id).await;
-        let access = call.and_then(|call| call.find_kernel_checked_access(node));
-        let result = access.map_or(Ok(()), check_access);
-        // An overlay needs only to read its lower layer, whatever its caller asks for.
-        if result.is_err() && is_in_function(caller.thread_id, "ovl_").await {
-            return Ok(());
+        let special_access = find_special_access(node);
+        let access = match (call.and_then(|it| it.find_kernel_checked_access(node)), special_access)
+        {
+            (Some(access), _) => access,
+            // The call opens or connects, with flags that are unknown, as with `io_uring`.
+            (None, Some(access))
+                if self.classifier.wait_for_call(caller.thread_id).await.is_permission_check() =>
+            {
+                access
+            }
+            _ => return Ok(()),
+        };
+        let result = check_access(access);
+        // An overlay writes to its own copy, for which it reads its lower layer.
+        if result.is_err()
+            && access & ACCESS_WRITE != 0
+            && special_access.is_none()
+            && is_in_function(caller.thread_id, "ovl_").await
+        {
+            return check_access(access & !ACCESS_WRITE | ACCESS_READ);
         }
         result
     }

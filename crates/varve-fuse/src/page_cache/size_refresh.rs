@@ -70,7 +70,9 @@ impl CachedFile {
         let file = FileHandle { inode: InodeId(self.number.0), kind: FileKind::Regular };
         let start_time = Instant::now();
         let result = read_attributes(&self.context.client, Node::File(file)).await;
-        result.inspect(|it| self.record_permissions(start_time, it.permissions)).map_err(report_stale_inode)
+        result
+            .inspect(|it| self.record_permissions(start_time, it.permissions))
+            .map_err(report_stale_inode)
     }
 
     pub(super) fn discard_pending_attributes(&self, state: &mut FileState) {

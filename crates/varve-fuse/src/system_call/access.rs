@@ -24,11 +24,13 @@ impl SystemCall {
             (libc::SYS_faccessat | libc::SYS_faccessat2, _) => convert_mode(self.arguments[2]),
             (libc::SYS_inotify_add_watch, _) => ACCESS_READ,
             #[cfg(target_arch = "x86_64")]
-            (libc::SYS_open, Some(FileKind::Fifo)) => convert_flags(self.arguments[1]),
-            (libc::SYS_openat, Some(FileKind::Fifo)) => convert_flags(self.arguments[2]),
-            (libc::SYS_connect | libc::SYS_sendto | libc::SYS_sendmsg, Some(FileKind::Socket)) => {
-                ACCESS_WRITE
+            (libc::SYS_open, Some(FileKind::Fifo | FileKind::Socket)) => {
+                convert_flags(self.arguments[1])
             }
+            (libc::SYS_openat, Some(FileKind::Fifo | FileKind::Socket)) => {
+                convert_flags(self.arguments[2])
+            }
+            (libc::SYS_connect | libc::SYS_sendto | libc::SYS_sendmsg, _) => ACCESS_WRITE,
             _ => return None,
         })
     }

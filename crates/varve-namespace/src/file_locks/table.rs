@@ -143,8 +143,15 @@ impl FileLockTable {
         self.find_owner(inode, owner).is_some_and(|owner| owner.grant_time < time)
     }
 
-    pub(super) fn is_close_renewed(&self, inode: InodeId, owner: LockOwner) -> bool {
-        self.find_owner(inode, owner).is_some_and(|owner| owner.close_hint.is_renewed)
+    /// Also returns true if the renewal is overdue at `now`.
+    pub(super) fn is_close_renewed(
+        &self,
+        inode: InodeId,
+        owner: LockOwner,
+        now: MonotonicTime,
+    ) -> bool {
+        let hint = self.find_owner(inode, owner).map(|owner| &owner.close_hint);
+        hint.is_some_and(|hint| hint.is_renewed || now >= hint.expiry)
     }
 
     pub(super) fn cancel_close(&mut self, inode: InodeId, owner: LockOwner, sequence: u64) {

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use varve_proto::{LOCK_HINT_TERM, LockOwner, LockQuery};
 
 use super::FileLocks;
+use crate::Error;
 use crate::file::open_file::OpenFile;
 
 /// Must be well below `LOCK_HINT_TERM`.
@@ -19,11 +20,15 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LAST_CLOSE_POLL_COUNT: usize = 5;
 
 impl FileLocks<'_> {
-    /// See [`crate::File::release_descriptor_locks`] for `close_end`.
-    pub(super) async fn announce_close(self, close_end: impl Future<Output = ()> + Send + 'static) {
+    /// See [`crate::File::release_descriptor_locks`] for `close_end`. After an error, a conflicting
+    /// request may fail until the release.
+    pub(super) async fn announce_close(
+        self,
+        close_end: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<(), Error> {
         let owners = self.shared.lock_owners.lock().list_file_owners(self.number);
         if owners.is_empty() {
-            return;
+            return Ok(());
         }
         let close_end = close_end.shared();
         let announce_owner = |owner| {
@@ -32,14 +37,16 @@ impl FileLocks<'_> {
             self.shared.lock_owners.lock().begin_close(remote_owner, sequence);
             let task = self.shared.clone().maintain_hint(owner, remote_owner, close_end.clone());
             self.shared.service.engine.spawn_task(task);
-            self.shared.send_hint(LockQuery::BeginClose { owner: remote_owner, sequence })
+            let query = LockQuery::BeginClose { owner: remote_owner, sequence };
+            self.shared.get_owner_shard(self.client).query_locks(query)
         };
-        join_all(owners.into_iter().map(announce_owner)).await;
+        let results = join_all(owners.into_iter().map(announce_owner)).await;
+        results.into_iter().try_for_each(|result| result.map(drop))
     }
 }
 
 impl OpenFile {
-    /// Ignores errors: without the hint, a conflicting request merely fails until the release.
+    /// Ignores errors: the shard keeps the previous hint until it hears from this client again.
     async fn send_hint(&self, query: LockQuery) {
         let client = self.client.with_timeout(LOCK_HINT_TERM);
         let _ = self.get_owner_shard(&client).query_locks(query).await;
