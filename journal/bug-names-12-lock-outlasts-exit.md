@@ -17,7 +17,20 @@ until their own timeout.
 **Not covered**, by reading: a `close_range` that sleeps in a later FLUSH counts as ended, and so does a thread that has used two CPU ticks.
 
 **Failovers** lost the hint until its next renewal. Resending it on a new channel would not suffice, because another client's request can arrive first. So for `LOCK_HINT_TERM` a new
-leader treats each earlier lock as closing, and each hint for it as renewed. A true conflict then takes up to 3 s. A holder that needs longer to find the leader still gives a false `EAGAIN`.
+leader treats each earlier lock as closing, and each hint for it as renewed. A true conflict then takes up to 3 s.
 Test: `request_waits_for_a_close_that_began_before_a_restart_of_the_owner_shard`.
 
 **Tests.** `lock_is_free_once_its_holder_has_exited` and `lock_request_waits_for_the_writes_of_a_killed_holder` in `crates/varve-cli/tests/mount/locks.rs`. Both failed without the fix.
+
+## A holder that is slow or cut off
+
+Three timeouts of 3 s each took a silent holder for one that has its file open. Each now needs a message from it.
+
+| Timeout | Now |
+|---|---|
+| A new leader assumed lost hints for 3 s from its start | Until 3 s after the holder's first renewal of its open leases there |
+| A hint expired without a renewal | It expires only if the holder renews its open leases afterwards |
+| A `close` gave up its first hint | It waits for the shard, as the release of an `fcntl` lock does |
+
+A true conflict takes up to 6 s after a failover, and a request for the lock of a node that has died in a `close`, or before a failover, waits until that lock expires.
+Tests: `request_waits_for_a_close_whose_holder_is_paused` and `lock_is_free_after_a_close_on_a_mount_that_was_cut_off`.

@@ -37,3 +37,12 @@ looked that directory up twice, from recorded attributes and without a server (`
 - **Not covered**, by reading: without an outage, a mount that cannot reach the directory keeps the race with one old reply. The kernel also always applies a SETATTR reply, however late.
 - **Tests.** `crates/varve-cli/tests/mount/changed_permissions.rs`. All four fail with the refresh switched off. A first version of the `chmod` test, with `nice`, passed
   without it; it needs `SCHED_IDLE` callers on the CPU of a spinning checker.
+
+## A detached or covered mount
+
+The mount's own walk started at its mount point. Keeping a second mount open would stop `umount` from ending the file system, and the caller's `/proc/TID/cwd` need not lead
+to the directory. But mounting the loop device again returns the existing superblock, so a `fuseblk` mount now makes a temporary mount of itself for that walk.
+Test: `check_on_a_covered_mount_uses_the_new_mode`.
+
+A user's mount may not do that, and a read-only mount has no device. `ESTALE` after each change would refuse the race there, but `fchdir`, `fstat` and a walk through two changed
+directories would then fail without any race. The servers check each call on those mounts again, so only `access`, watches, FIFOs and a false `EACCES` remain.
