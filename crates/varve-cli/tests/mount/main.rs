@@ -29,6 +29,7 @@ mod mapped_buffers;
 mod mappings;
 mod moved_directories;
 mod name_races;
+mod open_coherence_bugs;
 mod open_name_bugs;
 mod other_kernels;
 mod parallel_io;
