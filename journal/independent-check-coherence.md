@@ -40,6 +40,7 @@ The causes are from reading only:
 | A mount cut off for 80 s | 317,000 | Its kernel was stale from the end of the term until 0.8 s after the partition, as documented |
 | Seven kinds of call blocked by a paused mount, each with removals, renames, links and listings of its file | 58 cases | None of these waited beyond 13 s, nor did a create in the same directory |
 | b1a9e16, which proves the reply to a change: 70 s with 13 faults, and 70 s without | 438,000 | No error, hang or wrong result, except the zeros below |
+| 3fe97f9, with all workloads: all metadata servers down for 80 s, and then both data servers in another run | 463,000 | Six reads and one read gave `EIO`, each 60 s after the kill (bytes-50). Nothing else failed, except the zeros below |
 
 ## Other observations
 
