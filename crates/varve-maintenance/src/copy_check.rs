@@ -93,7 +93,7 @@ impl CopyChecker<'_> {
         data: &DataState,
     ) -> Result<CopyReport, Error> {
         let mut report = CopyReport::default();
-        let server_view = ServerView::from_active_servers(owner_shard.get_engine());
+        let server_view = ServerView::from_active_servers(owner_shard.engine);
         for (stripe_index, stripe) in data.layout.stripes.iter().enumerate() {
             let copies = stripe.list_in_sync_copies();
             let list_copy = |copy: &DataCopy| {
@@ -239,7 +239,7 @@ async fn send_request(
     request: DataRequest,
 ) -> Result<Option<(DataOutput, Bytes)>, Error> {
     match owner_shard
-        .get_engine()
+        .engine
         .send_request(server, owner_shard.client.compute_deadline(), &request)
         .await?
     {

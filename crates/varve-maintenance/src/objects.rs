@@ -111,7 +111,7 @@ impl<'a> ObjectClient<'a> {
             };
             let request = DataRequest::AcceptDiscardedWrites { object };
             let deadline = self.client.compute_deadline();
-            match owner_shard.get_engine().send_request(copy.server, deadline, &request).await? {
+            match owner_shard.engine.send_request(copy.server, deadline, &request).await? {
                 Ok(_) => {}
                 Err(DataError::StaleEpoch { .. }) => return Err(Errno::ESTALE.into()),
                 Err(error) => return Err(convert_data_error(copy.server, error)),

@@ -61,8 +61,11 @@ pub async fn run_reclaim_worker(
                 let selected = entries.iter().filter(move |it| it.1.is_unlinked() == is_unlinked);
                 Vec::from_iter(selected.map(|(inode, _)| *inode))
             };
-            let owner_shards =
-                select_inodes(false).into_iter().map(|inode| OwnerShard { client, service, inode });
+            let owner_shards = select_inodes(false).into_iter().map(|inode| OwnerShard {
+                client,
+                engine: &service.engine,
+                inode,
+            });
             let (files, ..) = futures::join!(
                 reclaim_files(client, engine, shard, &settings, select_inodes(true)),
                 join_all(Vec::from_iter(owner_shards.map(settle_writes))),

@@ -104,7 +104,7 @@ pub async fn run_repair_worker(
 
 impl Worker<'_> {
     fn get_owner_shard(&self, inode: InodeId) -> OwnerShard<'_> {
-        OwnerShard { client: self.client, service: self.service, inode }
+        OwnerShard { client: self.client, engine: &self.service.engine, inode }
     }
 
     fn get_servers(&self) -> Arc<ServerView> {

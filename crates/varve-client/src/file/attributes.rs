@@ -8,11 +8,11 @@ use varve_proto::{
     FileIntent, FileKind, FileState, FileUse, MonotonicTime, Node, Query, Sharing, Timestamp,
 };
 
-use super::holder_probe::{HolderWait, find_foreign_holder};
 use super::open_file::OpenFile;
-use super::owner_shard::{OwnerShard, get_data};
+use super::protocol::holder_probe::{HolderWait, find_foreign_holder};
+use super::protocol::owner_shard::{OwnerShard, get_data};
+use super::protocol::sharing::{complete_barrier, query_file_use, use_file};
 use super::set_id_bits::end_lease_for_set_id;
-use super::sharing::{complete_barrier, query_file_use, use_file};
 use super::state::{AccessMode, ExclusiveLease};
 use crate::handle::extract_attributes;
 use crate::{Changed, Client, Error};
@@ -37,7 +37,7 @@ pub async fn stat_file(
     }
     let data = get_data(&state)?;
     // This client's own writes count even if its report was late.
-    let own_file = owner_shard.service.find_file(owner_shard.inode);
+    let own_file = owner_shard.client.get_data_service()?.find_file(owner_shard.inode);
     let own_report = own_file.and_then(|file| file.state.lock().get_write_report());
     match (data.lease.sharing, report.or(own_report)) {
         (Sharing::Exclusive(_), Some(report)) if report.generation == data.lease.generation => {
@@ -102,8 +102,8 @@ async fn add_uncommitted_writes(
             // It is no condition, because the holder may keep its lease until this client has its size.
             if is_repetition {
                 let recall = use_file(owner_shard, FileIntent::Read, false, deadline);
-                let engine = owner_shard.get_engine();
-                let recall_deadline = engine.get_time() + owner_shard.service.lease_term;
+                let engine = owner_shard.engine;
+                let recall_deadline = engine.get_time() + owner_shard.get_lease_term();
                 engine.run_until(recall_deadline, recall).await.transpose()?;
             }
             let state = stat_file(owner_shard, holder_wait).await?;
@@ -136,7 +136,7 @@ async fn add_uncommitted_writes(
 
 pub(super) fn get_content_state(data: &DataState, owner_shard: OwnerShard<'_>) -> ContentState {
     if data.lease.sharing == Sharing::None
-        || data.lease.sharing == Sharing::Exclusive(owner_shard.service.holder)
+        || data.lease.sharing == Sharing::Exclusive(owner_shard.get_holder())
     {
         ContentState::Stable(data.lease.generation)
     } else {

@@ -11,28 +11,16 @@ use varve_proto::{
     MonotonicTime, Sharing, Timestamp, WriteSummary,
 };
 
-use super::buffer::{ObjectWrite, WriteBuffer};
 use super::open_file::OpenFile;
-use super::placement::{fetch_statuses, plan_segment};
+use super::protocol::placement::{fetch_statuses, plan_segment};
+use super::protocol::retry::{RETRY_DELAY, is_transient};
+use super::protocol::stripe::StripeIo;
+use super::state::buffer::{ObjectWrite, WriteBuffer};
 use super::state::{Abandonment, ExclusiveLease, LeaseEnd, SharedCommit};
-use super::stripe::StripeIo;
-use crate::{Cause, Client, Error};
+use crate::{Client, Error};
 
-pub(super) const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// After a refusal such as `ENOSPC`, each attempt sends the whole batch again.
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// Returns whether background work should try again after `error`.
-pub(super) fn is_transient(error: &Error) -> bool {
-    match error {
-        Error::NotApplied { cause, .. } | Error::OutcomeUnknown { cause, .. } => {
-            *cause != Cause::Closed
-        }
-        // Each of these changes may be repeated under a new request ID.
-        Error::Expired { .. } | Error::DataUnavailable { .. } => true,
-        Error::Errno(_) | Error::Rejected(_) => false,
-    }
-}
 
 /// Flushes batches of `file` until none is due.
 pub(super) async fn flush_batches(file: Arc<OpenFile>) {

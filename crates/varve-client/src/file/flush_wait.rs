@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use varve_proto::{DataState, DataStripe, STRIPE_UNIT_BYTES};
 
-use super::flush::{RETRY_DELAY, flush_batches, is_transient};
+use super::flush::flush_batches;
 use super::open_file::OpenFile;
+use super::protocol::retry::{RETRY_DELAY, is_transient};
 use super::state::{ExclusiveLease, State};
 use crate::{Cause, Client, Error};
 

@@ -3,34 +3,27 @@
 //! This logic has no I/O of its own. It reaches metadata servers through [`crate::engine`], and
 //! data servers, timers and tasks through [`crate::data_engine`]. `docs/data.md` describes the
 //! protocol.
+//!
+//! It has three layers. [`protocol`] and [`state`] use neither each other nor the modules beside them.
+//! Those combine the two: `service` has the client's open files, and `open_file` one of them.
 
 mod attributes;
-mod buffer;
-mod copies;
-mod deletion;
 mod flush;
 mod flush_wait;
 mod hold;
-mod holder_probe;
 pub mod internal;
 mod lock;
 mod open;
 mod open_file;
-mod owner_shard;
 mod page_lease;
-mod placement;
+mod protocol;
 mod publication;
 mod read;
-mod read_ahead;
 mod recall;
-mod server_choice;
 mod service;
 pub(crate) mod set_id_bits;
 mod shared_write;
-mod sharing;
-mod starvation;
 mod state;
-mod stripe;
 mod subscription;
 mod truncate;
 mod write;
@@ -57,8 +50,8 @@ pub use self::open::OpenOptions;
 pub(crate) use self::open::{create_file, open_file, truncate_file};
 use self::open_file::OpenFile;
 pub use self::page_lease::PageLease;
-use self::read_ahead::ReadPattern;
 pub(crate) use self::service::DataService;
+use self::state::read_ahead::ReadPattern;
 pub use self::subscription::{ChangeListener, FileSubscription};
 pub(crate) use self::write::CommitTime;
 use crate::file_backend::{FileBackend, convert_short_write};

@@ -11,9 +11,9 @@ use varve_proto::{
 
 use super::InProcessFile;
 use super::open_file::OpenFile;
-use super::owner_shard::OwnerShard;
-use super::placement::choose_layout;
-use super::publication::LeasePeriod;
+use super::protocol::owner_shard::OwnerShard;
+use super::protocol::placement::choose_layout;
+use super::state::LeasePeriod;
 use crate::{Client, Error};
 
 /// How a file is opened.
@@ -101,7 +101,7 @@ async fn open_inode(
     }
     if file_state.data.is_none() {
         let layout = choose_layout(&service.engine).await.unwrap_or_default();
-        let owner_shard = OwnerShard { client, service, inode };
+        let owner_shard = OwnerShard { client, engine: &service.engine, inode };
         let initialize_data = |layout| owner_shard.change_data(DataChange::Initialize { layout });
         submit_layout(layout, initialize_data).await?;
         file_state = client.get_file_state(inode, 0).await?;

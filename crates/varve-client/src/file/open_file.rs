@@ -12,9 +12,9 @@ use varve_proto::{
 };
 
 use super::lock::LockOwners;
-use super::owner_shard::OwnerShard;
+use super::protocol::owner_shard::OwnerShard;
+use super::protocol::sharing::use_file;
 use super::service::DataService;
-use super::sharing::use_file;
 use super::state::{AccessMode, QueryStart, State};
 use crate::{Client, Error};
 
@@ -60,7 +60,7 @@ impl OpenFile {
     }
 
     pub(super) fn get_owner_shard<'a>(&'a self, client: &'a Client) -> OwnerShard<'a> {
-        OwnerShard { client, service: &self.service, inode: self.inode }
+        OwnerShard { client, engine: &self.service.engine, inode: self.inode }
     }
 
     pub(super) fn get_data(&self) -> Arc<DataState> {
@@ -203,7 +203,7 @@ impl OpenFile {
         // The layout of a write-shared file is fixed, so this is the last chance to change it.
         let size = self.state.lock().cache.get_size();
         if let Some(change) =
-            super::placement::plan_segment(&self.service.engine, data, size, 0).await
+            super::protocol::placement::plan_segment(&self.service.engine, data, size, 0).await
         {
             return self.change_layout(client, change).await;
         }
@@ -268,7 +268,7 @@ impl OpenFile {
     pub(super) async fn assign_layout(&self, client: &Client) -> Result<(), Error> {
         let (engine, deadline) = (&self.service.engine, client.compute_deadline());
         loop {
-            let layout = super::placement::wait_for_layout(engine, deadline).await?;
+            let layout = super::protocol::placement::wait_for_layout(engine, deadline).await?;
             let server = layout.servers[0].server;
             self.change_layout(client, DataChange::Initialize { layout }).await?;
             if !self.get_data().layout.is_empty() {
@@ -278,7 +278,7 @@ impl OpenFile {
             }
             // The owner shard has refused `layout`, because it knows other settings.
             engine.sleep(SETTINGS_POLL_INTERVAL).await;
-            super::placement::fetch_statuses(engine).await;
+            super::protocol::placement::fetch_statuses(engine).await;
         }
     }
 
@@ -340,10 +340,10 @@ impl OpenFile {
     fn mark_reclaimed(&self) -> Error {
         // A request that was delayed past the deletion has created its object again.
         let engine = self.service.engine.clone();
-        let files = [(self.inode, super::deletion::list_object_ids(&self.get_data()))];
+        let files = [(self.inode, super::protocol::deletion::list_object_ids(&self.get_data()))];
         let deadline = self.get_time() + self.service.get_open_lease_term();
         self.service.engine.spawn_task(async move {
-            super::deletion::delete_objects(&engine, &files, deadline).await;
+            super::protocol::deletion::delete_objects(&engine, &files, deadline).await;
         });
         self.mark_stale()
     }

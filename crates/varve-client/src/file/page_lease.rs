@@ -6,7 +6,7 @@ use std::time::Duration;
 use varve_proto::{ChangeOutput, DataChange, Errno};
 
 use super::open_file::{LeasePurpose, OpenFile};
-use super::sharing::end_writing;
+use super::protocol::sharing::end_writing;
 use super::state::AccessMode;
 use super::write::CommitTime;
 use crate::{Client, Error};

@@ -5,44 +5,18 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use varve_proto::{FileGeneration, InodeId, Query, QueryOutput, ShardId};
+use varve_proto::{InodeId, Query, QueryOutput, ShardId};
 
-use super::owner_shard::OwnerShard;
+use super::protocol::owner_shard::OwnerShard;
 use super::service::DataService;
-use super::state::{ExclusiveLease, State};
 use crate::{Client, Error};
-
-/// The time under one exclusive lease and between two calls of `DataService::end_exemption`.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct LeasePeriod {
-    generation: FileGeneration,
-    notice_count: u64,
-}
-
-#[derive(Default)]
-pub(super) struct PublicationState {
-    notice_count: u64,
-    /// In this period, no other client subscribes to the file.
-    pub(super) exempt_period: Option<LeasePeriod>,
-}
-
-impl State {
-    fn get_lease_period(&self) -> Option<LeasePeriod> {
-        let generation = self.get_lease().map(ExclusiveLease::get_generation)?;
-        Some(LeasePeriod { generation, notice_count: self.publication.notice_count })
-    }
-
-    pub(super) fn needs_publication(&self) -> bool {
-        self.publication.exempt_period.is_none_or(|period| Some(period) != self.get_lease_period())
-    }
-}
 
 /// Returns whether the file has a subscriber other than this client.
 async fn wait_for_subscribers(owner_shard: OwnerShard<'_>) -> Result<bool, Error> {
-    let OwnerShard { client, service, inode } = owner_shard;
+    let OwnerShard { client, inode, .. } = owner_shard;
     let (deadline, mut pending_tag) = (client.compute_deadline(), None);
     loop {
-        let query = Query::PublishChange { inode, holder: service.holder, pending_tag };
+        let query = Query::PublishChange { inode, holder: owner_shard.get_holder(), pending_tag };
         let result = client.query_until(query, deadline).await;
         if pending_tag.is_some() && result.is_err() {
             owner_shard.check_deadline(deadline)?;
@@ -85,7 +59,7 @@ impl DataService {
             Some(state) if !state.needs_publication() => return Ok(()),
             state => state.and_then(|state| state.get_lease_period()),
         };
-        let owner_shard = OwnerShard { client, service: self, inode };
+        let owner_shard = OwnerShard { client, engine: &self.engine, inode };
         let result = wait_for_subscribers(owner_shard).await;
         if let (false, Some(file)) = (result.map_err(Error::into_outcome_unknown)?, file) {
             file.state.lock().publication.exempt_period = period;

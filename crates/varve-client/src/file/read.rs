@@ -12,12 +12,12 @@ use varve_proto::{
     WriteSummary,
 };
 
-use super::buffer::split_into_units;
 use super::open_file::OpenFile;
-use super::read_ahead::{UnitRead, collect_units};
-use super::starvation::StarvationGuard;
+use super::protocol::starvation::StarvationGuard;
+use super::protocol::stripe::StripeIo;
+use super::state::buffer::split_into_units;
+use super::state::read_ahead::{UnitRead, collect_units};
 use super::state::{AccessMode, State};
-use super::stripe::StripeIo;
 use crate::{Client, Error};
 
 /// After this many repetitions, a read that writers keep interrupting is returned unvalidated. It

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{DataChange, FileGeneration, InodeId, Notice, Query, ShardId, WriteReport};
 
-use super::flush::{RETRY_DELAY, is_transient};
-use super::owner_shard::OwnerShard;
+use super::protocol::owner_shard::OwnerShard;
+use super::protocol::retry::{RETRY_DELAY, is_transient};
 use super::service::DataService;
 use crate::Client;
 
@@ -150,7 +150,7 @@ impl DataService {
         }
         // The lease has ended, or it was granted to a request that this client abandoned.
         let change = DataChange::AbortLease { holder: self.holder, generation };
-        let owner_shard = OwnerShard { client, service: self, inode };
+        let owner_shard = OwnerShard { client, engine: &self.engine, inode };
         !owner_shard.change_data(change).await.is_err_and(|error| error.is_retryable())
     }
 

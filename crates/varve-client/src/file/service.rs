@@ -13,10 +13,10 @@ use tokio::sync::{Notify, Semaphore};
 use varve_proto::limits::{get_renewal_check_period, get_renewal_period};
 use varve_proto::{ClientId, DataServerStatus, FileState, InodeId, MonotonicTime, ShardId};
 
-use super::buffer::BufferUsage;
 use super::hold::renew_open_leases;
 use super::open_file::OpenFile;
 use super::recall::PendingCreates;
+use super::state::buffer::BufferUsage;
 use super::state::{QueryStart, State};
 use super::subscription::Subscriptions;
 use crate::data_engine::DataEngine;
@@ -97,7 +97,7 @@ impl DataService {
 
     /// See [`Client::get_data_server_statuses`].
     pub(crate) async fn fetch_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
-        super::placement::fetch_statuses(&self.engine).await
+        super::protocol::placement::fetch_statuses(&self.engine).await
     }
 
     /// Returns the largest size of an inline file. A cluster without data servers has none, since

@@ -9,10 +9,10 @@ use varve_proto::{
     Sharing,
 };
 
-use super::flush::RETRY_DELAY;
-use super::holder_probe::HolderWait;
-use super::owner_shard::OwnerShard;
-use super::sharing::query_file_use;
+use super::protocol::holder_probe::HolderWait;
+use super::protocol::owner_shard::OwnerShard;
+use super::protocol::retry::RETRY_DELAY;
+use super::protocol::sharing::query_file_use;
 use crate::{Client, Error};
 
 pub(super) fn has_set_id_bit(mode: u16) -> bool {
@@ -49,13 +49,14 @@ async fn end_exclusive_lease(
             Some(generation) if generation != data.lease.generation => return Ok(()),
             Some(_) => {
                 owner_shard.check_deadline(deadline)?;
-                owner_shard.service.engine.sleep(RETRY_DELAY).await;
+                owner_shard.engine.sleep(RETRY_DELAY).await;
             }
             None => {}
         }
-        if holder == owner_shard.service.holder {
+        if holder == owner_shard.get_holder() {
             owner_shard
-                .service
+                .client
+                .get_data_service()?
                 .return_lease(owner_shard.client, owner_shard.inode, data.lease.generation)
                 .await;
         } else if query_file_use(owner_shard, FileIntent::Read, true, HolderWait::Skip, deadline)

@@ -11,10 +11,10 @@ use varve_proto::{
 };
 
 use super::open_file::{LeasePurpose, OpenFile};
-use super::sharing::complete_barrier;
-use super::starvation::StarvationGuard;
+use super::protocol::sharing::complete_barrier;
+use super::protocol::starvation::StarvationGuard;
+use super::protocol::stripe::StripeIo;
 use super::state::{Abandonment, AccessMode, SharedCommit};
-use super::stripe::StripeIo;
 use crate::data_engine::{ObjectWrite, PendingWrite, split_into_units};
 use crate::{Cause, Client, Error};
 

@@ -1,11 +1,14 @@
 //! What a client knows about one open file. Each part owns its transitions, and [`State`] owns those
 //! that involve several parts.
 
+pub(super) mod buffer;
 mod errors;
 mod flush_queue;
 mod inode_cache;
 mod lease;
 mod open_lease;
+mod publication;
+pub(super) mod read_ahead;
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -17,6 +20,7 @@ use varve_proto::{
     MonotonicTime, Sharing, Timestamp, WriteReport,
 };
 
+use self::buffer::{BufferUsage, WriteBuffer};
 pub(super) use self::errors::ErrorSequence;
 use self::errors::LossLog;
 use self::flush_queue::FlushQueue;
@@ -25,9 +29,9 @@ use self::inode_cache::InodeCache;
 pub(super) use self::inode_cache::QueryStart;
 pub(super) use self::lease::{ExclusiveLease, LeaseEnd};
 use self::open_lease::OpenLease;
-use super::buffer::{BufferUsage, WriteBuffer};
-use super::publication::PublicationState;
-use super::read_ahead::ReadAheadUnits;
+pub(super) use self::publication::LeasePeriod;
+use self::publication::PublicationState;
+use self::read_ahead::ReadAheadUnits;
 use crate::Error;
 use crate::data_engine::DataEngine;
 

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use varve_proto::limits::{get_renewal_check_period, get_renewal_period};
 use varve_proto::{InodeId, MAX_RENEWAL_INODE_COUNT, Query, SUBSCRIPTION_TERM, ShardId};
 
-use super::flush::{RETRY_DELAY, is_transient};
+use super::protocol::retry::{RETRY_DELAY, is_transient};
 use super::service::DataService;
 use crate::{Client, Error};
 

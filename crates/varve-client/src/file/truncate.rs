@@ -10,10 +10,10 @@ use varve_proto::{
 
 use super::check_range;
 use super::open_file::OpenFile;
-use super::owner_shard::OwnerShard;
-use super::placement::is_connected;
-use super::sharing::{complete_barrier, confirm_epoch};
-use super::starvation::StarvationGuard;
+use super::protocol::owner_shard::OwnerShard;
+use super::protocol::placement::is_connected;
+use super::protocol::sharing::{complete_barrier, confirm_epoch};
+use super::protocol::starvation::StarvationGuard;
 use super::state::Abandonment;
 use crate::{Client, Error};
 
@@ -104,7 +104,7 @@ impl OpenFile {
             let (service, inode) = (self.service.clone(), self.inode);
             let client = client.with_timeout(self.service.get_open_lease_term() / 3);
             self.service.engine.spawn_task(async move {
-                let owner_shard = OwnerShard { client: &client, service: &service, inode };
+                let owner_shard = OwnerShard { client: &client, engine: &service.engine, inode };
                 let _ = confirm_epoch(owner_shard, &data, client.compute_deadline()).await;
             });
         }
@@ -166,7 +166,7 @@ impl OpenFile {
         generation: FileGeneration,
     ) -> Result<ChangeOutput, Error> {
         loop {
-            self.service.engine.sleep(super::flush::RETRY_DELAY).await;
+            self.service.engine.sleep(super::protocol::retry::RETRY_DELAY).await;
             let mut result = self.change_data(client, change.clone()).await;
             if result.as_ref().is_err_and(|error| *error == Errno::ESTALE) {
                 // While `lease_order` is held, only this truncation gives the client a later lease.

@@ -9,9 +9,9 @@ use varve_proto::{DataState, FileIntent, MonotonicTime, STRIPE_UNIT_BYTES};
 
 use super::check_range;
 use super::open_file::{LeasePurpose, OpenFile};
+use super::protocol::sharing::end_writing;
+use super::protocol::starvation::StarvationGuard;
 use super::shared_write::SharedWrite;
-use super::sharing::end_writing;
-use super::starvation::StarvationGuard;
 use super::state::{AccessMode, ExclusiveLease, State};
 use crate::{Client, Error};
 

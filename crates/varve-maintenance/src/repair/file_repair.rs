@@ -124,7 +124,7 @@ impl<'a> FileRepair<'a> {
                     // A request that followed the reclamation has created its object again.
                     let files = [(self.owner_shard.inode, std::mem::take(&mut self.used_copies))];
                     delete_objects(
-                        self.owner_shard.get_engine(),
+                        self.owner_shard.engine,
                         &files,
                         self.owner_shard.client.compute_deadline(),
                     )
@@ -163,7 +163,7 @@ impl<'a> FileRepair<'a> {
         let findings = &self.examine_copies(data, servers).await?;
         let moved_copies = &self.moved_copies;
         let planner = Planner { data, file_size: state.size, servers, findings, moved_copies };
-        let random = &mut fastrand::Rng::with_seed(self.owner_shard.get_engine().generate_random());
+        let random = &mut fastrand::Rng::with_seed(self.owner_shard.engine.generate_random());
         let mut changes = planner.plan_changes(random);
         let extra_copies = match self.scope {
             Scope::Reconfigure => Vec::new(),
@@ -217,7 +217,7 @@ impl<'a> FileRepair<'a> {
         let change =
             DataChange::ChangeCopies { epoch: data.fencing.epoch, changes: changes.clone() };
         self.owner_shard.change_data(change).await?;
-        let now = self.owner_shard.get_engine().get_time();
+        let now = self.owner_shard.engine.get_time();
         self.worker.recent_additions.record_changes(self.owner_shard.inode, data, &changes, now);
         Ok(())
     }
@@ -251,7 +251,7 @@ impl<'a> FileRepair<'a> {
             reusable_copies: reusable_copies.into_iter().flatten().collect(),
             excluded_servers: self.failed_copies.iter().map(|id| id.server).collect(),
         };
-        let now = owner_shard.get_engine().get_time();
+        let now = owner_shard.engine.get_time();
         let is_delayed = |server: &_| {
             let is_recent = |status: &DataServerStatus| {
                 self.worker.recent_additions.is_delayed(

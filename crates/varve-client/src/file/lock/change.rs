@@ -12,8 +12,8 @@ use tokio::sync::oneshot;
 use varve_proto::{DataChange, Errno, LockOwner, LockQuery, LockRequest};
 
 use super::shared_flock::{get_group_owner, is_shared_flock};
-use crate::file::flush::{RETRY_DELAY, is_transient};
 use crate::file::open_file::OpenFile;
+use crate::file::protocol::retry::{RETRY_DELAY, is_transient};
 use crate::{Cause, Client, Error};
 
 type ResultSender = oneshot::Sender<Result<(), Error>>;

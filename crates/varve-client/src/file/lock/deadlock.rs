@@ -15,7 +15,7 @@ use varve_proto::{
 };
 
 use crate::Client;
-use crate::file::owner_shard::OwnerShard;
+use crate::file::protocol::owner_shard::OwnerShard;
 use crate::file::{DataService, FileLocks};
 
 /// Most waits end sooner. The delay doubles after each search.
@@ -85,7 +85,7 @@ impl<'a> DeadlockDetector<'a> {
     }
 
     fn get_owner_shard(&self, inode: InodeId) -> OwnerShard<'_> {
-        OwnerShard { client: &self.client, service: self.service, inode }
+        OwnerShard { client: &self.client, engine: &self.service.engine, inode }
     }
 
     async fn publish_query(&self, query: LockQuery) {

@@ -6,9 +6,9 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use varve_proto::{DataState, FileGeneration, MonotonicTime, Timestamp};
 
+use super::buffer::{BufferUsage, SpaceReservation, WriteBuffer};
 use crate::Error;
 use crate::data_engine::DataEngine;
-use crate::file::buffer::{BufferUsage, SpaceReservation, WriteBuffer};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LeaseEnd {

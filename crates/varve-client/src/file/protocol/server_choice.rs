@@ -37,7 +37,7 @@ pub fn rank_servers(
     servers
 }
 
-pub(super) fn propose_layout(
+pub(crate) fn propose_layout(
     servers: Vec<Candidate>,
     default_copy_count: u8,
     random: &mut Rng,

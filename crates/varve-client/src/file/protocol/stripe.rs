@@ -23,14 +23,14 @@ use crate::data_engine::{CopyError, CopyFailure, ObjectWrite, SpaceReservation, 
 const RECHECK_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
-pub(super) struct StripeIo<'a> {
+pub(crate) struct StripeIo<'a> {
     owner_shard: OwnerShard<'a>,
     data: &'a DataState,
     deadline: MonotonicTime,
 }
 
 impl<'a> StripeIo<'a> {
-    pub(super) fn new(
+    pub(crate) fn new(
         owner_shard: OwnerShard<'a>,
         data: &'a DataState,
         deadline: MonotonicTime,
@@ -40,7 +40,7 @@ impl<'a> StripeIo<'a> {
 
     fn open_stripe(self, stripe_index: usize) -> StripeAccess<'a> {
         let Self { owner_shard, data, deadline } = self;
-        StripeAccess::new(owner_shard.get_engine(), owner_shard.inode, data, stripe_index, deadline)
+        StripeAccess::new(owner_shard.engine, owner_shard.inode, data, stripe_index, deadline)
     }
 
     /// Runs `operation`, or returns `None` once it waits for a server although the stripe has gained
@@ -57,9 +57,9 @@ impl<'a> StripeIo<'a> {
         };
         let wait_for_new_copy = async {
             loop {
-                self.owner_shard.get_engine().sleep(RECHECK_PERIOD).await;
+                self.owner_shard.engine.sleep(RECHECK_PERIOD).await;
                 // A server that is merely slow causes no query.
-                let engine = self.owner_shard.get_engine();
+                let engine = self.owner_shard.engine;
                 select_all(Vec::from_iter(
                     known_stripe
                         .list_in_sync_copies()
@@ -83,7 +83,7 @@ impl<'a> StripeIo<'a> {
 
     /// Reads `range`, which lies in one unit. The bytes are short if the unit ends inside it.
     /// With `holds_lease`, the caller's buffers have every write that only some copies have.
-    pub(super) async fn read_range(
+    pub(crate) async fn read_range(
         self,
         stripe_index: usize,
         range: ObjectRange,
@@ -104,7 +104,7 @@ impl<'a> StripeIo<'a> {
     }
 
     /// Makes the non-empty `writes` of an exclusive lease durable.
-    pub(super) async fn write_buffered(
+    pub(crate) async fn write_buffered(
         self,
         stripe_index: usize,
         writes: &[ObjectWrite],
@@ -117,7 +117,7 @@ impl<'a> StripeIo<'a> {
     }
 
     /// Makes `write`, which lies in one unit, durable. It is applied once for each `id`.
-    pub(super) async fn write_shared(
+    pub(crate) async fn write_shared(
         self,
         stripe_index: usize,
         write: &ObjectWrite,
@@ -134,7 +134,7 @@ impl<'a> StripeIo<'a> {
     }
 
     /// Applies the epoch and its truncations on all copies, and returns the writes that they hold.
-    pub(super) async fn apply_epoch(self) -> Result<Option<WriteSummary>, Error> {
+    pub(crate) async fn apply_epoch(self) -> Result<Option<WriteSummary>, Error> {
         let stripe_indexes = 0..self.data.layout.stripes.len();
         let mut results =
             FuturesUnordered::from_iter(stripe_indexes.map(|it| self.apply_epoch_to_stripe(it)));

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use varve_proto::DataState;
 
-pub(super) use crate::data_engine::{ObjectWrite, SpaceReservation, split_into_units};
+pub(crate) use crate::data_engine::{ObjectWrite, SpaceReservation, split_into_units};
 
 /// Estimated memory of one extent, beyond its bytes.
 const EXTENT_OVERHEAD_BYTES: usize = 128;
@@ -17,24 +17,24 @@ const BUFFER_OVERHEAD_BYTES: usize = 8 << 10;
 
 /// The estimated memory of all of one client's buffers.
 #[derive(Debug, Default)]
-pub(super) struct BufferUsage(AtomicUsize);
+pub(crate) struct BufferUsage(AtomicUsize);
 
 impl BufferUsage {
-    pub(super) fn get_bytes(&self) -> usize {
+    pub(crate) fn get_bytes(&self) -> usize {
         self.0.load(Relaxed)
     }
 }
 
 /// Disjoint extents by file offset.
 #[derive(Debug, Default)]
-pub(super) struct WriteBuffer {
+pub(crate) struct WriteBuffer {
     extents: BTreeMap<u64, Bytes>,
     /// Includes overwritten bytes, whose memory a remaining slice may keep.
     memory_bytes: usize,
     /// Includes `memory_bytes` until the buffer is dropped.
     usage: Option<Arc<BufferUsage>>,
     /// The space of `extents` on the data servers.
-    pub(super) reservation: SpaceReservation,
+    pub(crate) reservation: SpaceReservation,
 }
 
 impl Drop for WriteBuffer {
@@ -46,27 +46,27 @@ impl Drop for WriteBuffer {
 }
 
 impl WriteBuffer {
-    pub(super) fn get_memory_bytes(&self) -> usize {
+    pub(crate) fn get_memory_bytes(&self) -> usize {
         self.memory_bytes
     }
 
-    pub(super) fn get_end_offset(&self) -> u64 {
+    pub(crate) fn get_end_offset(&self) -> u64 {
         self.extents.last_key_value().map_or(0, |(start, extent)| start + extent.len() as u64)
     }
 
     /// Returns whether these writes change a byte below the offset `end`.
-    pub(super) fn starts_below(&self, end: u64) -> bool {
+    pub(crate) fn starts_below(&self, end: u64) -> bool {
         self.extents.first_key_value().is_some_and(|(start, _)| *start < end)
     }
 
     /// Returns whether these writes leave a hole beyond the end of a file of `size`.
-    pub(super) fn has_hole_beyond(&self, size: u64) -> bool {
+    pub(crate) fn has_hole_beyond(&self, size: u64) -> bool {
         let end = self.get_end_offset().max(size);
         self.find_extents(size, end).map(|(_, it)| it.len() as u64).sum::<u64>() < end - size
     }
 
     /// Adds the non-empty `data`, and counts its memory in `usage`.
-    pub(super) fn insert_data(&mut self, offset: u64, data: Bytes, usage: &Arc<BufferUsage>) {
+    pub(crate) fn insert_data(&mut self, offset: u64, data: Bytes, usage: &Arc<BufferUsage>) {
         let end = offset + data.len() as u64;
         if offset < self.get_end_offset() {
             self.split_extent(offset);
@@ -93,7 +93,7 @@ impl WriteBuffer {
     }
 
     /// Returns the buffered parts of `start..end`, with their offsets.
-    pub(super) fn find_extents(&self, start: u64, end: u64) -> impl Iterator<Item = (u64, Bytes)> {
+    pub(crate) fn find_extents(&self, start: u64, end: u64) -> impl Iterator<Item = (u64, Bytes)> {
         let first = self.extents.range(..=start).next_back().map_or(start, |(&first, _)| first);
         self.extents.range(first..end).filter_map(move |(&offset, extent)| {
             let (from, to) = (offset.max(start), (offset + extent.len() as u64).min(end));
@@ -103,7 +103,7 @@ impl WriteBuffer {
     }
 
     /// Returns the first `length` bytes of a file of `contents` and zeros, after these writes.
-    pub(super) fn overlay_contents(&self, contents: &[u8], length: u64) -> Bytes {
+    pub(crate) fn overlay_contents(&self, contents: &[u8], length: u64) -> Bytes {
         let mut bytes = contents.to_vec();
         bytes.resize(length as usize, 0);
         for (offset, extent) in self.find_extents(0, length) {
@@ -114,7 +114,7 @@ impl WriteBuffer {
 
     /// Returns the requests for each stripe of the non-empty layout of `data`. They include the
     /// contents of an inline file.
-    pub(super) fn plan_writes(
+    pub(crate) fn plan_writes(
         &self,
         data: &DataState,
         committed_size: u64,

@@ -20,14 +20,14 @@ const MAX_UNIT_IDLE_TIME: Duration = Duration::from_secs(5);
 
 /// Recognizes sequential reads of one `File`.
 #[derive(Default)]
-pub(super) struct ReadPattern {
+pub(crate) struct ReadPattern {
     next_offset: u64,
     sequence_bytes: u64,
 }
 
 impl ReadPattern {
     /// Records a read, and returns how many bytes to read ahead of it.
-    pub(super) fn record_read(&mut self, offset: u64, length: u64) -> u64 {
+    pub(crate) fn record_read(&mut self, offset: u64, length: u64) -> u64 {
         // The kernel sends a sequential reader's requests concurrently, so some overtake others.
         let is_sequential = offset.abs_diff(self.next_offset) <= 4 * length;
         if !is_sequential {
@@ -42,7 +42,7 @@ impl ReadPattern {
 
 /// The bytes of a stripe unit with the writes that were buffered when its read began, or `None` if
 /// that read failed.
-pub(super) type UnitRead = Shared<RemoteHandle<Option<Bytes>>>;
+pub(crate) type UnitRead = Shared<RemoteHandle<Option<Bytes>>>;
 
 struct Unit {
     read: UnitRead,
@@ -52,29 +52,29 @@ struct Unit {
 
 /// The stripe units of one generation of a file that were read ahead, by index.
 #[derive(Default)]
-pub(super) struct ReadAheadUnits(BTreeMap<u64, Unit>);
+pub(crate) struct ReadAheadUnits(BTreeMap<u64, Unit>);
 
 fn get_unit_indexes(range: &Range<u64>) -> Range<u64> {
     range.start / STRIPE_UNIT_BYTES..range.end.div_ceil(STRIPE_UNIT_BYTES)
 }
 
 impl ReadAheadUnits {
-    pub(super) fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.0.clear();
     }
 
     /// Removes the units that overlap `range`.
-    pub(super) fn remove_range(&mut self, range: Range<u64>) {
+    pub(crate) fn remove_range(&mut self, range: Range<u64>) {
         self.0.extract_if(get_unit_indexes(&range), |_, _| true).for_each(drop);
     }
 
-    pub(super) fn remove_idle_units(&mut self, now: MonotonicTime) {
+    pub(crate) fn remove_idle_units(&mut self, now: MonotonicTime) {
         self.0.retain(|_, unit| now - unit.last_use_time < MAX_UNIT_IDLE_TIME);
     }
 
     /// Calls `start_read` with the offset of each missing unit from `range` up to `window_end`,
     /// while there are `permits`. Returns the units of `range`, if all are present.
-    pub(super) fn advance_window(
+    pub(crate) fn advance_window(
         &mut self,
         range: &Range<u64>,
         window_end: u64,
@@ -102,7 +102,7 @@ impl ReadAheadUnits {
 }
 
 /// Returns `range` from its units, unless one has failed or is too short.
-pub(super) async fn collect_units(reads: Vec<UnitRead>, range: &Range<u64>) -> Option<Bytes> {
+pub(crate) async fn collect_units(reads: Vec<UnitRead>, range: &Range<u64>) -> Option<Bytes> {
     let mut parts = Vec::with_capacity(reads.len());
     for (read, (offset, length)) in reads.into_iter().zip(split_into_units(range.start, range.end))
     {

@@ -33,7 +33,7 @@ pub async fn get_statuses(engine: &DataEngine) -> Vec<Result<DataServerStatus, E
 }
 
 /// Returns whether each stripe of `layout` has an in-sync copy on a connected server.
-pub(super) async fn is_connected(engine: &DataEngine, layout: &DataLayout) -> bool {
+pub(crate) async fn is_connected(engine: &DataEngine, layout: &DataLayout) -> bool {
     let statuses = layout.list_copies().map(|(_, copy)| get_status(engine, copy.server));
     join_all(statuses.collect::<Vec<_>>()).await;
     let mut stripes = layout.stripes.iter();
@@ -60,7 +60,7 @@ async fn refresh_statuses(engine: &DataEngine, timeout: Duration) -> Option<Data
 }
 
 /// Chooses among the connected servers that have space. Gives `ENOSPC` only from current statuses.
-pub(super) async fn choose_layout(engine: &DataEngine) -> Result<LayoutProposal, Error> {
+pub(crate) async fn choose_layout(engine: &DataEngine) -> Result<LayoutProposal, Error> {
     if let Ok(layout) = select_servers(engine).await {
         return Ok(layout);
     }
@@ -73,7 +73,7 @@ pub(super) async fn choose_layout(engine: &DataEngine) -> Result<LayoutProposal,
 
 /// Like [`choose_layout`], but if no connected server has space and another is disconnected, waits
 /// until `deadline` for free space or a connection.
-pub(super) async fn wait_for_layout(
+pub(crate) async fn wait_for_layout(
     engine: &DataEngine,
     deadline: MonotonicTime,
 ) -> Result<LayoutProposal, Error> {
@@ -104,7 +104,7 @@ pub(super) async fn wait_for_layout(
 
 /// Returns the change that moves the units beyond `size` away from servers that are nearly full, if
 /// there are better ones. Uncommitted writes may have reached the servers up to `written_end`.
-pub(super) async fn plan_segment(
+pub(crate) async fn plan_segment(
     engine: &DataEngine,
     data: &DataState,
     size: u64,

@@ -10,8 +10,8 @@ use varve_proto::{
     ClientId, FileIntent, FileState, FileUse, MonotonicTime, Query, QueryOutput, ShardId, Sharing,
 };
 
-use super::flush::RETRY_DELAY;
 use super::owner_shard::OwnerShard;
+use super::retry::RETRY_DELAY;
 use crate::Error;
 
 /// What a read or stat does if the owner shard reports an unresponsive holder.
@@ -24,7 +24,7 @@ pub enum HolderWait {
 }
 
 /// Like [`OwnerShard::query_use`], with `holder_wait`.
-pub(super) async fn query_confirmed_use(
+pub(crate) async fn query_confirmed_use(
     owner_shard: OwnerShard<'_>,
     intent: FileIntent,
     holder_wait: HolderWait,
@@ -53,18 +53,18 @@ pub(super) async fn query_confirmed_use(
             }
         }
         if file_use.is_holder_expired {
-            owner_shard.get_engine().sleep(RETRY_DELAY).await;
+            owner_shard.engine.sleep(RETRY_DELAY).await;
         }
         is_waiting = true;
     }
 }
 
-pub(super) fn find_foreign_holder(
+pub(crate) fn find_foreign_holder(
     owner_shard: OwnerShard<'_>,
     state: &FileState,
 ) -> Option<ClientId> {
     match state.data.as_ref()?.lease.sharing {
-        Sharing::Exclusive(holder) if holder != owner_shard.service.holder => Some(holder),
+        Sharing::Exclusive(holder) if holder != owner_shard.get_holder() => Some(holder),
         _ => None,
     }
 }
@@ -72,7 +72,7 @@ pub(super) fn find_foreign_holder(
 /// Returns whether `holder` may have buffered writes, or `None` if no other shard reaches it. A file
 /// does not depend on the unreachable shards.
 async fn probe_buffered_writes(owner_shard: OwnerShard<'_>, holder: ClientId) -> Option<bool> {
-    let deadline = owner_shard.get_engine().get_time() + owner_shard.service.lease_term * 3 / 2;
+    let deadline = owner_shard.engine.get_time() + owner_shard.get_lease_term() * 3 / 2;
     let unreachable_shards = owner_shard.client.get_unreachable_shards();
     let shards =
         (0..owner_shard.client.get_engine().get_shard_count()).map(|index| ShardId(index as u8));

@@ -17,7 +17,7 @@ const APPEND_RETRY_MILLISECONDS: u64 = 2000;
 
 /// Returns a current state in which the file has no barrier and no other client's exclusive lease.
 /// For a read, the lease of an unresponsive client may remain: see [`HolderWait::Wait`].
-pub(super) async fn use_file(
+pub(crate) async fn use_file(
     owner_shard: OwnerShard<'_>,
     intent: FileIntent,
     keeps_sharing: bool,
@@ -48,7 +48,7 @@ pub(super) async fn use_file(
 
 /// Sends `Query::UseFile` until the file has no barrier, and does the work that the replies name.
 /// With `keeps_sharing`, it does not end write-sharing.
-pub(super) async fn query_file_use(
+pub(crate) async fn query_file_use(
     owner_shard: OwnerShard<'_>,
     intent: FileIntent,
     mut keeps_sharing: bool,
@@ -73,18 +73,17 @@ pub(super) async fn query_file_use(
     }
 }
 
-pub(super) async fn end_writing(
+pub(crate) async fn end_writing(
     owner_shard: OwnerShard<'_>,
     data: &DataState,
 ) -> Result<(), Error> {
     // The barrier would make the file's other stripes wait for a server that is down.
-    if data.lease.sharing.is_shared() && !is_connected(owner_shard.get_engine(), &data.layout).await
-    {
+    if data.lease.sharing.is_shared() && !is_connected(owner_shard.engine, &data.layout).await {
         return Ok(());
     }
     // An append whose reservation expired during an outage can finish only in the same generation.
     let has_just_started = |(_, copy): (usize, &DataCopy)| {
-        let status = owner_shard.get_engine().get_status(copy.server);
+        let status = owner_shard.engine.get_status(copy.server);
         status.is_ok_and(|it| it.uptime_milliseconds < APPEND_RETRY_MILLISECONDS)
     };
     if data.lease.sharing == Sharing::SharedAppend
@@ -115,7 +114,7 @@ pub async fn confirm_epoch(
 }
 
 /// Completes the barrier of a change that was applied. An error leaves its outcome unknown.
-pub(super) async fn complete_barrier(owner_shard: OwnerShard<'_>) -> Result<(), Error> {
+pub(crate) async fn complete_barrier(owner_shard: OwnerShard<'_>) -> Result<(), Error> {
     match query_file_use(
         owner_shard,
         FileIntent::Stat,

@@ -22,13 +22,13 @@ const OTHER_SURVIVOR_TIMEOUT: Duration = Duration::from_millis(100);
 /// Records the incarnation of the copy of `error`, or removes it. Returns whether the
 /// file's epoch now exceeds that of `data`. If it does not, the stripe has no reachable copy yet. In
 /// both cases the caller rereads the inode and repeats its request, until its deadline.
-pub(super) async fn replace_failed_copy(
+pub(crate) async fn replace_failed_copy(
     owner_shard: OwnerShard<'_>,
     data: &DataState,
     error: CopyError,
     deadline: MonotonicTime,
 ) -> Result<bool, Error> {
-    let engine = owner_shard.get_engine();
+    let engine = owner_shard.engine;
     let server = error.copy.server;
     let changes = match error.failure {
         CopyFailure::StaleEpoch => return Ok(true),
@@ -88,7 +88,7 @@ pub(super) async fn replace_failed_copy(
 /// the committed bytes. Returns false if another change or failure has intervened.
 ///
 /// Gives `ENOSPC` if no copy can serve as the primary, because each is full and lacks a block.
-pub(super) async fn revert_unfinished_writes(
+pub(crate) async fn revert_unfinished_writes(
     owner_shard: OwnerShard<'_>,
     data: &DataState,
     full_copy: CopyId,
@@ -115,7 +115,7 @@ pub(super) async fn revert_unfinished_writes(
         if data.layout.stripes[stripe_index].get_primary().get_id() != primary {
             return Ok(false);
         }
-        let engine = owner_shard.get_engine();
+        let engine = owner_shard.engine;
         let stripe = StripeAccess::new(engine, owner_shard.inode, data, stripe_index, deadline);
         match stripe.equalize_units(ranges).await {
             Err(CopyError { copy, failure: CopyFailure::NoSpace })
@@ -133,7 +133,7 @@ pub(super) async fn revert_unfinished_writes(
 pub fn list_incarnation_changes(owner_shard: OwnerShard<'_>, data: &DataState) -> Vec<CopyChange> {
     let mut changes = Vec::new();
     for (_, &DataCopy { server, incarnation: recorded, .. }) in data.layout.list_copies() {
-        let status = owner_shard.get_engine().get_status(server);
+        let status = owner_shard.engine.get_status(server);
         let incarnation = status.map_or(recorded, |status| status.incarnation);
         let change = CopyChange::RecordIncarnation { server, incarnation };
         if incarnation != recorded && !changes.contains(&change) {
@@ -155,7 +155,7 @@ pub async fn confirm_copy(
         object: ObjectReference { incarnation: None, ..object },
         range: ObjectRange { offset: 0, length: 0 },
     };
-    Ok(owner_shard.get_engine().send_request(copy.server, deadline, &request).await?.map(drop))
+    Ok(owner_shard.engine.send_request(copy.server, deadline, &request).await?.map(drop))
 }
 
 /// The best answer of a stripe's other in-sync copies.
@@ -205,7 +205,7 @@ async fn list_other_removals(
     data: &DataState,
     unresponsive_id: CopyId,
 ) -> Vec<CopyChange> {
-    let deadline = owner_shard.get_engine().get_time() + OTHER_SURVIVOR_TIMEOUT;
+    let deadline = owner_shard.engine.get_time() + OTHER_SURVIVOR_TIMEOUT;
     let ids = data.layout.list_copies().map(|(_, copy)| copy.get_id());
     let ids = Vec::from_iter(
         ids.filter(|id| id.server == unresponsive_id.server && *id != unresponsive_id),
@@ -225,7 +225,7 @@ fn describe_outage(owner_shard: OwnerShard<'_>, data: &DataState, error: CopyErr
             if !matches!(error.failure, CopyFailure::Unresponsive(_)) =>
         {
             let timeout = Error::DataUnavailable { server, cause: Cause::Timeout };
-            owner_shard.get_engine().get_status(server).err().unwrap_or(timeout)
+            owner_shard.engine.get_status(server).err().unwrap_or(timeout)
         }
         _ => error.into_error(),
     }

@@ -18,7 +18,7 @@ pub struct StarvationGuard {
 }
 
 impl StarvationGuard {
-    pub(super) fn for_truncation() -> Self {
+    pub(crate) fn for_truncation() -> Self {
         Self { is_truncation: true, ..Self::default() }
     }
 
@@ -31,7 +31,7 @@ impl StarvationGuard {
     /// From the second such attempt on, the owner shard defers truncations for twice the loop's age.
     pub async fn record_attempt(&mut self, owner_shard: OwnerShard<'_>, data: &DataState) -> bool {
         let epoch = data.fencing.truncations.last().map(|it| it.epoch).unwrap_or_default();
-        let get_time = || owner_shard.get_engine().get_time();
+        let get_time = || owner_shard.engine.get_time();
         let (start_time, known_epoch) = self.history.get_or_insert_with(|| (get_time(), epoch));
         let previous_state =
             self.previous_state.replace((data.lease.generation, data.fencing.epoch));

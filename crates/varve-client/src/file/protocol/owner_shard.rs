@@ -1,11 +1,12 @@
 //! One client's requests to the owner shard of one file, which it need not have open.
 
+use std::time::Duration;
+
 use varve_proto::{
-    Change, ChangeOutput, DataChange, DataState, Errno, FileHold, FileIntent, FileLock, FileState,
-    FileUse, InodeId, LockQuery, MonotonicTime, Query, QueryOutput, Sharing,
+    Change, ChangeOutput, ClientId, DataChange, DataState, Errno, FileHold, FileIntent, FileLock,
+    FileState, FileUse, InodeId, LockQuery, MonotonicTime, Query, QueryOutput, Sharing,
 };
 
-use super::service::DataService;
 use crate::data_engine::DataEngine;
 use crate::{Cause, Client, Error};
 
@@ -13,22 +14,26 @@ use crate::{Cause, Client, Error};
 pub struct OwnerShard<'a> {
     /// Supplies the credentials and the timeout.
     pub client: &'a Client,
-    pub service: &'a DataService,
+    pub engine: &'a DataEngine,
     pub inode: InodeId,
 }
 
 impl<'a> OwnerShard<'a> {
     pub fn new(client: &'a Client, inode: InodeId) -> Result<Self, Error> {
-        Ok(Self { client, service: client.get_data_service()?, inode })
+        Ok(Self { client, engine: &client.get_data_service()?.engine, inode })
     }
 
-    pub fn get_engine(self) -> &'a DataEngine {
-        &self.service.engine
+    pub(crate) fn get_holder(self) -> ClientId {
+        self.engine.get_config().holder
+    }
+
+    pub(crate) fn get_lease_term(self) -> Duration {
+        self.client.get_config().lease_term
     }
 
     /// Returns whether another client has the exclusive lease in `data`.
-    pub(super) fn has_foreign_lease(self, data: &DataState) -> bool {
-        matches!(data.lease.sharing, Sharing::Exclusive(holder) if holder != self.service.holder)
+    pub(crate) fn has_foreign_lease(self, data: &DataState) -> bool {
+        matches!(data.lease.sharing, Sharing::Exclusive(holder) if holder != self.get_holder())
     }
 
     pub async fn get_state(self) -> Result<FileState, Error> {
@@ -39,7 +44,7 @@ impl<'a> OwnerShard<'a> {
         self.change_data_until(change, self.client.compute_deadline()).await
     }
 
-    pub(super) async fn change_data_until(
+    pub(crate) async fn change_data_until(
         self,
         change: DataChange,
         deadline: MonotonicTime,
@@ -48,7 +53,7 @@ impl<'a> OwnerShard<'a> {
         Ok(self.client.change_until(change, deadline).await?.output)
     }
 
-    pub(super) async fn query_use(
+    pub(crate) async fn query_use(
         self,
         intent: FileIntent,
         awaits_unresponsive_holder: bool,
@@ -56,7 +61,7 @@ impl<'a> OwnerShard<'a> {
     ) -> Result<FileUse, Error> {
         let query = Query::UseFile {
             inode: self.inode,
-            holder: self.service.holder,
+            holder: self.get_holder(),
             intent,
             awaits_unresponsive_holder,
         };
@@ -66,17 +71,17 @@ impl<'a> OwnerShard<'a> {
         }
     }
 
-    pub(super) async fn hold_file(self, hold: FileHold) -> Result<(), Error> {
-        let query = Query::HoldFile { inode: self.inode, holder: self.service.holder, hold };
+    pub(crate) async fn hold_file(self, hold: FileHold) -> Result<(), Error> {
+        let query = Query::HoldFile { inode: self.inode, holder: self.get_holder(), hold };
         self.client.query(query).await.map(drop)
     }
 
-    pub(super) async fn query_locks(self, query: LockQuery) -> Result<QueryOutput, Error> {
+    pub(crate) async fn query_locks(self, query: LockQuery) -> Result<QueryOutput, Error> {
         self.client.query(Query::FileLocks { inode: self.inode, query: Box::new(query) }).await
     }
 
     /// Sends a `query` that returns `QueryOutput::Lock`.
-    pub(super) async fn find_lock(self, query: LockQuery) -> Result<Option<FileLock>, Error> {
+    pub(crate) async fn find_lock(self, query: LockQuery) -> Result<Option<FileLock>, Error> {
         match self.query_locks(query).await? {
             QueryOutput::Lock(lock) => Ok(lock),
             output => Err(Error::from_unexpected_reply(output)),
@@ -84,8 +89,8 @@ impl<'a> OwnerShard<'a> {
     }
 
     /// Ends a retry loop at `deadline`.
-    pub(super) fn check_deadline(self, deadline: MonotonicTime) -> Result<(), Error> {
-        if self.get_engine().get_time() < deadline {
+    pub(crate) fn check_deadline(self, deadline: MonotonicTime) -> Result<(), Error> {
+        if self.engine.get_time() < deadline {
             return Ok(());
         }
         Err(self.client.get_engine().create_error(self.inode.get_owner_shard(), Cause::FileInUse))

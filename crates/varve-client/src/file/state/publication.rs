@@ -1,0 +1,30 @@
+//! Whether a write must wait for the file's subscribers.
+
+use varve_proto::FileGeneration;
+
+use super::{ExclusiveLease, State};
+
+/// The time under one exclusive lease and between two calls of `DataService::end_exemption`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct LeasePeriod {
+    generation: FileGeneration,
+    notice_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct PublicationState {
+    pub(crate) notice_count: u64,
+    /// In this period, no other client subscribes to the file.
+    pub(crate) exempt_period: Option<LeasePeriod>,
+}
+
+impl State {
+    pub(crate) fn get_lease_period(&self) -> Option<LeasePeriod> {
+        let generation = self.get_lease().map(ExclusiveLease::get_generation)?;
+        Some(LeasePeriod { generation, notice_count: self.publication.notice_count })
+    }
+
+    pub(crate) fn needs_publication(&self) -> bool {
+        self.publication.exempt_period.is_none_or(|period| Some(period) != self.get_lease_period())
+    }
+}
