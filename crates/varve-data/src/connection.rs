@@ -149,6 +149,7 @@ impl Service {
                 DataRequest::Read { range, .. } => range.length as usize,
                 DataRequest::ReadUnit { .. }
                 | DataRequest::ReadStaleUnit { .. }
+                | DataRequest::Clone { .. }
                 | DataRequest::VerifyUnit { .. } => STRIPE_UNIT_BYTES as usize,
                 DataRequest::List { .. } | DataRequest::Inspect { .. } => MAX_DATA_PAYLOAD_BYTES,
                 _ => payload.len(),

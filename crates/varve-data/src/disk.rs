@@ -14,7 +14,7 @@ use varve_log::DirectoryStorage;
 use varve_log::server_directory::count_free_bytes;
 use varve_log::server_directory::lock_directory;
 use varve_net::{ClusterId, PAYLOAD_ALIGNMENT};
-use varve_objects::{Disk, DiskSpace, IndexRow, IndexWrite};
+use varve_objects::{Disk, DiskSpace, FileUsage, IndexRow, IndexWrite};
 use varve_proto::{DataServerId, DiskId, DiskVersion, ObjectId};
 
 use crate::directory::{
@@ -164,12 +164,25 @@ impl Disk for LocalDisk {
         self.files.remove_object(id)
     }
 
+    fn link_object(&self, source: ObjectId, target: ObjectId) -> io::Result<()> {
+        self.files.link_object(source, target)
+    }
+
     fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<ObjectId>> {
         self.files.list_objects(bucket_index)
     }
 
     fn get_length(&self, file: &File) -> io::Result<u64> {
         Ok(file.metadata()?.len())
+    }
+
+    fn get_usage(&self, file: &File) -> io::Result<FileUsage> {
+        let metadata = file.metadata()?;
+        Ok(FileUsage {
+            length: metadata.len(),
+            allocated_bytes: metadata.blocks() * 512,
+            is_linked: metadata.nlink() > 1,
+        })
     }
 
     /// Reads into memory that is not zeroed first.

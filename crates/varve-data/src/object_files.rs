@@ -88,6 +88,21 @@ impl ObjectFiles {
         Ok(())
     }
 
+    pub(crate) fn link_object(&self, source: ObjectId, target: ObjectId) -> io::Result<()> {
+        let [source_bucket, target_bucket] =
+            [source, target].map(|id| self.get_bucket_directory(id));
+        for name in list_file_names(source) {
+            let flags = AtFlags::empty();
+            match rustix::fs::linkat(source_bucket, name, target_bucket, target.to_string(), flags)
+            {
+                Err(Errno::NOENT | Errno::UCLEAN | Errno::BADMSG) => {}
+                Err(Errno::EXIST) => return Ok(()),
+                result => return Ok(result?),
+            }
+        }
+        Err(io::ErrorKind::NotFound.into())
+    }
+
     pub(crate) fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<ObjectId>> {
         let mut ids = Vec::new();
         for entry in fs::read_dir(get_bucket_path(&self.directory, bucket_index))? {

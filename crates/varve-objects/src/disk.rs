@@ -32,6 +32,14 @@ impl DiskSpace {
     }
 }
 
+#[derive(Debug, Clone, Copy)]
+pub struct FileUsage {
+    pub length: u64,
+    pub allocated_bytes: u64,
+    /// Another object has the same file.
+    pub is_linked: bool,
+}
+
 /// A key and its value.
 pub type IndexRow = (Vec<u8>, Vec<u8>);
 
@@ -59,10 +67,13 @@ pub trait Disk {
     fn open_or_create_object(&self, id: ObjectId) -> io::Result<Self::File>;
     /// Succeeds if there is no such file.
     fn remove_object(&self, id: ObjectId) -> io::Result<()>;
+    /// Gives `target` the file of `source`. Succeeds if `target` has a file.
+    fn link_object(&self, source: ObjectId, target: ObjectId) -> io::Result<()>;
     /// Returns the files of `bucket_index`, in any order.
     fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<ObjectId>>;
 
     fn get_length(&self, file: &Self::File) -> io::Result<u64>;
+    fn get_usage(&self, file: &Self::File) -> io::Result<FileUsage>;
     /// The result is short only at the end of the file.
     fn read_range(&self, file: &Self::File, offset: u64, length: usize) -> io::Result<Vec<u8>>;
     /// Makes the next read of `offsets` come from the device, unless they await their write-back.

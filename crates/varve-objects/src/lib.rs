@@ -6,6 +6,7 @@
 //! without a checksum is a hole, whatever the file contains. Every change is one journal record.
 
 mod checksum;
+mod clone;
 mod database;
 mod disk;
 mod failure;
@@ -33,7 +34,7 @@ mod validation;
 mod write;
 mod write_ids;
 
-pub use disk::{Disk, DiskSpace, IndexRow, IndexWrite, get_bucket_index};
+pub use disk::{Disk, DiskSpace, FileUsage, IndexRow, IndexWrite, get_bucket_index};
 pub use record::FileOperation;
 pub use replay::{LogExtent, visit_records};
 pub use scrub::Scrubber;

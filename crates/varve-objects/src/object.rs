@@ -10,7 +10,7 @@ use varve_proto::{
 
 use crate::checksum::{BLOCK_BYTES, Checksum};
 use crate::database::{Change, Database};
-use crate::disk::Disk;
+use crate::disk::{Disk, FileUsage};
 use crate::failure::Failure;
 use crate::range_lock::{ALL_UNITS, Access, RangeGuard};
 use crate::read::{read_blocks, read_unit};
@@ -197,12 +197,15 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         if self.row.epoch == reference.epoch {
             return Ok(());
         }
-        let file_length = self.read_file_length()?;
+        let usage = self.read_file_usage()?;
+        let file_length = usage.map(|usage| usage.length);
         // Such stamps do not describe the file, so the repair must not compare them.
         let has_invalid_stamps =
             self.row.damage == Some(Damage::LostRecord) || file_length.is_none();
-        let size = match (reference.is_joining && has_invalid_stamps) || self.is_foreign(reference)
-        {
+        // A clone may own the file. A joining copy may have missed the truncation that gave it away.
+        let is_linked = usage.is_some_and(|usage| usage.is_linked);
+        let is_unusable = reference.is_joining && (has_invalid_stamps || is_linked);
+        let size = match is_unusable || self.is_foreign(reference) {
             true => Some(0),
             false => get_size_after_truncations(&reference.truncations, self.row.epoch),
         };
@@ -212,7 +215,10 @@ impl<'a, D: Disk> LockedObject<'a, D> {
             change.first_removed_unit = Some(size.div_ceil(STRIPE_UNIT_BYTES));
             change.units = self.truncate_unit(size)?;
         }
-        if size < self.row.length || size < file_length.unwrap_or(0) {
+        let removes_file = is_linked && size == 0;
+        if removes_file {
+            change.deferred_operations.push(FileOperation::Remove);
+        } else if size < self.row.length || size < file_length.unwrap_or(0) {
             change.deferred_operations.push(FileOperation::Shrink { length: size });
         }
         let history = match self.row.history {
@@ -227,7 +233,8 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         };
         self.database.append_change(self.id, change, |row, _| {
             let damage = row.damage.filter(|damage| *damage == Damage::BadBlocks && size > 0);
-            Some(ObjectRow { epoch: reference.epoch, damage, history, ..row })
+            let is_name_durable = row.is_name_durable && !removes_file;
+            Some(ObjectRow { epoch: reference.epoch, damage, history, is_name_durable, ..row })
         })?;
         // Writes to the new holes precede their records, so the file must shrink first.
         Ok(self.database.flush_deferred_operations(self.id)?)
@@ -268,6 +275,11 @@ impl<'a, D: Disk> LockedObject<'a, D> {
     pub(crate) fn read_file_length(&self) -> io::Result<Option<u64>> {
         let disk = &self.database.disk;
         disk.open_object(self.id)?.map(|file| disk.get_length(&file)).transpose()
+    }
+
+    pub(crate) fn read_file_usage(&self) -> io::Result<Option<FileUsage>> {
+        let disk = &self.database.disk;
+        disk.open_object(self.id)?.map(|file| disk.get_usage(&file)).transpose()
     }
 
     pub(crate) fn read_unit_row(&self, unit_index: u64) -> io::Result<UnitRow> {

@@ -13,7 +13,7 @@ use varve_proto::{DiskId, DiskVersion, ObjectId, Space};
 
 use self::sparse_file::SparseFile;
 use crate::checksum::{BLOCK_BYTES, get_block_range};
-use crate::disk::{Disk, DiskSpace, IndexRow, IndexWrite, get_bucket_index};
+use crate::disk::{Disk, DiskSpace, FileUsage, IndexRow, IndexWrite, get_bucket_index};
 use crate::read::copy_overlap;
 use crate::row::CheckpointRow;
 
@@ -25,6 +25,14 @@ struct ObjectFile {
     cached: SparseFile,
     durable: SparseFile,
     is_name_durable: bool,
+    /// Objects with the same number have one file.
+    link_number: Option<u64>,
+}
+
+impl ObjectFile {
+    fn get_allocated_bytes(&self) -> u64 {
+        self.cached.blocks.len() as u64 * BLOCK_BYTES
+    }
 }
 
 #[derive(Clone)]
@@ -208,8 +216,22 @@ impl SimulatedDisk {
 
 impl State {
     fn get_used_space(&self) -> Space {
-        let block_count: usize = self.files.values().map(|file| file.cached.blocks.len()).sum();
-        Space { bytes: block_count as u64 * BLOCK_BYTES, object_count: self.files.len() as u64 }
+        let mut numbers = BTreeSet::new();
+        let files =
+            self.files.values().filter(|it| it.link_number.is_none_or(|it| numbers.insert(it)));
+        let get_space =
+            |file: &ObjectFile| Space { bytes: file.get_allocated_bytes(), object_count: 1 };
+        files.map(get_space).fold(Space::ZERO, |sum, space| sum + space)
+    }
+
+    /// Repeats a change of the file of `id` under its other names.
+    fn update_links(&mut self, id: &ObjectId) {
+        let Some(file) = self.files.get(id).filter(|it| it.link_number.is_some()).cloned() else {
+            return;
+        };
+        for other in self.files.values_mut().filter(|it| it.link_number == file.link_number) {
+            (other.cached, other.durable) = (file.cached.clone(), file.durable.clone());
+        }
     }
 
     fn check_capacity(&self, cost: Space) -> io::Result<()> {
@@ -292,6 +314,16 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
+    fn link_object(&self, source: ObjectId, target: ObjectId) -> io::Result<()> {
+        let mut state = self.start_operation()?;
+        let number = state.random.u64(..);
+        let file = state.get_file(&source)?;
+        file.link_number.get_or_insert(number);
+        let link = ObjectFile { is_name_durable: false, ..file.clone() };
+        state.files.entry(target).or_insert(link);
+        Ok(())
+    }
+
     fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<ObjectId>> {
         Ok(self
             .list_files()
@@ -302,6 +334,18 @@ impl Disk for SimulatedDisk {
 
     fn get_length(&self, file: &ObjectId) -> io::Result<u64> {
         Ok(self.state.lock().get_file(file)?.cached.length)
+    }
+
+    fn get_usage(&self, file: &ObjectId) -> io::Result<FileUsage> {
+        let state = self.state.lock();
+        let file = state.files.get(file).ok_or(io::ErrorKind::NotFound)?;
+        let is_link = |other: &&ObjectFile| other.link_number == file.link_number;
+        Ok(FileUsage {
+            length: file.cached.length,
+            allocated_bytes: file.get_allocated_bytes(),
+            is_linked: file.link_number.is_some()
+                && state.files.values().filter(is_link).count() > 1,
+        })
     }
 
     fn read_range(&self, file: &ObjectId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -325,9 +369,10 @@ impl Disk for SimulatedDisk {
                     return Err(io::ErrorKind::StorageFull.into());
                 }
             }
-            let file = &mut state.get_file(file)?.cached;
-            copy_overlap(data, offset, file.allocate_block(block), block * BLOCK_BYTES);
-            file.length = file.length.max(end.min((block + 1) * BLOCK_BYTES));
+            let cached = &mut state.get_file(file)?.cached;
+            copy_overlap(data, offset, cached.allocate_block(block), block * BLOCK_BYTES);
+            cached.length = cached.length.max(end.min((block + 1) * BLOCK_BYTES));
+            state.update_links(file);
         }
         Ok(())
     }
@@ -348,21 +393,26 @@ impl Disk for SimulatedDisk {
     }
 
     fn discard_range(&self, file: &ObjectId, offsets: Range<u64>) {
-        if let Ok(file) = self.state.lock().get_file(file) {
+        let mut state = self.state.lock();
+        if let Ok(file) = state.get_file(file) {
             let blocks = offsets.start.div_ceil(BLOCK_BYTES)..offsets.end / BLOCK_BYTES;
             file.cached.blocks.retain(|block, _| !blocks.contains(block));
         }
+        state.update_links(file);
     }
 
     fn set_length(&self, file: &ObjectId, length: u64) -> io::Result<()> {
-        self.start_operation()?.get_file(file)?.cached.set_length(length);
+        let mut state = self.start_operation()?;
+        state.get_file(file)?.cached.set_length(length);
+        state.update_links(file);
         Ok(())
     }
 
-    fn sync_object(&self, file: &ObjectId) -> io::Result<()> {
+    fn sync_object(&self, id: &ObjectId) -> io::Result<()> {
         let mut state = self.start_operation()?;
-        let file = state.get_file(file)?;
+        let file = state.get_file(id)?;
         file.durable = file.cached.clone();
+        state.update_links(id);
         Ok(())
     }
 

@@ -13,6 +13,7 @@ use varve_proto::{
 };
 
 use crate::checksum::{BLOCK_BYTES, get_block_range, get_unit_range};
+use crate::clone::clone_units;
 use crate::database::Database;
 use crate::disk::Disk;
 use crate::failure::Failure;
@@ -111,7 +112,8 @@ impl<D: Disk> Store<D> {
         send_output: &dyn Fn(u64, DataOutput),
     ) -> Option<Response> {
         let _guard = session.begin_request()?;
-        let is_write = !payload.is_empty() || matches!(request, DataRequest::Allocate { .. });
+        let is_write = !payload.is_empty()
+            || matches!(request, DataRequest::Allocate { .. } | DataRequest::Clone { .. });
         self.running_write_count.fetch_add(is_write.into(), Relaxed);
         let result = self.dispatch_request(session.holder, request, payload, uptime, send_output);
         self.running_write_count.fetch_sub(is_write.into(), Relaxed);
@@ -134,6 +136,7 @@ impl<D: Disk> Store<D> {
             | DataRequest::DeleteCopy { object } => {
                 self.database.index.get_object_position(object.id)
             }
+            DataRequest::Clone { target, .. } => self.database.index.get_object_position(target.id),
             DataRequest::ReadStaleUnit { id, .. } => self.database.index.get_object_position(*id),
             DataRequest::Delete { .. }
             | DataRequest::List { .. }
@@ -375,6 +378,9 @@ impl<D: Disk> Store<D> {
             DataRequest::AcceptDiscardedWrites { ref object } => {
                 LockedObject::accept_discarded_writes(database, object)?;
                 DataOutput::Done
+            }
+            DataRequest::Clone { ref source, ref target, ref offsets, method } => {
+                clone_units(database, (source, target), offsets.clone(), method)?
             }
             DataRequest::List { bucket_index, after } => {
                 DataOutput::Objects { disk, objects: self.list_objects(bucket_index, after)? }

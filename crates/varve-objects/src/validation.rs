@@ -49,6 +49,13 @@ pub(crate) fn validate_request(
         DataRequest::ReplaceUnit { unit, .. }
         | DataRequest::RestoreUnit { unit, .. }
         | DataRequest::RestoreFromStaleUnit { unit, .. } => check_image(unit, payload_bytes),
+        DataRequest::Clone { source, target, offsets, .. } => {
+            if source.id == target.id {
+                return Err(DataError::Failed(format!("object {} is its own clone", source.id)));
+            }
+            check_limit("start offset", offsets.start.saturating_add(1), offsets.end)?;
+            check_limit("end offset", offsets.end, MAX_FILE_BYTES)
+        }
         DataRequest::Delete { objects } => {
             check_limit("object count", objects.len(), MAX_LISTED_OBJECT_COUNT)
         }

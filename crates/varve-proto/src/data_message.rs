@@ -113,6 +113,15 @@ pub struct WriteHeader {
     pub is_overwrite: bool,
 }
 
+/// How the clone of an object gets its bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CloneMethod {
+    Copy,
+    /// Both objects have one file, which takes no space. The clone is valid only if the next change of
+    /// the source is a truncation to 0.
+    Link,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DataRequest {
     /// The first request of a connection. After the reply, `Status`, no write from one of
@@ -191,6 +200,14 @@ pub enum DataRequest {
     ExchangeSettings(DataSettings),
     /// Ends an object's [`DataError::DiscardedWrites`], and keeps its bytes. Returns `Done`.
     AcceptDiscardedWrites { object: ObjectReference },
+    /// Gives `target` the next units of `source` that start in `offsets`, with their stamps and
+    /// checksums. It omits those that `target` has. Returns `Cloned`.
+    Clone {
+        source: ObjectReference,
+        target: Box<ObjectReference>,
+        offsets: std::ops::Range<u64>,
+        method: CloneMethod,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -230,6 +247,11 @@ pub enum DataOutput {
     Objects {
         disk: DiskId,
         objects: Vec<ObjectSummary>,
+    },
+    /// The target has the units before `end_offset`.
+    Cloned {
+        status: ObjectStatus,
+        end_offset: u64,
     },
 }
 

@@ -372,6 +372,7 @@ impl DataServerMachine {
                 let is_repair_request = matches!(
                     request,
                     DataRequest::Delete { .. }
+                        | DataRequest::Clone { .. }
                         | DataRequest::DeleteCopy { .. }
                         | DataRequest::ReplaceUnit { .. }
                         | DataRequest::RestoreUnit { .. }
