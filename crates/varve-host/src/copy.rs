@@ -2,14 +2,19 @@
 //!
 //! 1. The receiver opens a snapshot on one server, the *primary source*, and then on all other
 //!    replicas at the same log point.
-//! 2. It reads the keys in order into a new store. Where one source has a gap, it continues with
-//!    another, so copies that are damaged in different places yield a whole one.
+//! 2. It reads the keys in order into a new store. Where one source has a gap or has used up its
+//!    rate, it continues with another. So copies that are damaged in different places yield a whole one.
 //! 3. The primary source has meanwhile kept each checkpoint's table on its disk. The receiver
 //!    ingests them until the log in memory continues the new store, however long step 2 took.
 //! 4. One entry in the update log replaces the old store by the new one.
+//!
+//! An interrupted copy resumes from its [`CopyProgress`] with a later snapshot. Step 3 then starts at
+//! the first snapshot's point.
 
 mod chunk;
+mod progress;
 mod receiver;
+mod retention;
 mod sender;
 mod sources;
 
@@ -21,6 +26,7 @@ use varve_proto::{LogPosition, MetadataServerId};
 use varve_replica::LogPoint;
 
 pub use self::chunk::{ChunkRead, CopyWrites, KeyChunk};
+pub use self::progress::{COPY_PROGRESS_KEY, CopyProgress};
 pub(crate) use self::receiver::{CopyPurpose, CopyState, IncomingCopy};
 pub(crate) use self::sender::{CopyDemands, CopySender};
 use crate::StoreId;
@@ -35,7 +41,7 @@ const RECEIVER_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CopyId {
     pub(crate) receiver: MetadataServerId,
-    /// The receiver's new store.
+    /// Unique to the attempt. It is also the receiver's new store, unless the attempt resumes one.
     pub(crate) target: StoreId,
 }
 
@@ -46,6 +52,8 @@ pub enum CopyRequest {
         point: Option<LogPoint>,
         /// A source whose store is below this position writes a checkpoint first.
         min_position: LogPosition,
+        /// The points of the progress that the receiver resumes, if any.
+        resumed_points: Vec<LogPoint>,
     },
     /// Starts a stream of `Keys`. With `lost_end`, no source can read all keys up to that one, and
     /// the stream has those that are present there.
@@ -76,4 +84,6 @@ pub enum CopyResponse {
     UpToDate,
     /// The source refuses the copy, or has ended it.
     Closed,
+    /// The primary source lacks a table that the `resumed_points` need.
+    CannotResume,
 }

@@ -128,7 +128,7 @@ impl Host {
                 link_delay: Duration::ZERO,
                 logs: ShardLogs::new(replicator, restored.log),
                 queues: FrameQueues::default(),
-                jobs: restored.partial_copies.into_iter().map(Job::DeleteStore).collect(),
+                jobs: VecDeque::new(),
                 local_messages: Vec::new(),
                 notices: VecDeque::new(),
             },
@@ -142,6 +142,7 @@ impl Host {
                 (false, false) => host.start_leading(Leadership { shard, epoch: LeaderEpoch(0) }),
             }
         }
+        host.stores.restore_copies(restored.copies, &mut host.context);
         host.start_due_work();
         let map = host.get_replicator().get_map();
         if !host.empty_disk.waiting_shards.is_empty() || (map.is_active() && map.sequence == 0) {

@@ -30,11 +30,11 @@ impl fmt::Display for StoreId {
     }
 }
 
-/// The table of a checkpoint, which the driver keeps on disk for a copy until it is deleted or the
-/// server restarts.
+/// The table of a checkpoint, which the driver keeps on disk for a copy until it is deleted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RetainedTable {
     pub store: StoreId,
+    pub base: LogPoint,
     pub end: LogPoint,
 }
 
@@ -62,6 +62,8 @@ pub enum Job {
     DeleteTable(RetainedTable),
     /// Create `store` unless it exists, add `writes` durably, and report [`JobResult::Written`].
     WriteCopy { store: StoreId, writes: CopyWrites },
+    /// The same for the one key [`COPY_PROGRESS_KEY`](crate::COPY_PROGRESS_KEY), which `None` deletes.
+    WriteCopyProgress { store: StoreId, value: Option<Vec<u8>> },
     /// Execute `read`, and report [`JobResult::Scrubbed`].
     Scrub { store: StoreId, read: ScrubRead },
     /// Free the space of deleted keys, and report [`JobResult::Compacted`].
@@ -126,10 +128,11 @@ pub enum JobResult {
         store: StoreId,
         chunk: KeyChunk,
     },
-    /// `table` is `None` after an error.
+    /// `contents` is `None` after an error.
     TableRead {
         copy: CopyId,
-        table: Option<Bytes>,
+        table: RetainedTable,
+        contents: Option<Bytes>,
     },
     Scrubbed {
         store: StoreId,

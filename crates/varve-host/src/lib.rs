@@ -39,7 +39,10 @@ mod suspension;
 pub use client_router::RelayMessage;
 pub use config::{Conditions, HostConfig, HostSettings};
 pub use context::Notice;
-pub use copy::{ChunkRead, CopyId, CopyRequest, CopyResponse, CopyWrites, KeyChunk};
+pub use copy::{
+    COPY_PROGRESS_KEY, ChunkRead, CopyId, CopyProgress, CopyRequest, CopyResponse, CopyWrites,
+    KeyChunk,
+};
 pub use direct_ack::{DirectAckMessage, LogPrefix, Stamp};
 pub use frame_queue::{Endpoint, SocketId};
 pub use gaps::{Gap, LostRanges, scan_until_gap};

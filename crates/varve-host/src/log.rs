@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use varve_proto::{LogPosition, ShardId};
 
 pub use self::entry::{LogEntry, ReplicaBase};
-pub(crate) use self::restore::{EarlierLog, RestoredReplica};
+pub(crate) use self::restore::{CopyRemains, EarlierLog, RestoredReplica};
 pub use self::restore::{LogRestorer, RestoreError, RestoredLog, StoreSummary};
 
 /// A key of `LogEntry::State` that the replicator does not use.

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use varve_proto::{LogPosition, MetadataServerId, MonotonicTime, ShardId, StoreGeneration};
 use varve_replica::StoreCondition;
+use varve_txn::coverage::record_mark;
 
 use crate::backoff::Backoff;
 use crate::context::Context;
-use crate::copy::{CopyPurpose, CopyState, IncomingCopy};
+use crate::copy::{CopyProgress, CopyPurpose, CopyState, IncomingCopy};
 use crate::shard_logs::to_group;
 use crate::store::Store;
 use crate::{Job, Notice, StoreId};
@@ -35,6 +36,8 @@ struct ShardAttempts {
 pub(crate) struct Rebuilds {
     copies: Vec<IncomingCopy>,
     attempts: BTreeMap<ShardId, ShardAttempts>,
+    /// The new stores of interrupted copies, which the next attempts resume.
+    partial_copies: BTreeMap<ShardId, (StoreId, CopyProgress)>,
     last_generation: StoreGeneration,
 }
 
@@ -42,7 +45,39 @@ impl Rebuilds {
     /// `incarnation` is random, so no generation equals one from before the restart.
     pub(crate) fn new(incarnation: u64) -> Self {
         let last_generation = StoreGeneration(incarnation >> 1);
-        Self { copies: Vec::new(), attempts: BTreeMap::new(), last_generation }
+        Self {
+            copies: Vec::new(),
+            attempts: BTreeMap::new(),
+            partial_copies: BTreeMap::new(),
+            last_generation,
+        }
+    }
+
+    /// Keeps the new store of an interrupted copy, or deletes it if that cannot be resumed.
+    pub(crate) fn add_partial_copy(
+        &mut self,
+        store: StoreId,
+        progress: Option<CopyProgress>,
+        context: &mut Context,
+    ) {
+        let unused_store = match progress.filter(CopyProgress::is_resumable) {
+            Some(progress) => {
+                self.partial_copies.insert(store.shard, (store, progress)).map(|it| it.0)
+            }
+            None => Some(store),
+        };
+        context.jobs.extend(unused_store.map(Job::DeleteStore));
+    }
+
+    fn delete_unneeded_partial_copies(&mut self, context: &mut Context) {
+        let server = context.config.server;
+        let is_unneeded = |&shard: &ShardId, _: &mut _| {
+            let entry = context.find_entry(shard);
+            context.is_disk_full()
+                || !entry.is_some_and(|it| it.targets.contains(&server) && !it.has_member(server))
+        };
+        let copies = Vec::from_iter(self.partial_copies.extract_if(.., is_unneeded));
+        context.jobs.extend(copies.into_iter().map(|(_, (store, _))| Job::DeleteStore(store)));
     }
 
     pub(crate) fn allocate_store_id(&mut self, shard: ShardId) -> StoreId {
@@ -52,6 +87,10 @@ impl Rebuilds {
 
     pub(crate) fn find_copy(&mut self, target: StoreId) -> Option<&mut IncomingCopy> {
         self.copies.iter_mut().find(|copy| copy.target == target)
+    }
+
+    pub(crate) fn find_writing_copy(&mut self, store: StoreId) -> Option<&mut IncomingCopy> {
+        self.copies.iter_mut().find(|copy| copy.store == store)
     }
 
     pub(crate) fn is_copying(&self, shard: ShardId) -> bool {
@@ -69,7 +108,10 @@ impl Rebuilds {
         self.copies.iter().any(|copy| {
             copy.target.shard == shard
                 && copy.purpose == CopyPurpose::Repair
-                && matches!(copy.get_state(), CopyState::ReadingTables | CopyState::Complete(_))
+                && matches!(
+                    copy.get_state(),
+                    CopyState::ReadingTables | CopyState::DeletingProgress | CopyState::Complete(_)
+                )
         })
     }
 
@@ -86,7 +128,7 @@ impl Rebuilds {
             context.logs.replicator.abort_copy(to_group(shard));
         }
         for copy in self.copies.iter_mut().filter(|copy| copy.target.shard == shard) {
-            copy.abort_copy("the cluster map has changed");
+            copy.interrupt_copy("the cluster map has changed");
         }
     }
 
@@ -147,8 +189,21 @@ impl Rebuilds {
         context: &mut Context,
     ) {
         let target = self.allocate_store_id(shard);
-        self.copies.push(IncomingCopy::start_copy(target, purpose, source, min_position, context));
-        let text = format!("copying shard {shard} from server {source}");
+        let is_new_replica = purpose != CopyPurpose::Repair;
+        let partial_copy = is_new_replica.then(|| self.partial_copies.remove(&shard)).flatten();
+        let mut text = format!("copying shard {shard} from server {source}");
+        if partial_copy.is_some() {
+            record_mark("copy_resumed");
+            text.push_str(", from where the previous attempt was interrupted");
+        }
+        self.copies.push(IncomingCopy::start_copy(
+            target,
+            purpose,
+            source,
+            min_position,
+            partial_copy,
+            context,
+        ));
         context.notices.push_back(Notice::Info(text));
     }
 
@@ -179,7 +234,7 @@ impl Rebuilds {
             !copy.is_writing()
                 && matches!(copy.get_state(), CopyState::Unreadable { .. } | CopyState::Aborted(_))
         };
-        for mut copy in self.copies.extract_if(.., has_failed) {
+        for mut copy in Vec::from_iter(self.copies.extract_if(.., has_failed)) {
             let shard = copy.target.shard;
             let attempts = self.attempts.entry(shard).or_default();
             let mut max_delay = MAX_COPY_RETRY_DELAY;
@@ -198,7 +253,6 @@ impl Rebuilds {
             let text = format!("the copy of shard {shard} has failed: {cause}");
             context.notices.push_back(Notice::Error(text));
             copy.close_sources(|_| true, context);
-            context.jobs.push_back(Job::DeleteStore(copy.target));
             if copy.purpose == CopyPurpose::Repair {
                 attempts.repairs.record_failure(
                     context.now,
@@ -209,7 +263,9 @@ impl Rebuilds {
                 attempts.copies.record_failure(context.now, MIN_RETRY_DELAY, max_delay);
                 context.logs.replicator.abort_copy(to_group(shard));
             }
+            self.add_partial_copy(copy.store, copy.take_progress(), context);
         }
+        self.delete_unneeded_partial_copies(context);
     }
 
     /// A copy must not use the reserve, so it waits for space or for its cancellation.

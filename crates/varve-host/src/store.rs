@@ -214,7 +214,7 @@ impl Store {
         let end = context.logs.find_point(self.shard, position).expect("the log covers the store");
         // A checkpoint at the previous position changes nothing, and must not replace that one's table.
         let is_retained = demands.retains_tables && position > self.base.point.position;
-        let retained = is_retained.then_some(RetainedTable { store, end });
+        let retained = is_retained.then_some(RetainedTable { store, base: self.base.point, end });
         self.activity = Some(Activity::Checkpointing { end, owner, retained });
         context.jobs.push_back(Job::WriteCheckpoint { store, source, retained });
     }

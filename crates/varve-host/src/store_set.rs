@@ -9,7 +9,7 @@ use varve_txn::coverage::record_mark;
 
 use crate::context::Context;
 use crate::copy::{CopyPurpose, CopySender, IncomingCopy};
-use crate::log::RestoredReplica;
+use crate::log::{CopyRemains, RestoredReplica};
 use crate::obsolete_stores::ObsoleteStores;
 use crate::rebuilds::Rebuilds;
 use crate::shard_logs::{to_group, to_shard};
@@ -83,6 +83,16 @@ impl StoreSet {
             None => {}
         }
         Ok(())
+    }
+
+    /// Adopts what interrupted copies have left. The replicas must have been restored.
+    pub(crate) fn restore_copies(&mut self, remains: CopyRemains, context: &mut Context) {
+        for (store, progress) in remains.stores {
+            self.rebuilds.add_partial_copy(store, progress, context);
+        }
+        for table in remains.tables {
+            self.sender.restore_table(table, self.stores.get(&table.store.shard), context);
+        }
     }
 
     /// This server must have a replica of `shard`.
@@ -209,7 +219,7 @@ impl StoreSet {
     }
 
     fn install_copy(&mut self, copy: &IncomingCopy, context: &mut Context) {
-        let StoreId { shard, generation } = copy.target;
+        let StoreId { shard, generation } = copy.store;
         let base = ReplicaBase { generation, point: copy.get_point() };
         self.remove_store(shard, context);
         self.stores.insert(shard, Store::new(shard, base, copy.has_lost_ranges()));

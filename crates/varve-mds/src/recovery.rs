@@ -14,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_core::{Replay, ShardState, StartError};
-use varve_host::{LogEntry, LogReplay, LogRestorer, RestoredLog, StoreSummary};
+use varve_host::{CopyProgress, LogEntry, LogReplay, LogRestorer, RestoredLog, StoreSummary};
 use varve_log::{
     DirectoryStorage, LogError, LogReader, LogStart, LogWriter, erase_unreadable_blocks,
 };
@@ -105,8 +105,11 @@ fn read_log(
         end.0 = batch.position.0 + batch.records.len() as u64;
         anyhow::Ok(restorer.add_batch(batch.position, batch.records)?)
     })?;
-    let restored = restorer.match_stores(database.list_stores(), |store| {
+    let mut restored = restorer.match_stores(database.list_stores(), |store| {
         StoreSummary::read_from_store(&database.get_store(store))
+    });
+    restored.restore_copies(database.retained_tables.list_tables(), |store| {
+        CopyProgress::read_from_store(&database.get_store(store))
     });
     Ok((restored, log, start))
 }

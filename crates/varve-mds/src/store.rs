@@ -10,6 +10,7 @@ mod manifest;
 mod memory;
 mod options;
 mod recovery;
+mod retained_tables;
 mod snapshot;
 mod table_files;
 mod uncached;

@@ -311,9 +311,8 @@ impl Replicator {
             Body::Register(message) => self.handle_register_message(peer, message),
             Body::FromLeader { group, epoch, message } => {
                 affects_proposals = matches!(message, LeaderMessage::Handover { .. });
-                let may_copy = matches!(message, LeaderMessage::FetchCopy { .. })
-                    && self.replicas.iter().filter(|replica| replica.is_copying()).count()
-                        < self.environment.settings.copy_count;
+                let may_copy =
+                    matches!(message, LeaderMessage::FetchCopy { .. }) && self.has_copy_slot(group);
                 self.update_replica(group, |replica, environment| {
                     replica.handle_leader_message(peer, epoch, message, may_copy, environment);
                 });
@@ -366,6 +365,15 @@ impl Replicator {
         if affects_proposals {
             self.update_proposals();
         }
+    }
+
+    /// The copies of groups with more members than `group` do not count against it.
+    fn has_copy_slot(&self, group: GroupId) -> bool {
+        let Environment { map, settings, .. } = &self.environment;
+        let member_count = map.get_entry(group).map_or(0, |entry| entry.members.len());
+        let copies = (self.replicas.iter().zip(&map.groups))
+            .filter(|(replica, entry)| replica.is_copying() && entry.members.len() <= member_count);
+        copies.count() < settings.copy_count
     }
 
     fn send_later_map(&mut self, peer: MetadataServerId, known_sequence: u64) {

@@ -63,7 +63,7 @@ pub struct Settings {
     pub window_bytes: u64,
     /// Log bytes below checkpoints that a server keeps in memory for absent replicas, in total.
     pub retained_bytes: u64,
-    /// Full copies that a server fetches at once.
+    /// Full copies that a server fetches at once. Those of groups with fewer members start beside them.
     pub copy_count: usize,
 }
 

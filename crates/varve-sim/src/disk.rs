@@ -5,7 +5,7 @@ mod store;
 use std::collections::BTreeMap;
 
 use varve_core::create_initial_writes;
-use varve_host::StoreId;
+use varve_host::{RetainedTable, StoreId};
 use varve_log::{LogHeader, LogStart, SimulatedStorage, format_log};
 use varve_proto::{LogPosition, MetadataServerId, ShardId, StoreGeneration, Timestamp};
 
@@ -31,6 +31,7 @@ pub struct Disk {
     pub store: MemoryStore,
     pub store_id: Option<StoreId>,
     pub other_stores: BTreeMap<StoreId, MemoryStore>,
+    pub retained_tables: BTreeMap<RetainedTable, Vec<u8>>,
 }
 
 impl Disk {
@@ -57,7 +58,13 @@ impl Disk {
             (server.0..config.get_formatted_shard_count() as u8).step_by(config.server_count);
         let other_stores = shards.skip(1).map(ShardId).map(create_store).collect();
         let (store_id, store) = create_store(server.to_unreplicated_shard());
-        Self { log, store, store_id: Some(store_id), other_stores }
+        Self {
+            log,
+            store,
+            store_id: Some(store_id),
+            other_stores,
+            retained_tables: BTreeMap::new(),
+        }
     }
 
     /// Returns an independent copy, such as a backup.
@@ -67,6 +74,7 @@ impl Disk {
             store: self.store.clone(),
             store_id: self.store_id,
             other_stores: self.other_stores.clone(),
+            retained_tables: self.retained_tables.clone(),
         }
     }
 

@@ -19,6 +19,8 @@ pub struct KeyChunk {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Continuation {
     NextKey(Bytes),
+    /// The source ends the stream at this key, because another may have more of its rate left.
+    Pause(Bytes),
     /// The source cannot read `keys`. `damage` is the cause, unless they are a known lost range.
     Gap {
         keys: Range<Bytes>,

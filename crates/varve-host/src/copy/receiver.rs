@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use varve_proto::codec::encode_value;
-use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 use varve_replica::{LogPoint, StoreCondition};
 use varve_txn::coverage::record_mark;
 
 use super::chunk::Continuation;
 use super::sources::{Selection, Sources};
-use super::{CopyRequest, CopyResponse, CopyWrites, KeyChunk, RESPONSE_TIMEOUT};
+use super::{CopyProgress, CopyRequest, CopyResponse, CopyWrites, KeyChunk, RESPONSE_TIMEOUT};
 use crate::context::Context;
 use crate::gaps::{LOST_RANGES_KEY, LostRanges};
 use crate::{CheckpointSource, Job, StoreId};
@@ -26,6 +26,7 @@ pub(crate) enum CopyPurpose {
 pub(crate) enum CopyState {
     ReadingKeys,
     ReadingTables,
+    DeletingProgress,
     /// Since this time, the new store can be installed.
     Complete(MonotonicTime),
     /// No source could read some keys. With `has_all_members`, another attempt would not either.
@@ -49,39 +50,62 @@ struct Stream {
 }
 
 pub(crate) struct IncomingCopy {
+    /// See `CopyId::target`.
     pub(crate) target: StoreId,
+    pub(crate) store: StoreId,
     pub(crate) purpose: CopyPurpose,
     state: CopyState,
     sources: Sources,
     stream: Option<Stream>,
-    /// The checkpoint that the new store holds once all received data is written.
-    point: LogPoint,
+    /// The points of the [`CopyProgress`] once the current write has ended. A consistent store has one.
+    points: Vec<LogPoint>,
+    /// The `next_key` of that progress.
+    unwritten_key: Option<Bytes>,
+    /// What the new store has once the current write has ended. A small copy and a repair have none.
+    stored_progress: Option<CopyProgress>,
     next_key: Bytes,
     lost_ranges: LostRanges,
     writes: CopyWrites,
     table: Vec<u8>,
+    /// The point of `table`, once that is complete.
+    table_end: Option<LogPoint>,
     is_writing: bool,
 }
 
 impl IncomingCopy {
+    /// `partial_copy` is the store and the progress of an interrupted attempt.
     pub(crate) fn start_copy(
         target: StoreId,
         purpose: CopyPurpose,
         primary_source: MetadataServerId,
         min_position: LogPosition,
+        partial_copy: Option<(StoreId, CopyProgress)>,
         context: &mut Context,
     ) -> Self {
+        let (store, stored_progress) = partial_copy.unzip();
+        let CopyProgress { points, next_key } = (stored_progress.clone())
+            .unwrap_or(CopyProgress { points: Vec::new(), next_key: Some(Bytes::new()) });
         Self {
             target,
+            store: store.unwrap_or(target),
             purpose,
             state: CopyState::ReadingKeys,
-            sources: Sources::open_primary(target, primary_source, min_position, context),
+            sources: Sources::open_primary(
+                target,
+                primary_source,
+                min_position,
+                points.clone(),
+                context,
+            ),
             stream: None,
-            point: LogPoint::default(),
-            next_key: Bytes::new(),
+            points,
+            next_key: next_key.clone().unwrap_or_default(),
+            unwritten_key: next_key,
+            stored_progress,
             lost_ranges: LostRanges::default(),
             writes: CopyWrites::default(),
             table: Vec::new(),
+            table_end: None,
             is_writing: false,
         }
     }
@@ -95,15 +119,30 @@ impl IncomingCopy {
         self.is_writing
     }
 
+    /// The copy must be complete.
     pub(crate) fn get_point(&self) -> LogPoint {
-        self.point
+        let [point] = self.points[..] else { panic!("{} mixes {:?}", self.store, self.points) };
+        point
     }
 
     pub(crate) fn has_lost_ranges(&self) -> bool {
         !self.lost_ranges.is_empty()
     }
 
+    /// Returns from where a later attempt can continue this one, which has failed.
+    pub(crate) fn take_progress(&mut self) -> Option<CopyProgress> {
+        let is_aborted = matches!(self.state, CopyState::Aborted(_));
+        self.stored_progress.take().filter(|_| is_aborted)
+    }
+
+    /// Ends the attempt, and gives up what it has written.
     pub(crate) fn abort_copy(&mut self, cause: impl Into<String>) {
+        self.stored_progress = None;
+        self.interrupt_copy(cause);
+    }
+
+    /// Ends the attempt, which a later one may resume.
+    pub(crate) fn interrupt_copy(&mut self, cause: impl Into<String>) {
         if !matches!(self.state, CopyState::Unreadable { .. } | CopyState::Aborted(_)) {
             self.state = CopyState::Aborted(cause.into());
         }
@@ -135,8 +174,18 @@ impl IncomingCopy {
                 self.sources.handle_closed(source);
             }
             (CopyResponse::Opened(point), _, CopyState::ReadingKeys) => {
-                self.point = point;
                 self.sources.handle_opened(source, point, context);
+                if self.unwritten_key.is_none() {
+                    self.finish_keys(context);
+                } else if !self.points.contains(&point) {
+                    self.points.push(point);
+                }
+            }
+            (CopyResponse::CannotResume, ..) => {
+                record_mark("copy_not_resumable");
+                self.abort_copy(format!(
+                    "server {source} lacks the changes since its interruption"
+                ));
             }
             (CopyResponse::KeyFragment(bytes), Some(stream), CopyState::ReadingKeys) => {
                 stream.fragments.extend_from_slice(&bytes);
@@ -156,6 +205,10 @@ impl IncomingCopy {
                         stream.unacknowledged_count += 1;
                         return;
                     }
+                    (Continuation::Pause(key), _) => {
+                        self.next_key = key;
+                        self.sources.record_pause(source);
+                    }
                     (_, Some(lost_end)) => self.next_key = lost_end,
                     (Continuation::Gap { keys, .. }, None) => {
                         self.next_key = keys.start.clone();
@@ -170,16 +223,15 @@ impl IncomingCopy {
                 stream.unacknowledged_count += 1;
                 if let Some(end) = end {
                     self.stream = None;
-                    self.point = end;
-                    self.is_writing = true;
-                    let source = CheckpointSource::Table(std::mem::take(&mut self.table).into());
-                    let store = self.target;
-                    context.jobs.push_back(Job::WriteCheckpoint { store, source, retained: None });
+                    self.table_end = Some(end);
+                    if let Err(index) = self.points.binary_search(&end) {
+                        self.points.insert(index, end);
+                    }
                 }
             }
             (CopyResponse::UpToDate, Some(_), CopyState::ReadingTables) => {
                 self.stream = None;
-                self.state = CopyState::Complete(context.now);
+                self.state = CopyState::DeletingProgress;
             }
             _ => {}
         }
@@ -196,31 +248,75 @@ impl IncomingCopy {
 
     /// Starts the due requests and writes.
     pub(crate) fn advance_copy(&mut self, context: &mut Context) {
+        if self.state == CopyState::DeletingProgress && !self.is_writing {
+            match self.stored_progress {
+                Some(_) => self.write_progress(None, context),
+                None => self.state = CopyState::Complete(context.now),
+            }
+        }
         if !matches!(self.state, CopyState::ReadingKeys | CopyState::ReadingTables) {
             return;
         }
         if context.is_disk_full() {
             return self.abort_copy("the free space is below the reserve");
         }
-        let buffer_bytes = context.config.settings.copy_write_bytes;
-        let min_bytes = if self.state == CopyState::ReadingKeys { buffer_bytes } else { 1 };
-        if !self.is_writing && self.writes.get_byte_count() >= min_bytes {
-            self.is_writing = true;
-            let writes = std::mem::take(&mut self.writes);
-            context.jobs.push_back(Job::WriteCopy { store: self.target, writes });
+        if !self.is_writing {
+            self.start_due_write(context);
         }
         self.sources.run_timers(context);
-        self.advance_stream(self.writes.get_byte_count() < buffer_bytes, context);
+        let has_buffer_space =
+            self.writes.get_byte_count() < context.config.settings.copy_write_bytes;
+        self.advance_stream(has_buffer_space, context);
         let primary = self.sources.get_primary();
         if self.sources.is_closed(primary) {
-            return self.abort_copy(format!("server {primary} has ended it or does not respond"));
+            return self
+                .interrupt_copy(format!("server {primary} has ended it or does not respond"));
         }
         match self.state {
-            _ if self.stream.is_some() => {}
+            _ if self.stream.is_some() || !has_buffer_space => {}
             CopyState::ReadingKeys => self.request_keys(context),
             _ if self.is_writing => {}
             _ => self.start_stream(primary, CopyRequest::ReadTable, context),
         }
+    }
+
+    /// The progress names each point before the store gets any key of it.
+    fn start_due_write(&mut self, context: &mut Context) {
+        let is_reading_keys = self.state == CopyState::ReadingKeys;
+        let min_bytes = if is_reading_keys { context.config.settings.copy_write_bytes } else { 1 };
+        let has_due_keys = self.writes.get_byte_count() >= min_bytes;
+        let is_large = has_due_keys && is_reading_keys && self.purpose != CopyPurpose::Repair;
+        let progress = (is_large || self.stored_progress.is_some()).then(|| self.create_progress());
+        let store = self.store;
+        if progress != self.stored_progress {
+            self.write_progress(progress, context);
+        } else if has_due_keys {
+            self.unwritten_key = is_reading_keys.then(|| self.next_key.clone());
+            let writes = std::mem::take(&mut self.writes);
+            self.start_write(Job::WriteCopy { store, writes }, context);
+        } else if let Some(end) = self.table_end.take() {
+            self.points.retain(|point| *point >= end);
+            let source = CheckpointSource::Table(std::mem::take(&mut self.table).into());
+            self.start_write(Job::WriteCheckpoint { store, source, retained: None }, context);
+        }
+    }
+
+    fn create_progress(&self) -> CopyProgress {
+        // Epoch 0 has no unique writer, so its points identify no history.
+        let is_resumable = !self.has_lost_ranges() && self.points[0].epoch > LeaderEpoch(0);
+        let points = if is_resumable { self.points.clone() } else { Vec::new() };
+        CopyProgress { points, next_key: self.unwritten_key.clone() }
+    }
+
+    fn write_progress(&mut self, progress: Option<CopyProgress>, context: &mut Context) {
+        let value = progress.as_ref().map(encode_value);
+        self.stored_progress = progress;
+        self.start_write(Job::WriteCopyProgress { store: self.store, value }, context);
+    }
+
+    fn start_write(&mut self, job: Job, context: &mut Context) {
+        self.is_writing = true;
+        context.jobs.push_back(job);
     }
 
     fn advance_stream(&mut self, has_buffer_space: bool, context: &mut Context) {
@@ -256,9 +352,6 @@ impl IncomingCopy {
                 return;
             }
         };
-        if source != primary {
-            record_mark("copy_merged_sources");
-        }
         self.start_stream(source, CopyRequest::ReadKeys { start_key, lost_end }, context);
     }
 

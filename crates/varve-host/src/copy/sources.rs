@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
 use varve_replica::{LogPoint, ServerState};
+use varve_txn::coverage::record_mark;
 
 use super::{CopyRequest, KEEPALIVE_INTERVAL, RESPONSE_TIMEOUT};
 use crate::context::Context;
@@ -40,6 +41,10 @@ pub(super) struct Sources {
     target: StoreId,
     /// The primary source is first.
     sources: Vec<Source>,
+    /// The search for a source starts at this index.
+    preferred_index: usize,
+    /// See `CopyRequest::Open`.
+    resumed_points: Vec<LogPoint>,
     keepalive_time: MonotonicTime,
 }
 
@@ -48,9 +53,16 @@ impl Sources {
         target: StoreId,
         server: MetadataServerId,
         min_position: LogPosition,
+        resumed_points: Vec<LogPoint>,
         context: &mut Context,
     ) -> Self {
-        let mut sources = Self { target, sources: Vec::new(), keepalive_time: context.now };
+        let mut sources = Self {
+            target,
+            sources: Vec::new(),
+            preferred_index: 0,
+            resumed_points,
+            keepalive_time: context.now,
+        };
         sources.open_source(server, None, min_position, context);
         sources
     }
@@ -68,7 +80,12 @@ impl Sources {
         };
         let is_member = context.iterate_members(self.target.shard).any(|member| member == server);
         self.sources.push(Source { server, state, is_member, has_refused: false, gap: None });
-        self.send_request(server, CopyRequest::Open { point, min_position }, context);
+        let resumed_points = self.resumed_points.clone();
+        self.send_request(
+            server,
+            CopyRequest::Open { point, min_position, resumed_points },
+            context,
+        );
     }
 
     pub(super) fn send_request(
@@ -135,14 +152,26 @@ impl Sources {
         }
     }
 
+    /// Prefers the source after `server` from now on.
+    pub(super) fn record_pause(&mut self, server: MetadataServerId) {
+        self.preferred_index =
+            self.sources.iter().position(|source| source.server == server).map_or(0, |it| it + 1);
+    }
+
     /// Returns a source that has not failed at `key`.
     pub(super) fn select_source(&self, key: &Bytes) -> Selection {
         let mut gap_ends = Vec::new();
         let mut is_pending = false;
-        for source in &self.sources {
+        let (earlier_sources, later_sources) = self.sources.split_at(self.preferred_index);
+        for source in later_sources.iter().chain(earlier_sources) {
             match (source.state, &source.gap) {
                 (SourceState::Open, Some(gap)) if gap.start == *key => gap_ends.push(&gap.end),
-                (SourceState::Open, _) => return Selection::Source(source.server),
+                (SourceState::Open, _) => {
+                    if !gap_ends.is_empty() {
+                        record_mark("copy_merged_sources");
+                    }
+                    return Selection::Source(source.server);
+                }
                 (SourceState::Opening(_), _) => is_pending = true,
                 (SourceState::Closed, _) => {}
             }

@@ -198,8 +198,8 @@ impl Host {
                 }
                 stores.sender.handle_chunk(copy, chunk, context);
             }
-            JobResult::TableRead { copy, table } => {
-                stores.sender.handle_table(copy, table, context)
+            JobResult::TableRead { copy, table, contents } => {
+                stores.sender.handle_table(copy, table, contents, context)
             }
             JobResult::Scrubbed { store, result } => {
                 if let Err(cause) = &result {
@@ -263,7 +263,7 @@ impl Host {
         if self.empty_stores.remove(&id) {
             return self.stores.install_empty_store(id, &mut self.context);
         }
-        if let Some(copy) = self.stores.rebuilds.find_copy(id) {
+        if let Some(copy) = self.stores.rebuilds.find_writing_copy(id) {
             return copy.finish_write();
         }
         let demands = self.stores.sender.get_demands(id.shard);
@@ -278,7 +278,7 @@ impl Host {
     fn handle_write_failure(&mut self, id: StoreId, failure: WriteFailure) {
         if self.empty_stores.remove(&id) {
             self.context.logs.replicator.abort_copy(to_group(id.shard));
-        } else if let Some(copy) = self.stores.rebuilds.find_copy(id) {
+        } else if let Some(copy) = self.stores.rebuilds.find_writing_copy(id) {
             copy.finish_write();
             copy.abort_copy(failure.to_string());
         } else if let Some(store) = self.stores.find_store(id) {

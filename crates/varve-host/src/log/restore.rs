@@ -10,7 +10,7 @@ use varve_replica::{Batch, LogPoint};
 
 use super::gap::LogGap;
 use super::{BatchLocation, LogEntry, LogIndex, ReplicaBase, SharedLog};
-use crate::{LostRanges, StoreId};
+use crate::{CopyProgress, LostRanges, RetainedTable, StoreId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -67,6 +67,9 @@ pub struct StoreSummary {
 
 impl StoreSummary {
     pub fn read_from_store(store: &dyn StoreReader) -> Result<Self, StartError> {
+        if CopyProgress::read_from_store(store).is_some() {
+            return Err(StartError::MissingCheckpoint);
+        }
         Ok(Self {
             position: ShardState::read_from_store(store)?.position,
             has_lost_ranges: !LostRanges::read_from_store(store)?.is_empty(),
@@ -81,8 +84,27 @@ pub struct RestoredLog {
     pub(crate) states: BTreeMap<u32, Bytes>,
     /// Stores of replicas that were removed or replaced.
     pub(crate) obsolete_stores: Vec<StoreId>,
-    /// Stores that an interrupted copy has left.
-    pub(crate) partial_copies: Vec<StoreId>,
+    pub(crate) copies: CopyRemains,
+}
+
+/// What interrupted copies have left on their receiver and their sources.
+pub(crate) struct CopyRemains {
+    pub(crate) stores: Vec<(StoreId, Option<CopyProgress>)>,
+    pub(crate) tables: Vec<RetainedTable>,
+}
+
+impl RestoredLog {
+    /// Lets interrupted copies resume. `tables` are all that the disk retains.
+    pub fn restore_copies(
+        &mut self,
+        tables: Vec<RetainedTable>,
+        read_progress: impl Fn(StoreId) -> Option<CopyProgress>,
+    ) {
+        self.copies.tables = tables;
+        for (store, progress) in &mut self.copies.stores {
+            *progress = read_progress(*store);
+        }
+    }
 }
 
 /// Reads the batches of the physical log in order.
@@ -244,7 +266,7 @@ impl LogRestorer {
                 },
             );
         }
-        let (partial_copies, obsolete_stores) = summaries
+        let (partial_copies, obsolete_stores): (Vec<_>, _) = summaries
             .keys()
             .partition(|store| matches!(summaries[store], Err(StartError::MissingCheckpoint)));
         RestoredLog {
@@ -252,7 +274,10 @@ impl LogRestorer {
             replicas,
             states: self.states,
             obsolete_stores,
-            partial_copies,
+            copies: CopyRemains {
+                stores: partial_copies.into_iter().map(|store| (store, None)).collect(),
+                tables: Vec::new(),
+            },
         }
     }
 }

@@ -13,20 +13,19 @@ use rocksdb::{
     DBWithThreadMode, DEFAULT_COLUMN_FAMILY_NAME, MultiThreaded, Options, ReadOptions, ReadTier,
 };
 use rustix::fs::{FallocateFlags, fallocate};
-use varve_host::{RetainedTable, StoreId};
+use varve_host::StoreId;
 use varve_log::server_directory::sync_directory;
 use varve_proto::{MetadataServerId, ShardId, StoreGeneration};
 
 use super::manifest::verify_manifest;
-use super::recovery::{delete_retained_tables, restore_staged_tables};
+use super::recovery::restore_staged_tables;
+use super::retained_tables::RetainedTables;
 use super::{Store, convert_error, options, remove_file_if_present};
 
 /// Ends the name of the file that a checkpoint is written to. RocksDB ignores such files.
 const STAGING_EXTENSION: &str = "staging";
 /// Exists once the store in the default column family, which cannot be dropped, is deleted.
 const DELETED_DEFAULT_FILE_NAME: &str = "default.deleted";
-/// Ends the name of a further link to a checkpoint's table, which a copy needs.
-pub(super) const RETAINED_EXTENSION: &str = "retained";
 /// Holds the space that RocksDB needs to open, so that a server can restart on a full disk.
 const RESERVE_FILE_NAME: &str = "reserved-space";
 const RESERVE_STEP_BYTES: u64 = 16 << 10;
@@ -38,6 +37,7 @@ pub(crate) struct Database {
     pub(super) rocksdb: RocksDb,
     pub(super) options: Options,
     pub(super) cache_only_options: ReadOptions,
+    pub(crate) retained_tables: RetainedTables,
     /// The store in the default column family, which is the only one in disk version 1.
     default_store: StoreId,
     stores: Mutex<Vec<StoreId>>,
@@ -63,7 +63,6 @@ impl Database {
         let names = RocksDb::list_cf(&options, directory)
             .with_context(|| format!("cannot open the store {directory:?}"))?;
         remove_file_if_present(&directory.join(RESERVE_FILE_NAME))?;
-        delete_retained_tables(directory)?;
         let database = Self::open_families(directory, server, &options, &names)?;
         restore_staged_tables(&database)?;
         // On a full disk, a smaller reserve or none is no reason to stay down.
@@ -109,6 +108,7 @@ impl Database {
             rocksdb,
             options: options.clone(),
             cache_only_options,
+            retained_tables: RetainedTables::open(directory)?,
             default_store,
             stores: Mutex::new(stores),
         }))
@@ -172,11 +172,6 @@ impl Database {
     /// RocksDB does not tell in which store, or why.
     pub(super) fn count_failed_compactions(&self) -> u64 {
         self.rocksdb.property_int_value(BACKGROUND_ERRORS).ok().flatten().unwrap_or(0)
-    }
-
-    pub(super) fn get_retained_path(&self, RetainedTable { store, end }: RetainedTable) -> PathBuf {
-        let stem = format!("shard-{}-{}-{}", store.shard, store.generation, end.position.0);
-        self.rocksdb.path().join(stem).with_extension(RETAINED_EXTENSION)
     }
 
     /// Returns the sum of `measure_store` over all stores.

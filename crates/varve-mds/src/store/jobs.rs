@@ -157,10 +157,13 @@ impl Worker {
     }
 
     pub(super) fn read_table(&self, copy: CopyId, table: RetainedTable) {
-        let path = self.database.get_retained_path(table);
-        let result = (self.writer.read_table(table))
-            .inspect_err(|error| tracing::warn!(%error, "cannot read {path:?}"));
-        self.report_result(JobResult::TableRead { copy, table: result.ok() });
+        let result = (self.database.retained_tables.read_table(table))
+            .inspect_err(|error| tracing::warn!(%error, "cannot read {table:?}"));
+        self.report_result(JobResult::TableRead { copy, table, contents: result.ok() });
+    }
+
+    pub(super) fn write_copy_progress(&self, store: StoreId, value: Option<&[u8]>) {
+        self.report_write(store, self.writer.write_copy_progress(store, value));
     }
 
     pub(super) fn write_copy(&self, store: StoreId, writes: &CopyWrites) {

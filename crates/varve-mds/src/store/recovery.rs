@@ -12,7 +12,6 @@ use varve_log::server_directory::sync_directory;
 use varve_proto::MetadataServerId;
 
 use super::Database;
-use super::database::RETAINED_EXTENSION;
 use super::manifest::DamagedManifest;
 use super::snapshot::RawReader;
 use crate::control::PROBE_FILE_NAME;
@@ -66,12 +65,6 @@ fn is_damage(error: &anyhow::Error) -> bool {
 
 fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
     fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
-}
-
-/// No copy outlasts the process of its source.
-pub(super) fn delete_retained_tables(directory: &Path) -> io::Result<()> {
-    let is_retained = |path: &PathBuf| path.extension().is_some_and(|it| it == RETAINED_EXTENSION);
-    list_paths(directory)?.into_iter().filter(is_retained).try_for_each(fs::remove_file)
 }
 
 /// If the manifest's `fsync` fails, RocksDB deletes the table file that it was ingesting, although

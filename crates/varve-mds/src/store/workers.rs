@@ -164,6 +164,10 @@ impl StoreWorkers {
             Job::WriteCopy { store, writes } => {
                 self.copy_writes.submit_task(move |worker| worker.write_copy(store, &writes));
             }
+            Job::WriteCopyProgress { store, value } => {
+                self.copy_writes
+                    .submit_task(move |worker| worker.write_copy_progress(store, value.as_deref()));
+            }
             Job::SaveRejectedCopy(copy) => {
                 self.copy_writes.submit_task(move |worker| worker.save_rejected_copy(&copy));
             }
@@ -175,7 +179,8 @@ impl StoreWorkers {
                 self.copy_reads.submit_task(move |worker| worker.read_table(copy, table));
             }
             Job::DeleteTable(table) => {
-                self.deletions.submit_task(move |worker| worker.writer.delete_table(table));
+                self.deletions
+                    .submit_task(move |worker| worker.database.retained_tables.delete_table(table));
             }
             Job::Scrub { store, read } => {
                 let store = self.open_store(store);

@@ -1,7 +1,6 @@
 //! Writes checkpoints and copies to the stores, and tells a full disk from other failures.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,8 +13,10 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use varve_core::WriteBatch;
-use varve_host::{CheckpointSource, CopyWrites, JobResult, RetainedTable, StoreId, WriteFailure};
-use varve_log::compute_checksum;
+use varve_host::{
+    COPY_PROGRESS_KEY, CheckpointSource, CopyWrites, JobResult, RetainedTable, StoreId,
+    WriteFailure,
+};
 use varve_log::server_directory::count_free_bytes;
 
 use super::{Database, Store, remove_file_if_present};
@@ -38,7 +39,6 @@ const PROBE_FILE_NAME: &str = "space-probe";
 pub(super) struct StoreWriter {
     database: Arc<Database>,
     uncompacted_stores: Mutex<FxHashSet<StoreId>>,
-    retained_checksums: Mutex<BTreeMap<RetainedTable, u64>>,
     failed_compaction_count: AtomicU64,
     is_stopping: AtomicBool,
 }
@@ -48,7 +48,6 @@ impl StoreWriter {
         Self {
             database,
             uncompacted_stores: Mutex::default(),
-            retained_checksums: Mutex::default(),
             failed_compaction_count: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
         }
@@ -89,9 +88,12 @@ impl StoreWriter {
             && !self.uncompacted_stores.lock().contains(&store.id)
             && self.wait_unless_stopping()
         {}
+        let retained_tables = &self.database.retained_tables;
         let stage_table = |table: &Bytes| {
             store.stage_table(table)?;
-            retained.map_or(Ok(()), |retained| self.retain_table(store, retained, table))
+            retained.map_or(Ok(()), |it| {
+                retained_tables.link_table(it, &store.get_staging_path(), table)
+            })
         };
         // Returns the table if `is_exported`.
         let stage_writes = |writes: &WriteBatch, is_exported: bool| {
@@ -124,8 +126,9 @@ impl StoreWriter {
                 Some(writes)
             }
         };
-        self.ingest_table(store, writes.as_ref())
-            .inspect_err(|_| retained.into_iter().for_each(|table| self.delete_table(table)))?;
+        self.ingest_table(store, writes.as_ref()).inspect_err(|_| {
+            retained.into_iter().for_each(|it| retained_tables.delete_table(it))
+        })?;
         Ok(JobResult::Written { store: store.id, result, table })
     }
 
@@ -136,39 +139,28 @@ impl StoreWriter {
     ) -> Result<JobResult, WriteFailure> {
         let pairs =
             writes.decode_pairs().map_err(|it| WriteFailure::TableRefused(it.to_string()))?;
+        self.write_to_new_store(id, pairs.iter().map(|&[key, value]| (key, Some(value))))
+    }
+
+    pub(super) fn write_copy_progress(
+        &self,
+        id: StoreId,
+        value: Option<&[u8]>,
+    ) -> Result<JobResult, WriteFailure> {
+        self.write_to_new_store(id, [(COPY_PROGRESS_KEY, value)].into_iter())
+    }
+
+    fn write_to_new_store<'a>(
+        &self,
+        id: StoreId,
+        writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + Clone,
+    ) -> Result<JobResult, WriteFailure> {
         let store = &self.database.get_store(id);
         self.write_unless_full(store, || {
-            let pairs = pairs.iter().map(|&[key, value]| (key, Some(value)));
-            self.database.create_store(id)?.stage_writes(pairs)
+            self.database.create_store(id)?.stage_writes(writes.clone())
         })?;
         self.ingest_table(store, None)?;
         Ok(JobResult::Written { store: id, result: None, table: None })
-    }
-
-    /// Keeps a link to the staging file, to which `contents` were written.
-    fn retain_table(&self, store: &Store, table: RetainedTable, contents: &[u8]) -> io::Result<()> {
-        let path = self.database.get_retained_path(table);
-        remove_file_if_present(&path)?;
-        self.retained_checksums.lock().insert(table, compute_checksum(contents));
-        fs::hard_link(store.get_staging_path(), path)
-    }
-
-    /// Fails unless the file has the contents that were written to it.
-    pub(super) fn read_table(&self, table: RetainedTable) -> io::Result<Bytes> {
-        let contents = fs::read(self.database.get_retained_path(table))?;
-        let checksum = compute_checksum(&contents);
-        if self.retained_checksums.lock().get(&table) != Some(&checksum) {
-            return Err(io::Error::new(ErrorKind::InvalidData, "its checksum is wrong"));
-        }
-        Ok(contents.into())
-    }
-
-    pub(super) fn delete_table(&self, table: RetainedTable) {
-        self.retained_checksums.lock().remove(&table);
-        let path = self.database.get_retained_path(table);
-        if let Err(error) = remove_file_if_present(&path) {
-            tracing::error!(%error, "cannot delete {path:?}; the next start tries again");
-        }
     }
 
     /// Ingests the staging file. If damage prevents that, applies its `writes` where they are known.
@@ -258,13 +250,16 @@ impl StoreWriter {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::path::Path;
     use std::sync::mpsc::{Receiver, channel};
 
     use varve_core::{StoreKey, StoreReader};
+    use varve_log::compute_checksum;
     use varve_proto::InodeId;
 
     use super::*;
+    use crate::store::retained_tables::RetainedTables;
     use crate::store::tests::create_store;
 
     const KEY: StoreKey = StoreKey::Queue(InodeId(1));
@@ -276,13 +271,16 @@ mod tests {
         let store = create_store(directory.path());
         let writer = StoreWriter::new(store.database.clone());
         let contents = store.encode_table([(&b"a"[..], Some(&b"1"[..]))].into_iter()).unwrap();
-        let table = RetainedTable { store: store.id, end: Default::default() };
+        let table =
+            RetainedTable { store: store.id, base: Default::default(), end: Default::default() };
         let source = CheckpointSource::Table(contents.clone());
         writer.write_checkpoint(&store, source, Some(table)).unwrap();
-        assert_eq!(writer.read_table(table).unwrap(), contents);
+        let tables = RetainedTables::open(directory.path()).unwrap();
+        assert_eq!(tables.list_tables(), [table]);
+        assert_eq!(tables.read_table(table).unwrap(), contents);
         let damaged_contents = [&[contents[0] ^ 1], &contents[1..]].concat();
-        fs::write(store.database.get_retained_path(table), damaged_contents).unwrap();
-        assert_eq!(writer.read_table(table).unwrap_err().kind(), ErrorKind::InvalidData);
+        fs::write(tables.get_path(table, compute_checksum(&contents)), damaged_contents).unwrap();
+        assert_eq!(tables.read_table(table).unwrap_err().kind(), ErrorKind::InvalidData);
     }
 
     /// Applies one write to a store without a staging file, whose ingestion therefore fails.

@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 use std::rc::Rc;
 
 use varve_core::{ScanVisitor, StoreKey, StoreReader, WriteBatch};
-use varve_host::LostRanges;
+use varve_host::{COPY_PROGRESS_KEY, LostRanges};
 use varve_txn::coverage::record_mark;
 
 /// An ordered store whose writes are atomic and durable. A clone is a snapshot.
@@ -52,6 +52,7 @@ impl MemoryStore {
     /// Returns whether the store holds a checkpoint without lost ranges.
     pub(crate) fn is_complete(&self) -> bool {
         self.values.contains_key(&StoreKey::ShardState.encode())
+            && !self.values.contains_key(COPY_PROGRESS_KEY)
             && self.without_damage().read_lost_ranges().is_ok_and(|ranges| ranges.is_empty())
     }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use varve_core::{SnapshotId, StartError, StoreReader, StoreRequest, WriteBatch};
 use varve_host::{
-    CheckpointSource, CopyId, Job, JobResult, Leadership, LogReplay, RetainedTable, Shard, StoreId,
-    WriteFailure,
+    COPY_PROGRESS_KEY, CheckpointSource, CopyId, Job, JobResult, Leadership, LogReplay,
+    RetainedTable, Shard, StoreId, WriteFailure,
 };
 use varve_proto::codec::{decode_value, encode_value};
 
@@ -29,7 +29,6 @@ pub(crate) enum Completion {
 pub(super) struct JobRunner {
     snapshots: BTreeMap<(Leadership, SnapshotId), MemoryStore>,
     copy_snapshots: BTreeMap<CopyId, MemoryStore>,
-    retained_tables: BTreeMap<RetainedTable, Vec<u8>>,
 }
 
 impl JobRunner {
@@ -61,7 +60,7 @@ impl JobRunner {
             }
             Job::ReadCopy { copy, .. } => snapshot = Some(self.copy_snapshots[&copy].clone()),
             Job::DeleteTable(table) => {
-                self.retained_tables.remove(&table).expect("only a retained table is deleted");
+                host.disk.retained_tables.remove(&table).expect("only a retained table is deleted");
                 return None;
             }
             Job::CloseCopy(copy) => {
@@ -128,16 +127,22 @@ impl JobRunner {
             Job::WriteCheckpoint { store, source, retained } => self
                 .write_checkpoint(store, source, retained, host, environment)
                 .unwrap_or_else(|failure| JobResult::WriteFailed { store, failure }),
-            Job::WriteCopy { store, .. } if host.disk_space == DiskSpace::Exhausted => {
+            Job::WriteCopy { store, .. } | Job::WriteCopyProgress { store, .. }
+                if host.disk_space == DiskSpace::Exhausted =>
+            {
                 JobResult::WriteFailed { store, failure: WriteFailure::DiskFull }
             }
-            Job::WriteCopy { store: id, writes } => {
-                let store = host.disk.other_stores.entry(id).or_default();
+            Job::WriteCopy { store, writes } => {
                 let pairs = writes.decode_pairs().expect("a source has encoded them");
-                store.apply_pairs(pairs.into_iter().map(|[key, value]| (key, Some(value))));
-                environment.observe_checkpoint(id.shard, store);
-                JobResult::Written { store: id, result: None, table: None }
+                let writes = pairs.into_iter().map(|[key, value]| (key, Some(value)));
+                write_to_new_store(store, writes, host, environment)
             }
+            Job::WriteCopyProgress { store, value } => write_to_new_store(
+                store,
+                [(COPY_PROGRESS_KEY, value.as_deref())],
+                host,
+                environment,
+            ),
             Job::ReadCopy { copy, store, read } => {
                 let chunk = read.execute(&snapshot.expect("it has one").get_raw_reader());
                 JobResult::CopyRead { copy, store, chunk }
@@ -147,7 +152,8 @@ impl JobRunner {
             }
             Job::ReadTable { copy, table } => JobResult::TableRead {
                 copy,
-                table: self.retained_tables.get(&table).cloned().map(Into::into),
+                table,
+                contents: host.disk.retained_tables.get(&table).cloned().map(Into::into),
             },
             Job::Scrub { store, read } => {
                 let result = read.execute(&read_store(store).get_raw_reader());
@@ -190,9 +196,21 @@ impl JobRunner {
         };
         store.apply_pairs(decode_value::<Vec<_>>(&table).expect("the table is valid"));
         environment.observe_checkpoint(id.shard, store);
-        self.retained_tables.extend(retained.map(|retained| (retained, table.clone())));
+        host.disk.retained_tables.extend(retained.map(|retained| (retained, table.clone())));
         Ok(JobResult::Written { store: id, result, table: is_shipped.then(|| table.into()) })
     }
+}
+
+fn write_to_new_store<'a>(
+    id: StoreId,
+    writes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    host: &mut Host,
+    environment: &mut Environment,
+) -> JobResult {
+    let store = host.disk.other_stores.entry(id).or_default();
+    store.apply_pairs(writes);
+    environment.observe_checkpoint(id.shard, store);
+    JobResult::Written { store: id, result: None, table: None }
 }
 
 /// With replicas, a server survives an inapplicable record, which would hide the bug that wrote it.

@@ -101,9 +101,12 @@ impl Process {
             })?;
         let end = log.get_position();
         trace!(environment.scheduler, "server {} read its log from {start:?} to {end:?}", host.id);
-        let restored = restorer.match_stores(disk.list_stores(), |store| {
+        let mut restored = restorer.match_stores(disk.list_stores(), |store| {
             let store = disk.find_store(store).expect("the store was listed");
             StoreSummary::read_from_store(store)
+        });
+        restored.restore_copies(disk.retained_tables.keys().copied().collect(), |store| {
+            varve_host::CopyProgress::read_from_store(disk.find_store(store)?)
         });
         let mut process = Self {
             server: varve_host::Host::new(

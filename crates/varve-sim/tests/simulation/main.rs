@@ -2,6 +2,7 @@
 
 mod admission;
 mod contention;
+mod copies;
 mod crash_points;
 mod direct_ack;
 mod directory_times;
