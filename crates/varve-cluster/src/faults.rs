@@ -18,8 +18,11 @@ pub use self::schedule::{FaultKind, FaultSchedule, ScheduleOptions};
 use crate::LocalCluster;
 
 /// With this environment, servers keep no log for absent replicas and copy stores slowly.
-pub const SLOW_COPY_ENVIRONMENT: [(&str, &str); 2] =
-    [("VARVE_RETAINED_LOG_MIB", "0"), ("VARVE_COPY_KIB_PER_SECOND", "1024")];
+pub const SLOW_COPY_ENVIRONMENT: [(&str, &str); 3] = [
+    ("VARVE_RETAINED_LOG_MIB", "0"),
+    ("VARVE_ARCHIVED_LOG_MIB", "0"),
+    ("VARVE_COPY_KIB_PER_SECOND", "1024"),
+];
 const HUNG_FSYNC_DELAY: Duration = Duration::from_secs(3600);
 
 /// A fault of one metadata server. Those that the server simulates itself replace each other, and

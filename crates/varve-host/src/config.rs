@@ -61,6 +61,8 @@ pub struct HostSettings {
     pub min_scrub_pause: Duration,
     /// Durable log after its checkpoint, and so in memory, at which a follower accepts no more.
     pub backlog_bytes: u64,
+    /// Log for absent replicas that a server keeps on its disk, if that has the space.
+    pub archived_bytes: u64,
     /// Whether followers get the leader's checkpoints. Otherwise each replays its own log, which costs
     /// about a tenth more CPU time (`journal/host-layer.md`).
     pub ships_tables: bool,
@@ -86,6 +88,7 @@ impl HostSettings {
             scrub_bytes_per_second: 4 << 20,
             min_scrub_pause: Duration::from_secs(30),
             backlog_bytes: 256 << 20,
+            archived_bytes: 16 << 30,
             ships_tables: true,
             replication: varve_replica::Settings::from_lease_term(lease_term),
         }

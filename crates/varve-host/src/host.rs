@@ -34,8 +34,8 @@ use crate::shard_logs::{ShardLogs, to_group, to_shard};
 use crate::storage_monitor::StorageMonitor;
 use crate::store_set::StoreSet;
 use crate::{
-    Conditions, Endpoint, HostConfig, HostMessage, Job, Leadership, Notice, RestoreError,
-    RestoredLog, ServerCall, ShardInput, ShardOutput, SocketId, StoreId,
+    ArchiveJob, Conditions, Endpoint, HostConfig, HostMessage, Job, Leadership, Notice,
+    RestoreError, RestoredLog, ServerCall, ShardInput, ShardOutput, SocketId, StoreId,
 };
 
 /// Why a server must stop.
@@ -327,6 +327,11 @@ impl Host {
                         if is_warning { Notice::Warning(text) } else { Notice::Info(text) };
                     self.context.notices.push_back(notice);
                 }
+                Effect::WriteSegment { id, batches } => {
+                    self.push_archive_job(id, ArchiveJob::Write(batches))
+                }
+                Effect::ReadSegment(id) => self.push_archive_job(id, ArchiveJob::Read),
+                Effect::DeleteSegment(id) => self.push_archive_job(id, ArchiveJob::Delete),
                 Effect::CreateStore { group } => self.create_empty_store(to_shard(group)),
                 Effect::SaveRejectedCopy { group, recovery_epoch } => {
                     self.save_rejected_copy(to_shard(group), recovery_epoch);

@@ -8,7 +8,7 @@ use varve_core::{
     Checkpoint, Config, Now, Replay, StartError, StoreReader, StoreRequest, StoreResult,
 };
 use varve_proto::{LogPosition, MetadataServerId, ShardId, StoreGeneration};
-use varve_replica::LogPoint;
+use varve_replica::{Batch, LogPoint, SegmentId};
 
 use crate::gaps::{GapSkippingReader, SkippedGaps, is_damage};
 use crate::{
@@ -76,6 +76,17 @@ pub enum Job {
     SaveRejectedCopy(RejectedCopy),
     /// A driver whose stores have no table files may ignore it.
     TableFile(StoreId, TableFileJob),
+    /// These jobs take effect in their order.
+    Archive(SegmentId, ArchiveJob),
+}
+
+/// Work on a segment of the log that only absent replicas need. A restart deletes all segments.
+pub enum ArchiveJob {
+    /// It has no result. After a failure, the segment is unreadable.
+    Write(Vec<Batch>),
+    /// Report [`JobResult::SegmentRead`].
+    Read,
+    Delete,
 }
 
 pub enum CheckpointSource {
@@ -134,6 +145,8 @@ pub enum JobResult {
         table: RetainedTable,
         contents: Option<Bytes>,
     },
+    /// With `None` after an error.
+    SegmentRead(SegmentId, Option<Vec<Batch>>),
     Scrubbed {
         store: StoreId,
         result: Result<Option<Bytes>, String>,

@@ -47,7 +47,9 @@ pub use direct_ack::{DirectAckMessage, LogPrefix, Stamp};
 pub use frame_queue::{Endpoint, SocketId};
 pub use gaps::{Gap, LostRanges, scan_until_gap};
 pub use host::{Host, HostError, RejectedCopy};
-pub use job::{CheckpointSource, Job, JobResult, LogReplay, RetainedTable, StoreId, WriteFailure};
+pub use job::{
+    ArchiveJob, CheckpointSource, Job, JobResult, LogReplay, RetainedTable, StoreId, WriteFailure,
+};
 pub use log::{LogEntry, LogRestorer, ReplicaBase, RestoreError, RestoredLog, StoreSummary};
 pub use pacing::Pacer;
 pub use peer_message::{HostMessage, TransferMessage};

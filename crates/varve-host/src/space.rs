@@ -26,6 +26,17 @@ pub(crate) fn measure_shard_space(shard: ShardId, context: &Context) -> Option<(
     spaces.chain(context.conditions.disk_space).min()
 }
 
+/// Lets the archived log take half of the space beyond twice the reserve, so that it shrinks well
+/// before the disk counts as full.
+pub(crate) fn limit_archived_log(context: &mut Context) {
+    let (free_bytes, _) = context.conditions.disk_space.unwrap_or_default();
+    let spare_bytes = (free_bytes.saturating_add(context.logs.replicator.count_archived_bytes()))
+        .saturating_sub(context.config.shard_settings.reserve_bytes.saturating_mul(2));
+    let max_bytes = context.config.settings.archived_bytes.min(spare_bytes / 2);
+    let max_bytes = if context.is_disk_full() { 0 } else { max_bytes };
+    context.logs.replicator.set_max_archived_bytes(max_bytes);
+}
+
 /// Compacts the stores while the disk is below its reserve. Removals write too few bytes to start
 /// a compaction of the tables that hold the removed keys, so the disk would stay full.
 #[derive(Default)]

@@ -13,7 +13,7 @@ use crate::led_shards::LedShards;
 use crate::scrub::{Scrubber, Verification, VerificationCause};
 use crate::shard::Input;
 use crate::shard_logs::to_group;
-use crate::space::{SpaceReclaimer, measure_shard_space};
+use crate::space::{SpaceReclaimer, limit_archived_log, measure_shard_space};
 use crate::store::Store;
 use crate::store_set::StoreSet;
 use crate::suspension::Suspensions;
@@ -83,6 +83,7 @@ impl StorageMonitor {
         self.suspensions.stop_failed_leaders(context);
         self.publish_report(stores, context);
         self.update_shard_spaces(shards, context);
+        limit_archived_log(context);
         self.resolve_failed_reads(stores, shards, context);
         stores.start_due_repairs(|shard| shards.0.contains_key(&shard), context);
         stores.iterate_stores().for_each(|store| store.update_log_extension(context));

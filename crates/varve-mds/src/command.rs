@@ -33,11 +33,16 @@ pub struct MdsArgs {
     #[arg(default_value_t = HostSettings::default().copy_bytes_per_second >> 10)]
     #[arg(value_parser = clap::value_parser!(u64).range(16..=1 << 30))]
     copy_kib_per_second: u64,
-    /// Memory for the log that absent replicas lack. One that lacks more fetches a full copy
+    /// Memory for the log that absent replicas lack
     #[arg(long, env = "VARVE_RETAINED_LOG_MIB", value_name = "MIB")]
     #[arg(default_value_t = HostSettings::default().replication.retained_bytes >> 20)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=1 << 20))]
     retained_log_mib: u64,
+    /// Disk space for their earlier log. One that lacks more fetches a full copy
+    #[arg(long, env = "VARVE_ARCHIVED_LOG_MIB", value_name = "MIB")]
+    #[arg(default_value_t = HostSettings::default().archived_bytes >> 20)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=1 << 30))]
+    archived_log_mib: u64,
     /// The cores that this server may use; by default all. For machines that run several servers
     #[arg(long = "cores", value_name = "N")]
     core_count: Option<NonZeroUsize>,
@@ -58,6 +63,7 @@ pub fn run_server(
     let mut defaults = ServerOptions::new(config, MetadataServerId(args.server), args.directory);
     defaults.host_settings.copy_bytes_per_second = args.copy_kib_per_second << 10;
     defaults.host_settings.replication.retained_bytes = args.retained_log_mib << 20;
+    defaults.host_settings.archived_bytes = args.archived_log_mib << 20;
     let options = ServerOptions {
         core_count: args.core_count.map_or(defaults.core_count, usize::from),
         store_cache_bytes: (args.store_cache_mib as usize) << 20,

@@ -2,6 +2,7 @@
 //!
 //! Ingestion is atomic and durable, so RocksDB needs neither its WAL nor a memtable.
 
+mod archived_log;
 #[cfg(test)]
 mod damage_tests;
 mod database;

@@ -3,33 +3,64 @@
 use bytes::Bytes;
 use varve_proto::{LeaderEpoch, MetadataServerId};
 
-use crate::{Batch, GroupId, LogPoint, Message};
+use crate::{Batch, GroupId, LogPoint, Message, SegmentId};
 
 /// The driver carries out effects in order, and pops all of them after each call.
 #[derive(Debug, Clone)]
 pub enum Effect {
     /// A connection delivers messages in order, and loses some only when it ends.
-    Send { peer: MetadataServerId, message: Message },
+    Send {
+        peer: MetadataServerId,
+        message: Message,
+    },
     /// Writes become durable in order, and are reported with `handle_writes_durable`.
     Write(Write),
     /// The driver replays the group's store and log, and then appends a start record.
-    StartLeading { group: GroupId, epoch: LeaderEpoch },
+    StartLeading {
+        group: GroupId,
+        epoch: LeaderEpoch,
+    },
     /// The driver discards the group's state machine.
-    StopLeading { group: GroupId },
+    StopLeading {
+        group: GroupId,
+    },
     /// `StopLeading` will probably follow in about 1 s. A checkpoint shortens the next replay.
-    PrepareHandover { group: GroupId },
+    PrepareHandover {
+        group: GroupId,
+    },
     /// The driver fetches the store of `source` at a checkpoint. It then either replaces the
     /// group's store and log atomically and calls `install_copy`, or calls `abort_copy`.
-    FetchCopy { group: GroupId, source: MetadataServerId },
+    FetchCopy {
+        group: GroupId,
+        source: MetadataServerId,
+    },
     /// The copy is no longer needed. The driver still ends it with one of those two calls.
-    CancelCopy { group: GroupId },
+    CancelCopy {
+        group: GroupId,
+    },
     /// The driver creates an empty store, and ends this like a copy with the default [`LogPoint`].
-    CreateStore { group: GroupId },
+    CreateStore {
+        group: GroupId,
+    },
     /// The driver saves the group's store and log outside the replica, and calls
     /// `finish_rejected_copy`. A restart may repeat this for the same `recovery_epoch`.
-    SaveRejectedCopy { group: GroupId, recovery_epoch: LeaderEpoch },
+    SaveRejectedCopy {
+        group: GroupId,
+        recovery_epoch: LeaderEpoch,
+    },
+    /// The driver keeps `batches` outside its memory, until it restarts at most. It reports no result.
+    WriteSegment {
+        id: SegmentId,
+        batches: Vec<Batch>,
+    },
+    /// The driver calls `handle_segment`.
+    ReadSegment(SegmentId),
+    DeleteSegment(SegmentId),
     /// A line for the server's messages. A warning reports a failure or a loss of redundancy.
-    LogEvent { is_warning: bool, text: String },
+    LogEvent {
+        is_warning: bool,
+        text: String,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -27,6 +27,8 @@ pub(crate) struct Environment {
     pub(crate) health: Health,
     pub(crate) disk: DiskMonitor,
     pub(crate) storage: StorageReports,
+    /// Of all archives, deleted ones included.
+    pub(crate) segment_count: u64,
     pub(crate) effects: VecDeque<Effect>,
     /// Messages from this server to itself.
     pub(crate) loopback: VecDeque<Body>,

@@ -17,7 +17,7 @@ use crate::environment::Environment;
 use crate::log::ReplicaLog;
 use crate::message::{FollowerMessage, LeaderMessage};
 use crate::watermark::{Watermark, WatermarkSender, needs_watermark};
-use crate::{Effect, GroupEntry, GroupId, LogPoint, Member, Settings};
+use crate::{Batch, Effect, GroupEntry, GroupId, LogPoint, Member, SegmentId, Settings};
 
 pub(crate) struct Leader {
     group: GroupId,
@@ -165,6 +165,18 @@ impl Leader {
         self.start_record_end.get_or_insert(log.get_end().position);
         for stream in self.streams.values_mut() {
             stream.send_batches(log, environment);
+        }
+    }
+
+    pub(crate) fn handle_segment(
+        &mut self,
+        id: SegmentId,
+        batches: &[Batch],
+        log: &ReplicaLog,
+        environment: &mut Environment,
+    ) {
+        for stream in self.streams.values_mut() {
+            stream.handle_segment(id, batches, log, environment);
         }
     }
 

@@ -8,6 +8,7 @@
 //! completions, and carries out the [`Effect`]s.
 
 mod admin;
+mod archive;
 mod connectivity;
 mod disk_monitor;
 mod effect;
@@ -32,6 +33,7 @@ mod takeover;
 mod watermark;
 
 pub use admin::*;
+pub use archive::SegmentId;
 pub use effect::{Effect, Write};
 pub use log::{Batch, LogPoint};
 pub use map::{ClusterMap, GroupEntry, GroupId, Member, ServerState};

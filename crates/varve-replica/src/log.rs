@@ -6,7 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_proto::{LeaderEpoch, LogPosition};
 
+use crate::GroupId;
+use crate::archive::LogArchive;
 use crate::disk_monitor::{DiskMonitor, WriteNumber};
+use crate::environment::Environment;
 
 /// More batches than a follower that keeps up has yet to acknowledge.
 const RECENT_BATCH_COUNT: usize = 8;
@@ -20,7 +23,7 @@ pub struct LogPoint {
 }
 
 /// Bytes that the leader of `epoch` appended at `position`.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     pub epoch: LeaderEpoch,
     pub position: LogPosition,
@@ -50,7 +53,15 @@ pub(crate) struct LogSummary {
     epoch_ends: Vec<LogPoint>,
 }
 
+/// How much of its log below its checkpoint a replica keeps for absent ones.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Retention {
+    pub(crate) memory_bytes: u64,
+    pub(crate) archive_bytes: u64,
+}
+
 pub(crate) struct ReplicaLog {
+    pub(crate) archive: LogArchive,
     base: LogPoint,
     /// Contiguous from `base`, none empty, with epochs that never decrease.
     batches: VecDeque<Batch>,
@@ -68,6 +79,7 @@ impl ReplicaLog {
     /// `batches` are on the disk. Their bytes below `base` are ignored.
     pub(crate) fn new(base: LogPoint, batches: Vec<Batch>) -> Self {
         let mut log = Self {
+            archive: LogArchive::default(),
             base,
             batches: VecDeque::new(),
             checkpoint_position: base.position,
@@ -171,8 +183,18 @@ impl ReplicaLog {
         LogSummary { durable, epoch_ends: epoch_ends.collect() }
     }
 
-    /// Returns the position from which this log can continue the one that `summary` describes.
-    pub(crate) fn find_common_position(&self, summary: &LogSummary) -> Option<LogPosition> {
+    /// Returns the point from which this log or its archive can continue the one that `summary` describes.
+    pub(crate) fn find_common_point(&self, summary: &LogSummary) -> Option<LogPoint> {
+        self.find_common_position(summary).and_then(|position| self.get_point(position)).or_else(
+            || {
+                let point =
+                    summary.epoch_ends.iter().find_map(|end| self.archive.find_common_point(*end));
+                point.filter(|point| point.position >= summary.durable.position)
+            },
+        )
+    }
+
+    fn find_common_position(&self, summary: &LogSummary) -> Option<LogPosition> {
         summary.epoch_ends.iter().find_map(|&LogPoint { epoch, position }| {
             let position = position.min(self.find_last_point(epoch).position);
             let is_common = self.contains_point(LogPoint { epoch, position });
@@ -237,12 +259,21 @@ impl ReplicaLog {
         self.checkpoint_position = position;
     }
 
-    /// Frees the batches that end more than `retained_bytes` below the checkpoint.
-    pub(crate) fn free_batches(&mut self, retained_bytes: u64) {
-        let limit = LogPosition(self.checkpoint_position.0.saturating_sub(retained_bytes));
+    /// Archives or frees the batches that end more than `retention.memory_bytes` below the checkpoint.
+    pub(crate) fn free_batches(
+        &mut self,
+        group: GroupId,
+        retention: Retention,
+        environment: &mut Environment,
+    ) {
+        let limit = LogPosition(self.checkpoint_position.0.saturating_sub(retention.memory_bytes));
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.get_end().position <= limit)
         {
-            self.base = batch.get_end();
+            let start = std::mem::replace(&mut self.base, batch.get_end());
+            if retention.archive_bytes > 0 {
+                self.archive.push_batch(group, start, batch, environment);
+            }
         }
+        self.archive.limit_bytes(retention.archive_bytes, environment);
     }
 }

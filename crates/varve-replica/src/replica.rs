@@ -9,7 +9,7 @@ use crate::effect::StateKey;
 use crate::environment::Environment;
 use crate::follower::Follower;
 use crate::leader::Leader;
-use crate::log::{LogSummary, ReplicaLog};
+use crate::log::{LogSummary, ReplicaLog, Retention};
 use crate::message::{FollowerMessage, LeaderMessage, SyncReport};
 use crate::recovery::RejectedCopy;
 use crate::storage::StoreCondition;
@@ -17,7 +17,8 @@ use crate::surplus::SurplusCheck;
 use crate::takeover::{Candidate, LogReport, Takeover};
 use crate::watermark::{MemberRemoval, Watermark, needs_watermark};
 use crate::{
-    Batch, Effect, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, Write,
+    Batch, Effect, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, SegmentId,
+    Write,
 };
 
 /// What a disk records about one of its replicas.
@@ -474,7 +475,7 @@ impl Replica {
         if self.disk_state == DiskState::Damaged {
             self.set_disk_state(DiskState::Unlisted, environment);
         }
-        self.log = Some(ReplicaLog::new(base, Vec::new()));
+        self.replace_log(Some(ReplicaLog::new(base, Vec::new())), environment);
         self.is_damaged = false;
         self.is_unreplicated = false;
         self.follower.raise_epoch(base.epoch);
@@ -495,8 +496,38 @@ impl Replica {
         }
     }
 
-    /// `retained_bytes` is this replica's share of the memory for absent replicas' logs.
-    pub(crate) fn handle_tick(&mut self, retained_bytes: u64, environment: &mut Environment) {
+    fn replace_log(&mut self, log: Option<ReplicaLog>, environment: &mut Environment) {
+        if let Some(mut previous) = std::mem::replace(&mut self.log, log) {
+            previous.archive.limit_bytes(0, environment);
+        }
+    }
+
+    pub(crate) fn handle_segment(
+        &mut self,
+        id: SegmentId,
+        batches: Option<Vec<Batch>>,
+        environment: &mut Environment,
+    ) {
+        let Some(log) = &mut self.log else { return };
+        if batches.is_none() {
+            log.archive.delete_through_segment(id, environment);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.handle_segment(id, &batches.unwrap_or_default(), log, environment);
+        }
+    }
+
+    fn has_absent_target(&self) -> bool {
+        !self.entry.targets.iter().all(|server| self.entry.has_member(*server))
+    }
+
+    /// Returns whether this replica may have to supply the log to an absent one.
+    pub(crate) fn needs_archive(&self) -> bool {
+        self.has_absent_target() && self.entry.has_member(self.member.server)
+    }
+
+    /// `retention` is this replica's share of the server's.
+    pub(crate) fn handle_tick(&mut self, retention: Retention, environment: &mut Environment) {
         if let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log) {
             leader.update_watermark_sender(&self.entry, log, environment);
             leader.check_followers(log, environment);
@@ -506,10 +537,12 @@ impl Replica {
                 self.stop_leading(environment);
             }
         }
+        let retention = Retention {
+            memory_bytes: if self.has_absent_target() { retention.memory_bytes } else { 0 },
+            archive_bytes: if self.needs_archive() { retention.archive_bytes } else { 0 },
+        };
         if let Some(log) = &mut self.log {
-            let is_complete =
-                self.entry.targets.iter().all(|server| self.entry.has_member(*server));
-            log.free_batches(if is_complete { 0 } else { retained_bytes });
+            log.free_batches(self.group, retention, environment);
         }
         let is_needed = self.entry.involves_server(self.member.server);
         let is_rejected = self.has_unsaved_rejected_copy();
@@ -544,7 +577,7 @@ impl Replica {
             && self.surplus_check.confirm_replacement(self.group, &self.entry, environment)
         {
             self.renew_incarnation(environment);
-            self.log = None;
+            self.replace_log(None, environment);
             self.is_damaged = false;
             environment.start_write(Write::Drop { group: self.group });
             // Written in any case, so that the next copy starts only after the deletion.

@@ -14,7 +14,7 @@ use crate::disk_monitor::DiskMonitor;
 use crate::effect::StateKey;
 use crate::environment::Environment;
 use crate::health::Health;
-use crate::log::ReplicaLog;
+use crate::log::{ReplicaLog, Retention};
 use crate::map::{MapChange, format_servers};
 use crate::message::{Body, LeaderMessage, SyncReport};
 use crate::placement::Placement;
@@ -25,7 +25,7 @@ use crate::storage::{StorageReport, StorageReports};
 use crate::watermark::WatermarkRecorder;
 use crate::{
     BALLOT_TIMEOUT, Batch, ClusterMap, Config, Effect, GroupId, LogPoint, Member, Message,
-    ReplicationRequest, ReplicationStatus, migration,
+    ReplicationRequest, ReplicationStatus, SegmentId, migration,
 };
 
 /// Replicates all groups of one server. It has no I/O, clock or thread.
@@ -47,6 +47,7 @@ pub struct Replicator {
     /// The ID of the latest [`ReplicationRequest::VerifyStore`] for each group.
     verification_requests: BTreeMap<GroupId, u64>,
     placement: Placement,
+    max_archived_bytes: u64,
     next_tick_time: MonotonicTime,
     is_heartbeat_due: bool,
     heartbeat_time: MonotonicTime,
@@ -86,6 +87,7 @@ impl Replicator {
                 health: Health::new(server, now),
                 disk: DiskMonitor::default(),
                 storage: StorageReports::default(),
+                segment_count: 0,
                 effects: VecDeque::new(),
                 loopback: VecDeque::new(),
             },
@@ -100,6 +102,7 @@ impl Replicator {
             operator_change: None,
             verification_requests: BTreeMap::new(),
             placement: Placement::default(),
+            max_archived_bytes: 0,
             next_tick_time: now,
             is_heartbeat_due: true,
             heartbeat_time: MonotonicTime::default(),
@@ -200,7 +203,11 @@ impl Replicator {
         health.set_yielding(connectivity.update_report(*now, health, settings));
         let backoffs = health.update_stability(*now, settings);
         let log_count = self.replicas.iter().filter_map(Replica::get_log).count();
-        let retained_bytes = settings.retained_bytes / log_count.max(1) as u64;
+        let archive_count = self.replicas.iter().filter(|replica| replica.needs_archive()).count();
+        let retention = Retention {
+            memory_bytes: settings.retained_bytes / log_count.max(1) as u64,
+            archive_bytes: self.max_archived_bytes / archive_count.max(1) as u64,
+        };
         for (server, backoff) in backoffs {
             let text = format!(
                 "server {server} keeps failing, and gets no shards until it has been stable for {backoff:?}"
@@ -208,7 +215,7 @@ impl Replicator {
             self.environment.log_event(true, text);
         }
         for replica in &mut self.replicas {
-            replica.handle_tick(retained_bytes, &mut self.environment);
+            replica.handle_tick(retention, &mut self.environment);
         }
         if self.is_heartbeat_due {
             self.heartbeat_time = self.environment.now;
@@ -545,6 +552,23 @@ impl Replicator {
     /// Reports that the group's store durably contains the log below `position`.
     pub fn trim_log(&mut self, group: GroupId, position: LogPosition) {
         self.update_replica(group, |replica, _| replica.set_checkpoint_position(position));
+    }
+
+    /// Returns the log bytes that this server has archived for absent replicas.
+    pub fn count_archived_bytes(&self) -> u64 {
+        self.replicas.iter().filter_map(Replica::get_log).map(|log| log.archive.count_bytes()).sum()
+    }
+
+    /// Bounds [`Self::count_archived_bytes`] from the next tick on. The bound starts at 0.
+    pub fn set_max_archived_bytes(&mut self, max_bytes: u64) {
+        self.max_archived_bytes = max_bytes;
+    }
+
+    /// Ends an [`Effect::ReadSegment`]. `batches` is `None` if the segment is unreadable.
+    pub fn handle_segment(&mut self, id: SegmentId, batches: Option<Vec<Batch>>) {
+        self.update_replica(id.group, |replica, environment| {
+            replica.handle_segment(id, batches, environment);
+        });
     }
 
     /// Ends an [`Effect::FetchCopy`]: the store is now the source's checkpoint at `base`.

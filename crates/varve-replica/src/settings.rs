@@ -63,6 +63,8 @@ pub struct Settings {
     pub window_bytes: u64,
     /// Log bytes below checkpoints that a server keeps in memory for absent replicas, in total.
     pub retained_bytes: u64,
+    /// The size at which a segment of the archive, which has the log before that, goes to the disk.
+    pub archive_segment_bytes: u64,
     /// Full copies that a server fetches at once. Those of groups with fewer members start beside them.
     pub copy_count: usize,
 }
@@ -104,6 +106,7 @@ impl Settings {
             map_proposer_timeout: lease_term * 4 / 5,
             window_bytes: 8 << 20,
             retained_bytes: 1 << 30,
+            archive_segment_bytes: 4 << 20,
             copy_count: 4,
         }
     }

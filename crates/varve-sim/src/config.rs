@@ -156,6 +156,8 @@ impl ClusterConfig {
         settings.copy_write_bytes = random.draw_from(&[1, 1000, 1 << 20]);
         settings.ships_tables = !random.draw_one_in(8);
         settings.replication.retained_bytes = random.draw_from(&[10_000, 1 << 30]);
+        settings.replication.archive_segment_bytes = 1000;
+        settings.archived_bytes = settings.replication.retained_bytes;
         settings.replication.rebuild_delay = Duration::from_secs(random.draw_from(&[2, 600]));
     }
 }

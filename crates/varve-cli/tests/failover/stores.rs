@@ -54,6 +54,41 @@ fn copy_that_outlasts_the_retained_log_finishes_at_its_first_attempt() {
 }
 
 #[test]
+fn follower_that_has_missed_more_than_the_retained_log_catches_up_from_the_disk() {
+    let specification =
+        ClusterSpecification { metadata_server_count: 4, replica_count: 3, ..Default::default() };
+    let mut cluster = TestCluster::create(PROGRAM, specification);
+    cluster.metadata_server_arguments.push("--retained-log-mib=0".into());
+    cluster.start_all().unwrap();
+    wait_for_redundancy(&cluster, "all copies exist", Redundancy::is_settled);
+    let [leader, follower, other_follower] = get_first_targets(&cluster);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/files"]);
+    cluster.kill_server(follower).unwrap();
+    let names = Vec::from_iter((0..40_000).map(|index| format!("{index:0250}\n")));
+    let lines =
+        (0..500).cycle().zip(&names).map(|(it, name)| format!("{it}\tok\tcreate\t/files/{name}"));
+    let trace_path = cluster.get_scratch_path("trace");
+    std::fs::write(&trace_path, String::from_iter(lines)).unwrap();
+    cluster.run_successfully(["replay".as_ref(), trace_path.as_os_str()]);
+    let count_segments = || {
+        let directory = cluster.get_server_directory(leader).join("store/archived-log");
+        directory.read_dir().map_or(0, Iterator::count)
+    };
+    wait_until("the log is archived", || count_segments() >= 2);
+    let copy_count = count_log_lines(&cluster, follower, "copying shard 0 ");
+    cluster.start_server(follower).unwrap();
+    wait_for_redundancy(&cluster, "the follower is in sync", Redundancy::is_settled);
+    assert_eq!(count_log_lines(&cluster, follower, "copying shard 0 "), copy_count);
+    wait_until("the archive is deleted", || count_segments() == 0);
+    for server in [leader, other_follower] {
+        cluster.stop_server(server).unwrap();
+        assert!(cluster.run_successfully(["ls", "/files"]) == names.concat());
+        cluster.start_server(server).unwrap();
+        wait_for_redundancy(&cluster, "all copies are in sync", Redundancy::is_settled);
+    }
+}
+
+#[test]
 fn shard_refuses_growth_and_accepts_removals_while_a_follower_is_full() {
     let cluster = start_cluster(4);
     wait_for_redundancy(&cluster, "all copies exist", Redundancy::is_settled);

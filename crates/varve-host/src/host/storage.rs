@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use varve_core::{FatalError, ShardStateMachine, StoreRequest, StoreResult};
 use varve_proto::{LogPosition, MetadataServerId, MonotonicTime, ShardId};
-use varve_replica::Batch;
+use varve_replica::{Batch, SegmentId};
 use varve_txn::coverage::record_mark;
 
 use super::{Host, HostError};
@@ -13,7 +13,8 @@ use crate::scrub::VerificationCause;
 use crate::shard::Input;
 use crate::shard_logs::to_group;
 use crate::{
-    CopyRequest, Job, JobResult, Leadership, Notice, StoreId, TransferMessage, WriteFailure,
+    ArchiveJob, CopyRequest, Job, JobResult, Leadership, Notice, StoreId, TransferMessage,
+    WriteFailure,
 };
 
 /// How often per `HostSettings::pinned_log_bytes` the log is searched for segments to release.
@@ -46,6 +47,10 @@ impl Host {
             led.input.push_message(Input::Call(Box::new(ShardStateMachine::request_checkpoint)));
         }
         self.stores.handle_message(peer, message, &mut self.context);
+    }
+
+    pub(super) fn push_archive_job(&mut self, id: SegmentId, job: ArchiveJob) {
+        self.context.jobs.push_back(Job::Archive(id, job));
     }
 
     pub(super) fn get_store_deadline(&self) -> MonotonicTime {
@@ -200,6 +205,10 @@ impl Host {
             }
             JobResult::TableRead { copy, table, contents } => {
                 stores.sender.handle_table(copy, table, contents, context)
+            }
+            JobResult::SegmentRead(id, batches) => {
+                record_mark("archived_log_read");
+                self.update_replicator(|replicator| replicator.handle_segment(id, batches));
             }
             JobResult::Scrubbed { store, result } => {
                 if let Err(cause) = &result {

@@ -17,6 +17,7 @@ use varve_host::StoreId;
 use varve_log::server_directory::sync_directory;
 use varve_proto::{MetadataServerId, ShardId, StoreGeneration};
 
+use super::archived_log::ArchivedLog;
 use super::manifest::verify_manifest;
 use super::recovery::restore_staged_tables;
 use super::retained_tables::RetainedTables;
@@ -37,6 +38,7 @@ pub(crate) struct Database {
     pub(super) rocksdb: RocksDb,
     pub(super) options: Options,
     pub(super) cache_only_options: ReadOptions,
+    pub(super) archived_log: ArchivedLog,
     pub(crate) retained_tables: RetainedTables,
     /// The store in the default column family, which is the only one in disk version 1.
     default_store: StoreId,
@@ -88,6 +90,8 @@ impl Database {
         options: &Options,
         names: &[String],
     ) -> Result<Arc<Self>> {
+        // First, because RocksDB may need the space.
+        let archived_log = ArchivedLog::open(directory)?;
         let is_default_deleted = directory.join(DELETED_DEFAULT_FILE_NAME).try_exists()?;
         let families = names.iter().map(|name| {
             let mut options = options.clone();
@@ -108,6 +112,7 @@ impl Database {
             rocksdb,
             options: options.clone(),
             cache_only_options,
+            archived_log,
             retained_tables: RetainedTables::open(directory)?,
             default_store,
             stores: Mutex::new(stores),

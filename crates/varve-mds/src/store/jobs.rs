@@ -6,10 +6,11 @@ use std::time::Instant;
 use anyhow::Result;
 use varve_core::{KeyRead, PageRead};
 use varve_host::{
-    CheckpointSource, ChunkRead, CopyId, CopyWrites, JobResult, Leadership, LogReplay,
+    ArchiveJob, CheckpointSource, ChunkRead, CopyId, CopyWrites, JobResult, Leadership, LogReplay,
     RejectedCopy, RetainedTable, ScrubRead, Shard, StoreId, StoreSummary, TableFileJob,
     WriteFailure,
 };
+use varve_replica::SegmentId;
 
 use super::writer::StoreWriter;
 use super::{Database, Snapshot, Store};
@@ -168,6 +169,23 @@ impl Worker {
 
     pub(super) fn write_copy(&self, store: StoreId, writes: &CopyWrites) {
         self.report_write(store, self.writer.write_copy(store, writes));
+    }
+
+    pub(super) fn run_archive_job(&self, id: SegmentId, job: ArchiveJob) {
+        let log = &self.database.archived_log;
+        let log_error = |error: &std::io::Error| {
+            tracing::warn!(%error, "cannot access {:?}", log.get_path(id));
+        };
+        match job {
+            ArchiveJob::Write(batches) => {
+                drop(log.write_segment(id, &batches).inspect_err(log_error))
+            }
+            ArchiveJob::Read => {
+                let batches = log.read_segment(id).inspect_err(log_error).ok();
+                self.report_result(JobResult::SegmentRead(id, batches));
+            }
+            ArchiveJob::Delete => drop(log.delete_segment(id).inspect_err(log_error)),
+        }
     }
 
     pub(super) fn scrub_store(&self, store: Arc<Store>, read: &ScrubRead) {

@@ -84,6 +84,8 @@ pub(crate) struct StoreWorkers {
     scrubs: ThreadPool,
     /// One thread, because its jobs share a temporary directory.
     table_repairs: ThreadPool,
+    /// One thread, which keeps the order of its jobs.
+    archive: ThreadPool,
     compactions: ThreadPool,
     deletions: ThreadPool,
     releases: ThreadPool,
@@ -116,6 +118,7 @@ impl StoreWorkers {
             copy_writes: start_background_pool("copy-write", COPY_THREAD_COUNT)?,
             scrubs: start_background_pool("scrub", 1)?,
             table_repairs: start_background_pool("table-repair", 1)?,
+            archive: start_background_pool("archive", 1)?,
             compactions: start_background_pool("compact", 1)?,
             deletions: start_background_pool("delete", 1)?,
             releases: start_background_pool("release", 1)?,
@@ -190,6 +193,9 @@ impl StoreWorkers {
                 let store = self.open_store(store);
                 self.table_repairs
                     .submit_task(move |worker| worker.run_table_file_job(&store, job));
+            }
+            Job::Archive(id, job) => {
+                self.archive.submit_task(move |worker| worker.run_archive_job(id, job));
             }
             Job::CompactStore(store) => {
                 let store = self.open_store(store);

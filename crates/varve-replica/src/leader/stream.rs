@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId};
 
+use crate::archive::BatchLocation;
 use crate::environment::Environment;
 use crate::log::{LogSummary, ReplicaLog};
 use crate::message::{Append, Body, LeaderMessage};
-use crate::{Batch, GroupId, LogPoint};
+use crate::{Batch, Effect, GroupId, LogPoint, SegmentId};
 
 /// A catch-up shares its connection with heartbeats and votes. A backlog that delayed them by
 /// their timeouts would cut the two servers off from each other for as long as it lasts.
@@ -27,6 +28,36 @@ struct Progress {
     /// The follower has been sent the log up to here.
     sent: LogPoint,
     acknowledged_position: LogPosition,
+    /// The segment of the archive that has the next batch. It is empty while the driver reads it.
+    segment: Option<(SegmentId, Vec<Batch>)>,
+}
+
+impl Progress {
+    /// Returns `None` at the end of the log, and while the batch is being read from the disk.
+    fn fetch_next_batch(
+        &mut self,
+        log: &ReplicaLog,
+        environment: &mut Environment,
+    ) -> Option<Batch> {
+        let position = self.sent.position;
+        let batches = match log.archive.locate_batch(position) {
+            None => {
+                self.segment = None;
+                return log.iterate_batches(position).next();
+            }
+            Some(BatchLocation::Memory(batches)) => batches,
+            Some(BatchLocation::Disk(id)) => {
+                self.segment.take_if(|(current_id, _)| *current_id != id);
+                let (_, batches) = self.segment.get_or_insert_with(|| {
+                    environment.effects.push_back(Effect::ReadSegment(id));
+                    (id, Vec::new())
+                });
+                &batches[..]
+            }
+        };
+        let index = batches.partition_point(|batch| batch.get_end().position <= position);
+        batches.get(index).map(|batch| batch.slice_from(position))
+    }
 }
 
 pub(super) struct Stream {
@@ -92,15 +123,33 @@ impl Stream {
     /// Sends the batches that the follower lacks, as far as the window allows.
     pub(super) fn send_batches(&mut self, log: &ReplicaLog, environment: &mut Environment) {
         // The log may have been trimmed past a follower that is not a member.
-        self.progress.take_if(|progress| !log.contains_point(progress.sent));
+        self.progress.take_if(|progress| {
+            !log.contains_point(progress.sent) && !log.archive.continues_point(progress.sent)
+        });
         let window_bytes =
             environment.settings.window_bytes.min(self.catch_up_window_bytes.unwrap_or(u64::MAX));
         while let Some(progress) = &mut self.progress
             && progress.sent.position.0 < progress.acknowledged_position.0 + window_bytes
-            && let Some(batch) = log.iterate_batches(progress.sent.position).next()
+            && let Some(batch) = progress.fetch_next_batch(log, environment)
         {
             let previous = std::mem::replace(&mut progress.sent, batch.get_end());
             self.send_append(previous, Some(batch), log, environment);
+        }
+    }
+
+    /// `batches` is empty if the segment was unreadable, and has left the archive.
+    pub(super) fn handle_segment(
+        &mut self,
+        id: SegmentId,
+        batches: &[Batch],
+        log: &ReplicaLog,
+        environment: &mut Environment,
+    ) {
+        if let Some(Progress { segment: Some(segment), .. }) = &mut self.progress
+            && segment.0 == id
+        {
+            segment.1 = batches.to_vec();
+            self.send_batches(log, environment);
         }
     }
 
@@ -114,10 +163,10 @@ impl Stream {
         if self.progress.is_some() {
             return;
         }
-        let common_position = summary.as_ref().and_then(|other| log.find_common_position(other));
-        match common_position.and_then(|position| log.get_point(position)) {
+        match summary.as_ref().and_then(|other| log.find_common_point(other)) {
             Some(sent) => {
-                self.progress = Some(Progress { sent, acknowledged_position: sent.position });
+                self.progress =
+                    Some(Progress { sent, acknowledged_position: sent.position, segment: None });
                 self.send_batches(log, environment);
                 self.send_heartbeat(log, environment);
             }

@@ -28,6 +28,7 @@ pub(crate) struct World {
     /// Bound on the delay of a message or a write.
     pub(crate) max_delay: Duration,
     pub(crate) copy_time: Duration,
+    pub(crate) max_archived_bytes: u64,
     /// Per step and serving leader.
     pub(crate) append_probability: f32,
 }
@@ -69,6 +70,7 @@ impl Cluster {
             events: Vec::new(),
             max_delay: Duration::ZERO,
             copy_time: Duration::from_millis(100),
+            max_archived_bytes: 0,
             append_probability: 1.0,
         };
         let mut cluster = Self {

@@ -1,6 +1,7 @@
 //! Deterministic simulation of replicators over a state machine that only digests its log.
 
 mod administration;
+mod archive;
 mod cluster;
 mod disk;
 mod large_failures;

@@ -42,6 +42,10 @@ impl Run {
         cluster.settings.rebuild_delay = Duration::from_secs(random.u64(1..30));
         cluster.settings.retained_bytes = [4 << 10, 1 << 30][random.usize(..2)];
         cluster.settings.window_bytes = [2 << 10, 1 << 20][random.usize(..2)];
+        cluster.settings.archive_segment_bytes = 256;
+        if cluster.settings.rebuild_delay.as_secs().is_multiple_of(2) {
+            cluster.world.max_archived_bytes = 16 << 10;
+        }
         if random.bool() {
             cluster.settings.stabilization_delay = Duration::from_millis(200);
             cluster.settings.voter_replacement_delay = Duration::from_millis(600);

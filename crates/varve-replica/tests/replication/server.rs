@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use varve_proto::{LeaderEpoch, MetadataServerId, MonotonicTime};
-use varve_replica::{Config, Effect, GroupId, Replicator, Write};
+use varve_replica::{Batch, Config, Effect, GroupId, Replicator, SegmentId, Write};
 
 use crate::cluster::World;
 use crate::disk::{Checkpoint, Disk, State, Store};
@@ -30,6 +30,8 @@ pub(crate) struct Copy {
 pub(crate) struct Process {
     pub(crate) replicator: Replicator,
     pub(crate) copies: BTreeMap<GroupId, Copy>,
+    pub(crate) segments: BTreeMap<SegmentId, Vec<Batch>>,
+    segment_reads: VecDeque<SegmentId>,
     /// With the times at which they become durable.
     pending_writes: VecDeque<(Duration, Write)>,
     machines: BTreeMap<GroupId, StateMachine>,
@@ -77,6 +79,8 @@ impl Server {
         self.process = Some(Process {
             replicator,
             copies: BTreeMap::new(),
+            segments: BTreeMap::new(),
+            segment_reads: VecDeque::new(),
             pending_writes: VecDeque::new(),
             machines: BTreeMap::new(),
             checked_sequence: 0,
@@ -117,7 +121,11 @@ impl Server {
             self.complete_writes(&mut process, world);
             self.complete_copies(&mut process, world);
             self.write_checkpoint(&mut process, world);
+            if let Some(id) = process.segment_reads.pop_front() {
+                process.replicator.handle_segment(id, process.segments.get(&id).cloned());
+            }
         }
+        process.replicator.set_max_archived_bytes(world.max_archived_bytes);
         process.replicator.handle_tick();
         self.run_effects(&mut process, world);
         let has_exited = process.is_stopping && process.replicator.is_ready_to_stop();
@@ -181,6 +189,11 @@ impl Server {
                 Effect::CancelCopy { group } => {
                     process.copies.get_mut(&group).expect("a copy is running").end_time = world.now;
                 }
+                Effect::WriteSegment { id, batches } => {
+                    assert!(process.segments.insert(id, batches).is_none())
+                }
+                Effect::ReadSegment(id) => process.segment_reads.push_back(id),
+                Effect::DeleteSegment(id) => drop(process.segments.remove(&id)),
                 Effect::PrepareHandover { .. } => {}
                 Effect::LogEvent { text, .. } => world.events.push((world.now, self.server, text)),
             }

@@ -37,6 +37,8 @@ pub(super) fn draw_storage_settings(config: &mut ClusterConfig, random: &mut Rng
     settings.ships_tables = true;
     settings.min_scrub_pause = random.draw_from(&[SECOND / 10, SECOND * 3]);
     settings.replication.retained_bytes = random.draw_from(&[0, 10_000, 1 << 30]);
+    // A third of the runs without a retained log have an archived one.
+    settings.archived_bytes = if settings.copy_write_bytes == 1000 { 1 << 30 } else { 0 };
 }
 
 impl Run {

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use varve_core::{SnapshotId, StartError, StoreReader, StoreRequest, WriteBatch};
 use varve_host::{
-    COPY_PROGRESS_KEY, CheckpointSource, CopyId, Job, JobResult, Leadership, LogReplay,
+    ArchiveJob, COPY_PROGRESS_KEY, CheckpointSource, CopyId, Job, JobResult, Leadership, LogReplay,
     RetainedTable, Shard, StoreId, WriteFailure,
 };
 use varve_proto::codec::{decode_value, encode_value};
+use varve_replica::{Batch, SegmentId};
 
 use super::Host;
 use crate::disk::{DiskSpace, MemoryStore};
@@ -29,6 +30,7 @@ pub(crate) enum Completion {
 pub(super) struct JobRunner {
     snapshots: BTreeMap<(Leadership, SnapshotId), MemoryStore>,
     copy_snapshots: BTreeMap<CopyId, MemoryStore>,
+    archived_segments: BTreeMap<SegmentId, Vec<Batch>>,
 }
 
 impl JobRunner {
@@ -69,6 +71,16 @@ impl JobRunner {
             }
             Job::DeleteStore(store) => {
                 host.disk.delete_store(store);
+                return None;
+            }
+            Job::Archive(id, ArchiveJob::Write(batches)) => {
+                if host.disk_space != DiskSpace::Exhausted {
+                    self.archived_segments.insert(id, batches);
+                }
+                return None;
+            }
+            Job::Archive(id, ArchiveJob::Delete) => {
+                self.archived_segments.remove(&id);
                 return None;
             }
             Job::StopCompaction(_) | Job::TableFile(..) => return None,
@@ -158,6 +170,9 @@ impl JobRunner {
             Job::Scrub { store, read } => {
                 let result = read.execute(&read_store(store).get_raw_reader());
                 JobResult::Scrubbed { store, result: result.map_err(|error| error.to_string()) }
+            }
+            Job::Archive(id, ArchiveJob::Read) => {
+                JobResult::SegmentRead(id, self.archived_segments.get(&id).cloned())
             }
             Job::CompactStore(_) => JobResult::Compacted,
             _ => unreachable!("prepare_job has done it"),

@@ -22,7 +22,9 @@ fn start_filled_cluster(config: ClusterConfig, filled_shards: &[u8]) -> Cluster 
     cluster.wait_until_replicated();
     for &shard in filled_shards {
         cluster.create_directory(&format!("/{shard}"), &[shard]);
-        (0..FILE_COUNT).for_each(|index| drop(cluster.create_file(&format!("/{shard}/{index}"))));
+        for index in 0..FILE_COUNT {
+            cluster.create_file(&format!("/{shard}/{index}"));
+        }
     }
     cluster.run_for(3 * SECOND);
     cluster
