@@ -104,7 +104,12 @@ fn interrupted_copy_resumes_while_its_keys_change() {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut names = Vec::from_iter(0..FILE_COUNT);
         let mut restart_count = 0;
-        while count_members(&cluster) < 3 {
+        // The receiver may be too unstable to join.
+        let has_copy = |cluster: &Cluster| {
+            let mut stores = cluster.get_host(receiver).unwrap().iterate_stores();
+            stores.any(|(store, _)| store.shard == SHARD && store.generation.0 != 0)
+        };
+        while !has_copy(&cluster) {
             // No run between two restarts is long enough for a whole copy.
             for _ in 0..random.usize(5..=10) {
                 let name = random.choice(&mut names).unwrap();
