@@ -21,6 +21,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [store](store.md) | How does a checkpoint reach RocksDB? |
 | | [host-layer](host-layer.md) | How does one server lead and follow several shards? |
 | | [damaged-stores](damaged-stores.md) | How do damaged copies make a whole one, and why does a copy finish? |
+| | [rebuilds](rebuilds.md) | Which copy goes first, how does it resume, and how long may a reboot take? |
 | | [stored-values](stored-values.md) | How do values of two formats share a store? |
 | Clients and data | [client-engine](client-engine.md) | How do the library and the simulator share one client? |
 | | [client-overload](client-overload.md) | How do clients wait and renew without adding load, and what does each rule gain? |

@@ -74,7 +74,11 @@ fn follower_that_has_missed_more_than_the_retained_log_catches_up_from_the_disk(
         let directory = cluster.get_server_directory(leader).join("store/archived-log");
         directory.read_dir().map_or(0, Iterator::count)
     };
-    wait_until("the log is archived", || count_segments() >= 2);
+    // The first copies pin the log in memory, until a checkpoint some seconds after their end.
+    wait_until("the log is archived", || {
+        send_admin_request(&cluster, leader, AdminRequest::WriteCheckpoint);
+        count_segments() >= 2
+    });
     let copy_count = count_log_lines(&cluster, follower, "copying shard 0 ");
     cluster.start_server(follower).unwrap();
     wait_for_redundancy(&cluster, "the follower is in sync", Redundancy::is_settled);

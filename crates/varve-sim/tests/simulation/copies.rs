@@ -89,7 +89,8 @@ fn shard_with_one_copy_precedes_the_copies_that_have_started_before() {
 /// The simulator compares the digest of the new store with the other replicas'.
 #[test]
 fn interrupted_copy_resumes_while_its_keys_change() {
-    for seed in 0..24 {
+    let seed_count = std::env::var("VARVE_COPY_SEEDS").map_or(24, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
         let mut cluster = start_filled_cluster(ClusterConfig::new(4, seed), &[0]);
         let ([leader, follower, receiver], read_time) =
             (get_targets(&cluster), compute_read_time(&cluster));
