@@ -16,6 +16,7 @@ mod metadata_server;
 mod operand;
 mod replication;
 mod setup;
+mod snapshot;
 mod status;
 mod text;
 mod top;
@@ -72,6 +73,9 @@ enum Command {
     Find(tree::find::FindArgs),
     /// Sum the sizes and count the inodes of trees, in parallel
     Du(tree::du::DuArgs),
+    /// Take, list and delete snapshots of the file system
+    #[command(subcommand)]
+    Snapshot(snapshot::SnapshotCommand),
     /// Show which servers are down, slow, full or in doubt
     Status(status::StatusArgs),
     /// Show the busiest jobs, users and directories
@@ -120,6 +124,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::CloseServer(args) => growth::run_set_closed(args, true),
         Command::OpenServer(args) => growth::run_set_closed(args, false),
         Command::Data(args) => varve_data::run_data_server(args),
+        Command::Snapshot(command) => snapshot::run_snapshot(command),
         Command::Status(args) => status::run_status(args),
         Command::Top(args) => top::run_top(args),
         Command::Log(command) => log_dump::run_log(command),

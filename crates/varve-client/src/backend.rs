@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 use varve_proto::{
     Attributes, Change, DataServerStatus, DirectoryHandle, FileHandle, ListingId, MonotonicTime,
-    Name,
+    Name, SnapshotEpoch,
 };
 
 pub(crate) use self::in_process::InProcess;
@@ -41,6 +41,11 @@ pub(crate) trait Backend: Send + Sync {
         request: CallRequest,
         deadline: MonotonicTime,
     ) -> Result<CallHandle, Error>;
+
+    /// Implements [`Client::at_snapshot`], which sets the result's credentials and timeout.
+    fn open_snapshot(&self, client: &Client, snapshot: SnapshotEpoch) -> Result<Client, Error> {
+        Ok(crate::snapshot::create_snapshot_client(client, snapshot))
+    }
 
     /// Looks up a prefix of `names`, each in the directory before it. Returns `None` if that would
     /// save nothing over single lookups.

@@ -42,6 +42,7 @@ mod path_change;
 mod protected_link;
 pub mod proxy;
 mod request;
+mod snapshot;
 mod status;
 mod transport;
 mod walk;

@@ -146,6 +146,9 @@ impl Checkpoint {
             append_encoded(&record, &mut records);
         }
         let discards = context.discarded_ranges.export_records(namespace);
+        for record in context.snapshots.export_records(namespace) {
+            append_encoded(&record, &mut records);
+        }
         let subscriptions = context.subscription_log.export_records();
         for record in context.leases.registry.export_records().chain(discards).chain(subscriptions)
         {
@@ -255,7 +258,10 @@ impl Checkpointer {
         // Without new records or store reads, a checkpoint would free no memory.
         let has_grown = context.outbox.get_end_position() > self.position
             || context.counters.store_read_count > self.store_read_count;
-        self.is_requested || is_interval_over || (has_grown && self.has_backlog(context, 1))
+        self.is_requested
+            || is_interval_over
+            || context.snapshots.needs_checkpoint()
+            || (has_grown && self.has_backlog(context, 1))
     }
 
     pub(crate) fn start_checkpoint(&mut self, context: &mut Context, sessions: &mut Sessions) {
@@ -286,6 +292,7 @@ impl Checkpointer {
         assert!(self.is_in_progress && self.waiting.is_none(), "no checkpoint was submitted");
         context.counters.checkpoint_count += 1;
         context.database.namespace.mark_generation_written();
+        context.snapshots.record_checkpoint(self.position);
         self.is_in_progress = false;
     }
 }

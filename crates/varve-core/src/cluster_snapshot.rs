@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use varve_namespace::{
-    InodeCounts, LoadedValue, Namespace, StoreReader, ValidationContext, WriteBatch,
-};
+use varve_namespace::{InodeCounts, Namespace, StoreReader, ValidationContext, WriteBatch};
 use varve_proto::codec::decode_next;
 use varve_proto::{MonotonicTime, ShardId, ShardSet, TransactionId};
 use varve_txn::{EngineRecord, Outcome, SendPolicy};
@@ -147,11 +145,7 @@ impl CheckpointSummary {
                         Ok(failure) => {
                             break actions.extend(failure.is_none().then_some(&step.action));
                         }
-                        Err(key) => {
-                            let value = store.get_value(&key.encode())?;
-                            namespace
-                                .insert_loaded(LoadedValue::decode(&key, value.as_deref())?, 0);
-                        }
+                        Err(key) => namespace.load_key(&key, store)?,
                     }
                 }
             }

@@ -16,6 +16,7 @@ use crate::latency::{Latencies, RequestTimer};
 use crate::lease::{Leases, RevocationWait};
 use crate::membership::Membership;
 use crate::outbox::Outbox;
+use crate::snapshot::Snapshots;
 use crate::subscription::SubscriptionLog;
 use crate::task::{Task, Tasks};
 use crate::{KeyRead, Settings, StoreRequest, TransactionRecord};
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub(crate) membership: Membership,
     pub(crate) leases: Leases,
     pub(crate) subscription_log: SubscriptionLog,
+    pub(crate) snapshots: Snapshots,
     pub(crate) awaited_clients: AwaitedClients,
     pub(crate) tasks: Tasks,
     pub(crate) outbox: Outbox,

@@ -23,6 +23,7 @@ use crate::message::{AbortReason, ForwardedLeaseRequest};
 use crate::placement::Placer;
 use crate::rank_update::RankUpdateTask;
 use crate::session::Sessions;
+use crate::snapshot::{find_hold_deadline, wait_for_release};
 use crate::task::Task;
 use crate::{AdmissionSettings, ConnectionId, PeerMessage, RequestRecord, TransactionRecord};
 
@@ -440,6 +441,9 @@ impl Coordinator {
     }
 
     fn attempt_change(&mut self, context: &mut Context, mut task: Box<ChangeTask>) {
+        if let Some(deadline) = find_hold_deadline(context) {
+            return wait_for_release(context, Task::Change(task), deadline);
+        }
         let plan_context = PlanContext {
             id: context.database.engine.get_next_id(),
             time: context.now.wall,
@@ -494,7 +498,7 @@ impl Coordinator {
         if let Some(peer) = self.admission.find_full_participant(&task, header.get_voters()) {
             return self.wait_for_participant(context, task, peer);
         }
-        let record = task.create_record(context.now.wall, header, steps, result);
+        let mut record = task.create_record(context.now.wall, header, steps, result);
         if let Some(wait) = context.revoke_leases(&record) {
             if context.now.monotonic >= task.deadline {
                 return self.refuse_change(context, &task, context.id);
@@ -504,6 +508,7 @@ impl Coordinator {
         if record.is_local() {
             self.commit_local(context, &record, &locks);
         } else {
+            record.set_epoch(context.database.namespace.get_snapshot_epoch());
             task.missing_voters = header.get_voters();
             self.admission.add_transaction(task.missing_voters, context.now.monotonic);
             self.ship_transaction(context, task.id, &record);

@@ -171,8 +171,18 @@ impl Database {
 
     #[inline]
     pub(crate) fn apply_commit(&mut self, prepared: &Prepared) {
+        self.keep_late_record(&prepared.record);
         self.apply_updates(&prepared.record);
         self.watches.record_write(&prepared.locks);
+    }
+
+    /// Adds a transaction that commits after its epoch has ended to the snapshot that lacks it.
+    #[inline]
+    pub(crate) fn keep_late_record(&mut self, record: &TransactionRecord) {
+        if record.get_epoch() < self.namespace.get_snapshot_epoch() {
+            varve_txn::coverage::record_mark("late_record_kept");
+            self.namespace.add_late_record(record.header.id, record);
+        }
     }
 
     /// Moves `median_lock_time` by 1/32 of itself toward `lock_time`.

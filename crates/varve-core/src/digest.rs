@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{CheckpointSummary, LogRecord, ShardState, StartError};
 
-/// Hashes the namespace, file locks, inode counts, sessions and prepared transactions in `store`.
+/// Hashes the namespace, its history, file locks, inode counts, sessions and prepared transactions in `store`.
 ///
 /// The result depends only on the log up to the checkpoint's position: not on earlier checkpoints'
 /// positions, on hash table order, or on the disk format in which a value was last written.
@@ -26,8 +26,9 @@ pub fn compute_state_digest(store: &dyn StoreReader) -> Result<u64, StartError> 
             discarded_ranges.push(record.keys);
         }
     }
-    for (start, end) in
-        StoreKey::list_namespace_ranges().into_iter().chain([StoreKey::get_file_lock_range()])
+    for (start, end) in StoreKey::list_namespace_ranges()
+        .into_iter()
+        .chain([StoreKey::get_file_lock_range(), StoreKey::get_history_range()])
     {
         let mut result: io::Result<()> = Ok(());
         store.scan_range(&start, &end, &mut |key, value| {

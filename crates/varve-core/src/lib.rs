@@ -42,6 +42,7 @@ mod replay;
 mod session;
 mod settings;
 mod shard;
+mod snapshot;
 mod store;
 mod stripe_read;
 mod subscription;
@@ -67,6 +68,9 @@ pub use record::{LogRecord, RequestRecord, TransactionRecord};
 pub use replay::Replay;
 pub use settings::{Config, Settings};
 pub use shard::ShardStateMachine;
+pub use snapshot::{
+    Catalog, CutState, SnapshotMessage, SnapshotRecord, SnapshotView, StoredSnapshots,
+};
 pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
 pub use varve_namespace::{
     CacheLimits, ScanVisitor, StoreKey, StoreReader, WriteBatch, scan_files, scan_queue,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use varve_namespace::{FilterScan, ReadError, StripeSnapshot};
+use varve_namespace::{ReadError, StripeSnapshot};
 use varve_proto::{
     ACCESS_READ, Errno, InodeId, ListingCursor, ListingId, MonotonicTime, Permissions,
 };
@@ -11,7 +11,7 @@ use varve_txn::coverage::record_mark;
 
 use crate::context::Context;
 use crate::query::{Origin, QueryTask};
-use crate::store::{ListingPage, Scan};
+use crate::store::{Scan, StoreQuery};
 use crate::{PageRead, SnapshotId, StoreRequest};
 
 /// What a page that is being read counts toward the unsent bytes of its connection.
@@ -41,6 +41,15 @@ fn get_key(listing: &ListingId) -> (InodeId, u64) {
     (listing.directory.inode, listing.version)
 }
 
+/// Also reserves the space of the reply.
+fn create_query_scan(context: &mut Context, origin: Origin, query: StoreQuery) -> Scan {
+    let Origin::Client { connection, tag, timer, .. } = origin else {
+        unreachable!("a peer asks only for attributes")
+    };
+    context.outbox.reserve_client_bytes(connection, PAGE_RESERVATION_BYTES);
+    Scan::Query { connection, tag, timer, query }
+}
+
 impl Listings {
     fn open_snapshot(&mut self, context: &mut Context) -> SnapshotId {
         self.last_snapshot += 1;
@@ -49,11 +58,17 @@ impl Listings {
         snapshot
     }
 
-    pub(crate) fn start_filter_scan(&mut self, context: &mut Context, scan: FilterScan) {
+    /// Runs `scan` on the store as it is now.
+    pub(crate) fn start_scan(&mut self, context: &mut Context, scan: Scan) {
         let snapshot = self.open_snapshot(context);
-        let read = PageRead { snapshot, scan: Box::new(Scan::NameFilter(scan)) };
+        let read = PageRead { snapshot, scan: Box::new(scan) };
         context.store_requests.push_back(StoreRequest::ReadPage(read));
         context.store_requests.push_back(StoreRequest::CloseSnapshot(snapshot));
+    }
+
+    pub(crate) fn start_query(&mut self, context: &mut Context, origin: Origin, query: StoreQuery) {
+        let scan = create_query_scan(context, origin, query);
+        self.start_scan(context, scan);
     }
 
     /// Opens the current version of a stripe for `reader_count` more readers.
@@ -145,9 +160,6 @@ impl Listings {
         cursor: &ListingCursor,
         allows_newer: bool,
     ) -> Result<(), ReadError> {
-        let Origin::Client { connection, tag, timer, .. } = task.origin else {
-            unreachable!("a peer asks only for attributes")
-        };
         let mut key = get_key(listing);
         if allows_newer && !self.open.contains_key(&key) {
             key = self.find_replacement(listing).unwrap_or(key);
@@ -169,15 +181,12 @@ impl Listings {
         open.is_durable = true;
         open.permissions.check_access(&task.caller, ACCESS_READ)?;
         open.last_use = context.now.monotonic;
-        context.outbox.reserve_client_bytes(connection, PAGE_RESERVATION_BYTES);
-        let scan = Box::new(Scan::Listing(ListingPage {
-            connection,
-            tag,
-            timer,
+        let query = StoreQuery::Page {
             stripe: open.stripe.clone(),
             cursor: cursor.clone(),
             entry_count: context.settings.page_entry_count,
-        }));
+        };
+        let scan = Box::new(create_query_scan(context, task.origin, query));
         let read = PageRead { snapshot: open.snapshot, scan };
         context.store_requests.push_back(StoreRequest::ReadPage(read));
         Ok(())

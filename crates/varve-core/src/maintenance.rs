@@ -77,6 +77,10 @@ pub(crate) fn attempt_repair(context: &mut Context, action: &Action) -> RepairSt
             return RepairStatus::Pending;
         }
     }
+    if let Err(key) = context.database.namespace.pin_modified_key(action) {
+        context.start_load(key, None);
+        return RepairStatus::Pending;
+    }
     if context.revoke_leases(&record).is_some() {
         return RepairStatus::Pending;
     }

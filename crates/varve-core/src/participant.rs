@@ -10,6 +10,7 @@ use crate::checkpoint::Checkpointer;
 use crate::context::Context;
 use crate::lease::{EncodedLeaseUpdate, GrantBuilder, RevocationWait};
 use crate::message::{AbortReason, ForwardedLeaseRequest};
+use crate::snapshot::accept_record_epoch;
 use crate::task::Task;
 use crate::{PeerMessage, ProtocolError, TransactionRecord};
 
@@ -160,6 +161,9 @@ impl PrepareTask {
         // An unreachable coordinator sends no outcome, so the keys would stay locked until recovery.
         if !context.membership.is_reachable(self.record.header.id.coordinator) {
             record_mark("refused_for_dead_coordinator");
+            return Err(PrepareError::Abort(AbortReason::Busy { shard: context.id }));
+        }
+        if !accept_record_epoch(context, &self.record) {
             return Err(PrepareError::Abort(AbortReason::Busy { shard: context.id }));
         }
         if let Some(conflict) = context.database.locks.find_conflict(locks, context.now.monotonic) {

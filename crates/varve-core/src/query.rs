@@ -1,9 +1,9 @@
 //! Reads of entries and inodes. A read of a locked key waits for the outcome.
 
-use varve_namespace::{ReadError, get_entry_lock, get_inode_lock, get_position_lock};
+use varve_namespace::{Namespace, ReadError, get_entry_lock, get_inode_lock, get_position_lock};
 use varve_proto::{
-    Attributes, ClientId, Credentials, DirectoryHandle, Errno, FileKind, LeaseScope, MonotonicTime,
-    Name, Node, Query, QueryOutput, Refusal, ShardId, ShardMessage,
+    Attributes, ClientId, Credentials, DirectoryHandle, Errno, FileHandle, FileKind, LeaseScope,
+    MonotonicTime, Name, Node, Query, QueryOutput, Refusal, ShardId, ShardMessage,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockMode, LockSet, SendPolicy, WaiterId};
@@ -16,6 +16,7 @@ use crate::listing::Listings;
 use crate::message::ReadFailure;
 use crate::permission_fetch::PermissionFetch;
 use crate::recall::Recalls;
+use crate::snapshot::{answer_catalog_request, start_snapshot_read};
 use crate::stripe_read::StripeReads;
 use crate::subscription::Subscriptions;
 use crate::task::Task;
@@ -173,8 +174,47 @@ pub(crate) fn get_lookup_locks(parent: &DirectoryHandle, name: &Name) -> LockSet
 }
 
 /// An unlocked entry always has its inode, so a missing one is damage, not a missing name.
-fn convert_inode_errno(errno: Errno) -> Errno {
+pub(crate) fn convert_inode_errno(errno: Errno) -> Errno {
     if errno == Errno::ENOENT { Errno::EIO } else { errno }
+}
+
+/// Answers a query that reads one inode or stripe and nothing else. Gives `EINVAL` for any other.
+#[inline]
+pub(crate) fn read_inode(
+    namespace: &mut Namespace,
+    caller: &Credentials,
+    query: &Query,
+) -> Result<QueryOutput, ReadError> {
+    Ok(match query {
+        Query::GetAttributes { node: Node::File(file) } => {
+            QueryOutput::Attributes(namespace.get_inode(*file)?.get_attributes(file.inode))
+        }
+        Query::GetPermissions { node } => {
+            QueryOutput::Permissions(namespace.get_permissions(node)?)
+        }
+        Query::ReadLink { file } => {
+            let extension = namespace.get_inode(*file)?.extension.as_ref();
+            let extension =
+                extension.filter(|_| file.kind == FileKind::Symlink).ok_or(Errno::EINVAL)?;
+            QueryOutput::Bytes(extension.symlink_target.clone())
+        }
+        Query::GetXattr { node, name } => {
+            let permissions = namespace.get_permissions(node)?;
+            let value = namespace.get_xattrs(node)?.get_value(caller, node, &permissions, name)?;
+            QueryOutput::Bytes(value.to_vec())
+        }
+        Query::ListXattrs { node } => {
+            QueryOutput::Bytes(namespace.get_xattrs(node)?.list_names(caller))
+        }
+        Query::GetFileState { inode, access } => {
+            QueryOutput::FileState(namespace.get_file_state(caller, *inode, *access)?.into())
+        }
+        Query::LocateDirectory { inode } => {
+            let parent = namespace.get_position(*inode)?.parent;
+            QueryOutput::Location { directory: namespace.get_handle(*inode)?, parent }
+        }
+        _ => return Err(Errno::EINVAL.into()),
+    })
 }
 
 /// The state of the queries that take more than one step.
@@ -229,6 +269,13 @@ impl Reads {
         let result = match step {
             Ok(_) if let Query::ProbeHolder { inode, holder, .. } = task.query => {
                 return self.recalls.probe_holder(context, task.origin, inode, holder);
+            }
+            Ok(_) if let Query::AtSnapshot { .. } = task.query => {
+                return start_snapshot_read(context, &mut self.listings, task);
+            }
+            Ok(_) if let Query::Catalog(request) = &task.query => {
+                let request = request.clone();
+                return answer_catalog_request(context, task, request);
             }
             // The shard's next leader must have the subscriptions.
             Ok(QueryStep::Done(output)) if let Query::SetSubscriptions { .. } = task.query => {
@@ -301,12 +348,6 @@ impl Reads {
                     .ok_or(Errno::ENOENT)?;
                 return evaluate_stat(context, node, locks);
             }
-            Query::GetAttributes { node: Node::File(file) } => {
-                add_read(file.inode);
-                QueryOutput::Attributes(
-                    context.database.namespace.get_inode(*file)?.get_attributes(file.inode),
-                )
-            }
             Query::GetAttributes { node: Node::Directory(directory) }
             | Query::OpenListing { directory } => {
                 add_read(directory.inode);
@@ -315,42 +356,21 @@ impl Reads {
                 )?;
                 return Ok(QueryStep::ReadDirectory(*directory));
             }
-            Query::GetPermissions { node } => {
+            Query::GetAttributes { node }
+            | Query::GetPermissions { node }
+            | Query::GetXattr { node, .. }
+            | Query::ListXattrs { node } => {
                 add_read(node.get_inode());
-                QueryOutput::Permissions(context.database.namespace.get_permissions(node)?)
+                read_inode(&mut context.database.namespace, caller, &task.query)?
             }
-            Query::ReadLink { file } => {
-                add_read(file.inode);
-                let extension = context.database.namespace.get_inode(*file)?.extension.as_ref();
-                let extension =
-                    extension.filter(|_| file.kind == FileKind::Symlink).ok_or(Errno::EINVAL)?;
-                QueryOutput::Bytes(extension.symlink_target.clone())
-            }
-            Query::GetXattr { node, name } => {
-                add_read(node.get_inode());
-                let permissions = context.database.namespace.get_permissions(node)?;
-                QueryOutput::Bytes(
-                    context
-                        .database
-                        .namespace
-                        .get_xattrs(node)?
-                        .get_value(caller, node, &permissions, name)?
-                        .to_vec(),
-                )
-            }
-            Query::ListXattrs { node } => {
-                add_read(node.get_inode());
-                QueryOutput::Bytes(context.database.namespace.get_xattrs(node)?.list_names(caller))
+            Query::ReadLink { file: FileHandle { inode, .. } }
+            | Query::GetFileState { inode, .. } => {
+                add_read(*inode);
+                read_inode(&mut context.database.namespace, caller, &task.query)?
             }
             Query::ReadListing { listing, cursor, allows_newer } => {
                 self.listings.start_page_read(context, task, listing, cursor, *allows_newer)?;
                 return Ok(QueryStep::Delegated);
-            }
-            Query::GetFileState { inode, access } => {
-                add_read(*inode);
-                QueryOutput::FileState(
-                    context.database.namespace.get_file_state(caller, *inode, *access)?.into(),
-                )
             }
             Query::RenewOpenLeases { holder, inodes, .. } => {
                 context.database.namespace.holds.renew_open_leases(*holder, inodes);
@@ -395,12 +415,9 @@ impl Reads {
             Query::LocateDirectory { inode } => {
                 add_read(*inode);
                 locks.insert(get_position_lock(*inode), LockMode::Read);
-                let parent = context.database.namespace.get_position(*inode)?.parent;
-                QueryOutput::Location {
-                    directory: context.database.namespace.get_handle(*inode)?,
-                    parent,
-                }
+                read_inode(&mut context.database.namespace, caller, &task.query)?
             }
+            Query::Catalog(_) | Query::AtSnapshot { .. } => QueryOutput::Done,
             Query::GetStatus { .. }
             | Query::GetActivity { .. }
             | Query::GetPreferredLeaders { .. } => {

@@ -5,7 +5,7 @@ use varve_namespace::{Action, Step};
 use varve_proto::codec::append_encoded;
 use varve_proto::{
     ChangeOutput, ChangeReply, ClientId, Credentials, Errno, RequestId, SessionId, ShardId,
-    Timestamp,
+    ShardSet, SnapshotEpoch, Timestamp,
 };
 use varve_txn::{EngineRecord, Header, LockSet};
 
@@ -39,6 +39,24 @@ impl TransactionRecord {
     /// A one-shard transaction is committed by its own record.
     pub fn is_local(&self) -> bool {
         self.header.participants.len() == 1
+    }
+
+    /// Returns the snapshot epoch of a transaction that has several participants.
+    #[inline]
+    pub fn get_epoch(&self) -> SnapshotEpoch {
+        match self.steps.last() {
+            Some(&Step { action: Action::RequireEpoch(epoch), .. }) => epoch,
+            _ => SnapshotEpoch(0),
+        }
+    }
+
+    /// A coordinator calls it once, before it ships the record.
+    #[inline]
+    pub(crate) fn set_epoch(&mut self, epoch: SnapshotEpoch) {
+        if epoch != SnapshotEpoch(0) {
+            let action = Action::RequireEpoch(epoch);
+            self.steps.push(Step { shards: ShardSet::EMPTY, action, expected_errno: None });
+        }
     }
 
     /// Returns the wait-die priority.
@@ -116,4 +134,5 @@ pub enum LogRecord {
     /// Later records and checkpoints may use this format version. So a program that lacks it stops
     /// here, and takes none of them for damage.
     ActiveVersion(u32),
+    Snapshot(crate::SnapshotRecord),
 }

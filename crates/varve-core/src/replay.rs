@@ -44,6 +44,7 @@ impl Replay {
             membership: Membership::new(&config, incarnations),
             leases: Leases::new(config.settings.grant_count, config.settings.lease_term),
             subscription_log: Default::default(),
+            snapshots: Default::default(),
             awaited_clients: Default::default(),
             tasks: Default::default(),
             outbox: Outbox::new(config.shard, position, &config.settings),
@@ -60,6 +61,7 @@ impl Replay {
         while !records.is_empty() {
             replay.apply_record(decode_next(&mut records)?, store)?;
         }
+        replay.context.snapshots.finish_import(position);
         Ok(replay)
     }
 
@@ -161,7 +163,8 @@ impl Replay {
         store: &dyn StoreReader,
     ) -> Result<(), StartError> {
         self.check_record(&record)?;
-        let Context { database, discarded_ranges, membership, outbox, .. } = &mut *self.context;
+        let Context { database, discarded_ranges, membership, outbox, snapshots, .. } =
+            &mut *self.context;
         match record {
             LogRecord::Transaction(record) if record.is_local() => {
                 database.engine.consume_id(record.header.id);
@@ -184,6 +187,7 @@ impl Replay {
                 if let Some(decision) = database.engine.pop_decision()
                     && decision.outcome == Outcome::Commit
                 {
+                    database.keep_late_record(&decision.payload.record);
                     self.apply_transaction(&decision.payload.record, store)?;
                 }
             }
@@ -200,6 +204,10 @@ impl Replay {
             LogRecord::ActiveVersion(version) => {
                 self.context.active_version =
                     check_active_version(version)?.max(self.context.active_version)
+            }
+            LogRecord::Snapshot(record) => {
+                let position = LogPosition(outbox.get_end_position().0 + 1);
+                snapshots.apply_record(record, &mut database.namespace, position)
             }
             LogRecord::SessionExpired(session) => self.sessions.remove_session(session),
             LogRecord::LeaseHolder { client, is_registered } => {
@@ -227,8 +235,8 @@ impl Replay {
     ) -> Result<(), StartError> {
         let id = record.header.id;
         for action in record.iterate_updates(self.context.id) {
-            self.load_modified_key(action, store)?;
             let database = &mut self.context.database;
+            database.namespace.load_modified_key(action, store)?;
             if let Err(error) = database.namespace.check_applicable(action) {
                 return Err(self.create_record_error(id, format!("cannot be applied: {error}")));
             }
@@ -238,19 +246,6 @@ impl Replay {
             && let Some((request, reply)) = record.get_reply()
         {
             self.sessions.store_reply(request.id, Some((request.digest, reply)));
-        }
-        Ok(())
-    }
-
-    fn load_modified_key(
-        &mut self,
-        action: &Action,
-        store: &dyn StoreReader,
-    ) -> Result<(), StartError> {
-        let namespace = &mut self.context.database.namespace;
-        while let Err(key) = namespace.pin_modified_key(action) {
-            let value = LoadedValue::decode(&key, store.get_value(&key.encode())?.as_deref())?;
-            namespace.insert_loaded(value, namespace.get_generation_number());
         }
         Ok(())
     }
@@ -270,7 +265,7 @@ impl Replay {
         let records: Vec<_> = prepared.map(|prepared| prepared.record.clone()).collect();
         for record in &records {
             for action in record.iterate_updates(self.context.id) {
-                self.load_modified_key(action, store)?;
+                self.context.database.namespace.load_modified_key(action, store)?;
             }
         }
         Ok(records)

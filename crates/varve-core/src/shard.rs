@@ -29,6 +29,7 @@ use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::query::Reads;
 use crate::query_queue::ClientQuery;
+use crate::snapshot::{advance_snapshots, greet_peer};
 use crate::store::Completion;
 use crate::subscription::Subscriptions;
 use crate::{
@@ -155,6 +156,7 @@ impl ShardStateMachine {
         let mut deadline = tasks.get_next_deadline().min(membership.get_next_deadline());
         if self.is_serving() {
             deadline = deadline.min(database.engine.get_next_deadline());
+            deadline = deadline.min(self.context.snapshots.get_next_deadline());
         }
         if self.clients.is_starting_changes(&self.context, &self.executor) {
             deadline =
@@ -184,6 +186,9 @@ impl ShardStateMachine {
         self.context.database.engine.handle_tick(&mut self.context.outbox);
         self.context.tasks.wake_expired(now);
         crate::time_fold::start_due_folds(&mut self.context);
+        self.run_ready_work();
+        let has_backlog = self.executor.checkpointer.has_backlog(&self.context, 1);
+        advance_snapshots(&mut self.context, &mut self.executor.reads.listings, has_backlog);
         self.run_ready_work();
         self.run_queued_requests();
         crate::recall::request_contact(&mut self.context);
@@ -492,6 +497,7 @@ impl ShardStateMachine {
             if membership.is_reachable(peer) {
                 database.engine.handle_peer_up(peer, outbox);
                 tasks.wake_failover_waiters(peer);
+                greet_peer(&mut self.context, peer);
             } else {
                 database.engine.handle_peer_down(peer, outbox);
                 tasks.wake_callers(peer);

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use varve_namespace::{FilterScan, LoadedValue, NameFilter, StoreKey, StoreReader, StripeSnapshot};
 use varve_proto::codec::encode_value;
-use varve_proto::{ListingCursor, QueryOutput, ShardMessage};
+use varve_proto::{Errno, ListingCursor, QueryOutput, ShardMessage};
 
 use crate::latency::RequestTimer;
+use crate::snapshot::{CleanupBatch, CleanupScan, SnapshotRead};
 use crate::{Checkpoint, ConnectionId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +43,8 @@ pub(crate) enum Completion {
     },
     /// `None` if the stripe is damaged.
     NameFilter(Option<NameFilter>),
+    /// `None` if the history is damaged.
+    Cleanup(Option<CleanupBatch>),
     Checkpoint,
     DamagedKey(StoreKey),
     DamagedPage {
@@ -86,24 +89,22 @@ impl KeyRead {
     }
 }
 
-/// A read of a stripe's entries from a snapshot.
+/// A read of several keys from a snapshot of the store.
 pub struct PageRead {
     pub(crate) snapshot: SnapshotId,
     pub(crate) scan: Box<Scan>,
 }
 
 pub(crate) enum Scan {
-    Listing(ListingPage),
+    Query { connection: ConnectionId, tag: u64, timer: RequestTimer, query: StoreQuery },
     NameFilter(FilterScan),
+    Cleanup(CleanupScan),
 }
 
-pub(crate) struct ListingPage {
-    pub(crate) connection: ConnectionId,
-    pub(crate) tag: u64,
-    pub(crate) timer: RequestTimer,
-    pub(crate) stripe: Arc<StripeSnapshot>,
-    pub(crate) cursor: ListingCursor,
-    pub(crate) entry_count: usize,
+/// A client's query that a store thread answers.
+pub(crate) enum StoreQuery {
+    Page { stripe: Arc<StripeSnapshot>, cursor: ListingCursor, entry_count: usize },
+    Snapshot(SnapshotRead),
 }
 
 impl PageRead {
@@ -111,37 +112,35 @@ impl PageRead {
         self.snapshot
     }
 
-    /// Returns the result that fails the listing.
+    /// Returns the result that fails the read.
     pub fn create_failure(&self) -> StoreResult {
         StoreResult(match *self.scan {
-            Scan::Listing(ListingPage { connection, tag, .. }) => {
-                Completion::DamagedPage { connection, tag }
-            }
+            Scan::Query { connection, tag, .. } => Completion::DamagedPage { connection, tag },
             Scan::NameFilter(_) => Completion::NameFilter(None),
+            Scan::Cleanup(_) => Completion::Cleanup(None),
         })
     }
 
     pub fn execute(self, snapshot: &dyn StoreReader) -> io::Result<StoreResult> {
-        match *self.scan {
-            Scan::Listing(page) => page.read_entries(snapshot),
-            Scan::NameFilter(scan) => {
-                Ok(StoreResult(Completion::NameFilter(Some(scan.build_filter(snapshot)?))))
+        Ok(StoreResult(match *self.scan {
+            Scan::Query { connection, tag, timer, query } => {
+                let message = ShardMessage::Answered { tag, result: query.execute(snapshot)? };
+                Completion::Page { connection, timer, message: encode_value(&message) }
             }
-        }
+            Scan::NameFilter(scan) => Completion::NameFilter(Some(scan.build_filter(snapshot)?)),
+            Scan::Cleanup(scan) => Completion::Cleanup(Some(scan.find_rows(snapshot)?)),
+        }))
     }
 }
 
-impl ListingPage {
-    fn read_entries(self, snapshot: &dyn StoreReader) -> io::Result<StoreResult> {
-        let (entries, is_last) = self.stripe.read_page(snapshot, &self.cursor, self.entry_count)?;
-        let message = ShardMessage::Answered {
-            tag: self.tag,
-            result: Ok(QueryOutput::Page { entries, is_last }),
-        };
-        Ok(StoreResult(Completion::Page {
-            connection: self.connection,
-            timer: self.timer,
-            message: encode_value(&message),
-        }))
+impl StoreQuery {
+    fn execute(self, snapshot: &dyn StoreReader) -> io::Result<Result<QueryOutput, Errno>> {
+        match self {
+            Self::Page { stripe, cursor, entry_count } => {
+                let (entries, is_last) = stripe.read_page(snapshot, &cursor, entry_count)?;
+                Ok(Ok(QueryOutput::Page { entries, is_last }))
+            }
+            Self::Snapshot(read) => read.execute(snapshot),
+        }
     }
 }

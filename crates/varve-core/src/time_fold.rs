@@ -39,7 +39,7 @@ impl TimeFoldTask {
             let deadline = self.deadline;
             return context.wait_for_lock(Task::TimeFold(self), &conflict, deadline);
         }
-        let record = TransactionRecord {
+        let mut record = TransactionRecord {
             header,
             time: context.now.wall,
             // A participant lets only an older transaction wait for the changes of a busy stripe.
@@ -52,6 +52,7 @@ impl TimeFoldTask {
             return context.wait_for_revocation(Task::TimeFold(self), &wait);
         }
         record_mark("time_fold_started");
+        record.set_epoch(context.database.namespace.get_snapshot_epoch());
         context.outbox.ship_transaction(&record, std::iter::empty());
         context.database.add_prepared(record, locks, None, &mut context.outbox);
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use varve_proto::{
     AttributeFilter, DataPolicy, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node,
-    PathEntry, Permissions, QueueReason, ShardSet, TimeOffsets, Timestamp,
+    PathEntry, Permissions, QueueReason, ShardSet, SnapshotEpoch, TimeOffsets, Timestamp,
 };
 use varve_txn::{LockKey, LockMode, LockSet};
 
@@ -123,6 +123,9 @@ pub enum Action {
         offsets: TimeOffsets,
         is_source: bool,
     },
+    /// The last step of a transaction with several participants, unless the epoch is 0. It lists no
+    /// shard. A participant prepares the transaction only in this epoch.
+    RequireEpoch(SnapshotEpoch),
 }
 
 /// An action, and the shards that each perform it on their own state.
@@ -201,6 +204,7 @@ impl Action {
                     locks.insert(get_entry_lock(directory.inode, name), Commute);
                 }
             }
+            Self::RequireEpoch(_) => {}
             Self::Repair(repair) => locks.insert(get_inode_lock(repair.get_inode()), Exclusive),
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
             Self::RaiseChangeTime { inode, is_directory: true } => {
@@ -286,6 +290,7 @@ impl Action {
             | Self::CreateDirectoryWithPolicy(..)
             | Self::RequireOwner { .. }
             | Self::RequireAttributes { .. }
+            | Self::RequireEpoch(_)
             | Self::RequirePath { .. } => None,
         }
     }

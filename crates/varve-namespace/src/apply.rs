@@ -156,6 +156,7 @@ impl Namespace {
                 }
             }
             Action::RequireOwner { .. }
+            | Action::RequireEpoch(_)
             | Action::RequirePath { .. }
             | Action::RequireAttributes { .. } => {}
             Action::FoldTimeOffsets { directory, offsets, is_source } => {

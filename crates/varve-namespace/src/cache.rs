@@ -15,7 +15,8 @@ use serde::Serialize;
 use varve_proto::{FileLock, InodeId, LockOwner, Name, Node, QueueReason, SnapshotEpoch};
 use varve_txn::{PrefetchStage, SlabMap};
 
-use crate::{Inode, StoreKey, Stripe, Versioned, WriteBatch, create_decode_error};
+use crate::history::{History, HistoryWrites};
+use crate::{HistoryRow, Inode, StoreKey, Stripe, Versioned, WriteBatch, create_decode_error};
 
 /// Estimated memory of a slot, with its share of the hash table and its name.
 const SLOT_BYTES: usize = 160;
@@ -64,6 +65,7 @@ pub struct Generation {
     /// Written only: the reclaim worker reads the store.
     queue: SlabMap<InodeId, Slot<QueueReason>>,
     stripes: SlabMap<InodeId, Slot<Arc<Stripe>>>,
+    history: HistoryWrites,
     byte_count: usize,
 }
 
@@ -86,6 +88,7 @@ impl Generation {
             |(directory, name)| StoreKey::Entry(*directory, name.clone()),
             batch,
         );
+        self.history.encode_writes(batch);
         encode_table(&self.inodes, |&inode| StoreKey::Inode(inode), batch);
         encode_table(&self.file_locks, |&key| StoreKey::FileLocks(key), batch);
         encode_table(&self.queue, |&inode| StoreKey::Queue(inode), batch);
@@ -145,7 +148,9 @@ type Table<K> = SlabMap<<K as CacheKey>::Owned, Slot<<K as CacheKey>::Value>>;
 /// A key of one of a generation's tables. It hashes like `Owned`.
 pub(crate) trait CacheKey: Copy + Hash {
     type Owned: Hash + Eq + 'static;
-    type Value: Clone + 'static;
+    type Value: Clone + Serialize + 'static;
+    /// Whether snapshots hold the key. Other keys keep epoch 0.
+    const IS_VERSIONED: bool;
 
     fn to_store_key(self) -> StoreKey;
     fn to_owned_key(self) -> Self::Owned;
@@ -184,10 +189,11 @@ pub(crate) struct StripeKey(pub(crate) InodeId);
 pub(crate) struct EntryKey<'a>(pub(crate) InodeId, pub(crate) &'a Name);
 
 macro_rules! implement_cache_key {
-    ($key:ty, $owned:ty, $variant:ident, $table:ident, $value:ty, $get_heap_bytes:expr) => {
+    ($key:ty, $owned:ty, $variant:ident, $table:ident, $value:ty, $is_versioned:literal, $get_heap_bytes:expr) => {
         impl CacheKey for $key {
             type Owned = $owned;
             type Value = $value;
+            const IS_VERSIONED: bool = $is_versioned;
 
             fn to_store_key(self) -> StoreKey {
                 StoreKey::$variant(self.0)
@@ -216,7 +222,7 @@ macro_rules! implement_cache_key {
     };
 }
 
-implement_cache_key!(InodeKey, InodeId, Inode, inodes, Inode, |inode: &Inode| {
+implement_cache_key!(InodeKey, InodeId, Inode, inodes, Inode, true, |inode: &Inode| {
     let extension = inode.extension.as_ref();
     extension.map_or(0, |extension| {
         size_of_val(&**extension)
@@ -236,10 +242,11 @@ implement_cache_key!(
     FileLocks,
     file_locks,
     Vec<FileLock>,
+    false,
     size_of_val::<[FileLock]>
 );
-implement_cache_key!(QueueKey, InodeId, Queue, queue, QueueReason, |_| 0);
-implement_cache_key!(StripeKey, InodeId, Stripe, stripes, Arc<Stripe>, |stripe: &Stripe| {
+implement_cache_key!(QueueKey, InodeId, Queue, queue, QueueReason, false, |_| 0);
+implement_cache_key!(StripeKey, InodeId, Stripe, stripes, Arc<Stripe>, true, |stripe: &Stripe| {
     let entry_count = stripe.inline_entries.as_ref().map_or(0, Vec::len);
     size_of::<Stripe>() + entry_count * SLOT_BYTES + stripe.xattrs.get_byte_count()
 });
@@ -247,6 +254,7 @@ implement_cache_key!(StripeKey, InodeId, Stripe, stripes, Arc<Stripe>, |stripe: 
 impl CacheKey for EntryKey<'_> {
     type Owned = (InodeId, Name);
     type Value = Node;
+    const IS_VERSIONED: bool = true;
 
     fn to_store_key(self) -> StoreKey {
         StoreKey::Entry(self.0, self.1.clone())
@@ -322,6 +330,7 @@ pub(crate) struct Cache {
     frozen_dirty_entries: DirtyEntries,
     /// Number of the active generation.
     generation_number: u64,
+    pub(crate) history: History,
 }
 
 impl Cache {
@@ -348,14 +357,43 @@ impl Cache {
         K::get_table_mut(&mut self.active).insert_new(key.to_owned_key(), slot)
     }
 
-    /// Returns the slot of `key` in the active generation, or the key to load from the store.
+    /// Returns the index of `key` in the active generation, or the key to load from the store.
     #[inline]
-    fn get_active_slot<K: CacheKey>(&mut self, key: K) -> Result<&mut Slot<K::Value>, StoreKey> {
-        let index = match key.find_index(&self.active) {
-            Some(index) => index,
-            None => self.copy_frozen_slot(key)?,
-        };
-        Ok(&mut K::get_table_mut(&mut self.active)[index])
+    fn get_active_index<K: CacheKey>(&mut self, key: K) -> Result<usize, StoreKey> {
+        key.find_index(&self.active).map_or_else(|| self.copy_frozen_slot(key), Ok)
+    }
+
+    /// Gives the slot at `index`, which is about to change, the current epoch.
+    #[inline]
+    fn advance_epoch<K: CacheKey>(&mut self, key: K, index: usize) {
+        if K::IS_VERSIONED && K::get_table(&self.active)[index].epoch != self.history.epoch {
+            self.keep_old_version(key, index);
+        }
+    }
+
+    #[inline(never)]
+    fn keep_old_version<K: CacheKey>(&mut self, key: K, index: usize) {
+        let mut writes = std::mem::take(&mut self.active.history);
+        let slot = &mut K::get_table_mut(&mut self.active)[index];
+        let encode_key = || key.to_store_key().encode();
+        let row_bytes =
+            slot.get_versioned().map(|old| self.history.add_row(encode_key, old, &mut writes));
+        slot.epoch = self.history.epoch;
+        self.active.history = writes;
+        self.active.byte_count += row_bytes.map_or(0, |it| SLOT_BYTES + it);
+    }
+
+    pub(crate) fn add_history_row<T: Serialize>(
+        &mut self,
+        encode_key: impl FnOnce() -> Vec<u8>,
+        value: Versioned<&T>,
+    ) {
+        self.active.byte_count += self.history.add_row(encode_key, value, &mut self.active.history);
+    }
+
+    pub(crate) fn remove_history_row(&mut self, row: HistoryRow) {
+        self.active.byte_count += SLOT_BYTES;
+        self.history.remove_row(row, &mut self.active.history);
     }
 
     #[inline(never)]
@@ -368,18 +406,23 @@ impl Cache {
 
     #[inline]
     pub(crate) fn get_value<K: CacheKey>(&mut self, key: K) -> Result<Option<&K::Value>, StoreKey> {
-        Ok(self.get_active_slot(key)?.value.as_ref())
+        let index = self.get_active_index(key)?;
+        Ok(K::get_table(&self.active)[index].value.as_ref())
     }
 
     /// Returns the value of a key that a validated transaction changes, and marks it dirty.
     #[inline]
     pub(crate) fn get_value_mut<K: CacheKey>(&mut self, key: K) -> &mut K::Value {
-        let slot = self.get_active_slot(key).unwrap_or_else(|key| panic!("{key:?} is not cached"));
+        let index =
+            self.get_active_index(key).unwrap_or_else(|key| panic!("{key:?} is not cached"));
+        self.advance_epoch(key, index);
+        let slot = &mut K::get_table_mut(&mut self.active)[index];
         slot.is_dirty = true;
         slot.value.as_mut().unwrap_or_else(|| panic!("{:?} is absent", key.to_store_key()))
     }
 
-    /// Sets or removes a key that need not be cached. `is_present` says whether it exists now.
+    /// Sets or removes a key. `is_present` says whether it exists now. A key that exists and that
+    /// snapshots hold must be in the active generation.
     #[inline]
     pub(crate) fn put_value<K: CacheKey>(
         &mut self,
@@ -390,6 +433,7 @@ impl Cache {
         let index = key.find_index(&self.active).unwrap_or_else(|| {
             self.insert_active(key, Slot { was_present: is_present, ..Slot::create_clean(None) })
         });
+        self.advance_epoch(key, index);
         let table = K::get_table_mut(&mut self.active);
         let slot = &mut table[index];
         // A damaged store hides keys, which may return. So their removal must reach it.

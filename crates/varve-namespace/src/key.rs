@@ -2,11 +2,14 @@
 
 use varve_proto::{ClientId, InodeId, LockClass, LockOwner, Name, SessionId};
 
-const ENTRY_PREFIX: u8 = b'e';
-const INODE_PREFIX: u8 = b'i';
+pub(crate) const ENTRY_PREFIX: u8 = b'e';
+/// The module `history` defines the keys with these two prefixes.
+pub(crate) const HISTORY_INDEX_PREFIX: u8 = b'g';
+pub(crate) const HISTORY_PREFIX: u8 = b'h';
+pub(crate) const INODE_PREFIX: u8 = b'i';
 const FILE_LOCK_PREFIX: u8 = b'l';
 const QUEUE_PREFIX: u8 = b'q';
-const STRIPE_PREFIX: u8 = b's';
+pub(crate) const STRIPE_PREFIX: u8 = b's';
 const SESSION_PREFIX: u8 = b'u';
 const SHARD_STATE_KEY: u8 = b'z';
 
@@ -61,6 +64,10 @@ impl StoreKey {
     /// Returns the ranges, in order, that hold the `Entry`, `Inode`, `Queue` and `Stripe` keys.
     pub fn list_namespace_ranges() -> [(Vec<u8>, Vec<u8>); 4] {
         [ENTRY_PREFIX, INODE_PREFIX, QUEUE_PREFIX, STRIPE_PREFIX].map(|it| (vec![it], vec![it + 1]))
+    }
+
+    pub fn get_history_range() -> (Vec<u8>, Vec<u8>) {
+        (vec![HISTORY_INDEX_PREFIX], vec![HISTORY_PREFIX + 1])
     }
 
     pub fn get_file_lock_range() -> (Vec<u8>, Vec<u8>) {

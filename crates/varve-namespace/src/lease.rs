@@ -39,6 +39,7 @@ impl Action {
             |inode| [Some(LeaseKey::Inode(inode)), Some(LeaseKey::Stripe(inode))];
         match self {
             Self::SetEntry { old, new, .. } if old == new => [None, None],
+            Self::RequireEpoch(_) => [None, None],
             Self::SetEntry { directory, name, .. } => [
                 Some(LeaseKey::from_entry(directory.inode, name)),
                 Some(LeaseKey::Stripe(directory.inode)),

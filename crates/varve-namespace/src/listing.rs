@@ -40,6 +40,11 @@ pub struct StripeSnapshot {
 }
 
 impl StripeSnapshot {
+    /// Returns the entries that a store holds by itself.
+    pub fn from_store(directory: InodeId) -> Self {
+        Self::new(directory, Vec::new())
+    }
+
     pub(crate) fn new(directory: InodeId, overlay: Overlay) -> Self {
         Self {
             directory,

@@ -16,7 +16,7 @@ use crate::time_fold::TimeFolds;
 use crate::truncation_deferral::TruncationDeferrals;
 use crate::{
     Action, CacheLimits, Generation, Inode, LoadedValue, OpenFileLeases, ParentLink, StoreKey,
-    Stripe, StripeSnapshot, Xattrs,
+    StoreReader, Stripe, StripeSnapshot, Xattrs,
 };
 
 /// Why a read has no value.
@@ -217,6 +217,25 @@ impl Namespace {
     /// Caches the result of a store read, unless it may be out of date.
     pub fn insert_loaded(&mut self, loaded: LoadedValue, generation_number: u64) {
         self.cache.insert_loaded(loaded, generation_number);
+    }
+
+    /// Reads `key` from `store`, which must not change meanwhile, and caches its value.
+    pub fn load_key(&mut self, key: &StoreKey, store: &dyn StoreReader) -> std::io::Result<()> {
+        let value = LoadedValue::decode(key, store.get_value(&key.encode())?.as_deref())?;
+        self.insert_loaded(value, self.get_generation_number());
+        Ok(())
+    }
+
+    /// Like [`Self::pin_modified_key`], but reads the missing keys from `store`.
+    pub fn load_modified_key(
+        &mut self,
+        action: &Action,
+        store: &dyn StoreReader,
+    ) -> std::io::Result<()> {
+        while let Err(key) = self.pin_modified_key(action) {
+            self.load_key(&key, store)?;
+        }
+        Ok(())
     }
 
     /// Returns the estimated memory of the active generation.

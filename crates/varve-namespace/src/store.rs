@@ -40,6 +40,18 @@ impl WriteBatch {
         self.ends.push((key_end, self.bytes.len()));
     }
 
+    /// Like [`Self::push_write`], for an encoded key and value.
+    pub(crate) fn push_encoded(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.bytes.extend_from_slice(key);
+        let key_end = self.bytes.len();
+        self.bytes.extend_from_slice(value.unwrap_or_default());
+        self.ends.push((key_end, self.bytes.len()));
+    }
+
+    pub fn to_map(&self) -> crate::Writes {
+        self.iter().map(|(key, value)| (key.into(), value.map(Vec::from))).collect()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         let mut start = 0;
         self.ends.iter().map(move |&(key_end, value_end)| {

@@ -174,6 +174,7 @@ impl Namespace {
                 self.cache.get_value(StripeKey(*directory))?.ok_or(Errno::EIO)?;
             }
             Action::PutInode { .. }
+            | Action::RequireEpoch(_)
             | Action::ChangeFileLocks { .. }
             | Action::SetQueueEntry { .. }
             | Action::RemoveInode { .. } => {}

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Attributes, ClientId, DirectoryEntry, DirectoryHandle, FileHandle, FileHold,
-    FileIntent, FileLock, FileState, FileUse, InodeId, LockQuery, LockWait, Name, Node,
-    Permissions, ShardId, ShardSet, ShardStatus, WriteReport,
+    Activity, Attributes, CATALOG_SHARD, CatalogRequest, ClientId, DirectoryEntry, DirectoryHandle,
+    FileHandle, FileHold, FileIntent, FileLock, FileState, FileUse, InodeId, LockQuery, LockWait,
+    Name, Node, Permissions, ShardId, ShardSet, ShardStatus, Snapshot, SnapshotEpoch,
+    SnapshotStripe, WriteReport,
 };
 
 /// A snapshot of one large stripe, held by its shard while clients page through it.
@@ -166,6 +167,18 @@ pub enum Query {
         holder: ClientId,
         tag: u64,
     },
+    Catalog(CatalogRequest),
+    /// Runs the encoded `query` in a complete snapshot, on one of `shards`. It reads that shard alone:
+    /// a directory's attributes or listing give `SnapshotStripe`, and a stat gives `Entry` unless the
+    /// shard holds the file's inode. Gives `ESTALE` once the snapshot is deleted, and `EIO` if the
+    /// shard has lost its part with a disk.
+    AtSnapshot {
+        snapshot: SnapshotEpoch,
+        shards: ShardSet,
+        /// A nested value could exhaust the decoder's stack.
+        #[serde(with = "serde_bytes")]
+        query: Vec<u8>,
+    },
 }
 
 impl Query {
@@ -201,7 +214,8 @@ impl Query {
             | Self::PublishChange { inode, .. }
             | Self::ConfirmChange { inode, .. }
             | Self::LocateDirectory { inode } => inode.get_owner_shard().into(),
-            Self::GetPreferredLeaders { shards } => *shards,
+            Self::GetPreferredLeaders { shards } | Self::AtSnapshot { shards, .. } => *shards,
+            Self::Catalog(_) => CATALOG_SHARD.into(),
             Self::GetStatus { shard }
             | Self::GetActivity { shard }
             | Self::ProbeHolder { shard, .. }
@@ -258,4 +272,6 @@ pub enum QueryOutput {
     HolderProbed {
         may_have_buffered_writes: bool,
     },
+    Snapshots(Vec<Snapshot>),
+    SnapshotStripe(Box<SnapshotStripe>),
 }

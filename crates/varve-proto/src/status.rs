@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, DataRepairStatus, InodeId, ShardId};
+use crate::{ClientId, DataRepairStatus, HistorySize, InodeId, ShardId};
 
 /// Counts since the state machine started.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +104,7 @@ pub struct ShardStatus {
     /// Entries, inodes and stripes on which clients hold leases.
     pub leased_key_count: u64,
     pub data_repair: DataRepairStatus,
+    pub snapshot_history: HistorySize,
     pub counters: ShardCounters,
 }
 
@@ -126,6 +127,8 @@ impl ShardStatus {
         self.locked_key_count += shard.locked_key_count;
         self.leased_key_count += shard.leased_key_count;
         self.session_count += shard.session_count;
+        self.snapshot_history.row_count += shard.snapshot_history.row_count;
+        self.snapshot_history.byte_count += shard.snapshot_history.byte_count;
         self.log_latency_microseconds =
             self.log_latency_microseconds.max(shard.log_latency_microseconds);
         for (peers, others) in [

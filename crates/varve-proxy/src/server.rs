@@ -90,7 +90,12 @@ impl ProxyServer {
         let limits = self.get_user_limits(grant.credentials.uid);
         let permit = limits.connection_permits.clone().try_acquire_owned();
         let permit = permit.map_err(|_| Errno(libc::EMFILE as u8))?;
-        let scope = Scope::locate_directory(&self.client, grant.directory).await?;
+        let client = match request.snapshot {
+            Some(snapshot) => self.client.at_snapshot(snapshot)?,
+            None => self.client.clone(),
+        };
+        let is_writable = grant.is_writable && request.snapshot.is_none();
+        let scope = Scope::locate_directory(&client, grant.directory).await?;
         let credentials = Credentials { job_id: request.job_id, ..grant.credentials };
         let mut output = Vec::new();
         append_message(&self.describe_cluster(credentials.clone(), request.token), &mut output);
@@ -99,8 +104,8 @@ impl ProxyServer {
         tokio::spawn(async move {
             let _permit = permit;
             let uid = credentials.uid;
-            let client = server.client.with_credentials(credentials);
-            let executor = Executor::new(client, &server, scope, grant.is_writable, &limits);
+            let client = client.with_credentials(credentials);
+            let executor = Executor::new(client, &server, scope, is_writable, &limits);
             if let Err(error) = serve_calls(stream, &executor, &limits).await {
                 tracing::debug!(uid, %error, "proxy connection ended");
             }

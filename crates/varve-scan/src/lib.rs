@@ -3,7 +3,6 @@
 mod fact;
 mod fault;
 
-mod overlay;
 mod pass;
 mod protocol;
 mod scanner;

@@ -4,12 +4,10 @@ use std::io;
 use std::ops::ControlFlow;
 
 use varve_core::{CheckpointSummary, RootCopy};
-use varve_namespace::{StoreKey, StoreReader, decode_stored_value, scan_files};
+use varve_namespace::{Overlay, StoreKey, StoreReader, Writes, decode_stored_value, scan_files};
 use varve_proto::{InodeId, Name, Node, ShardId};
 
 use crate::fact::StoredEntry;
-
-use crate::overlay::{Overlay, Writes};
 use crate::pass::{Pass, read_stripe, summarize_stripe};
 use crate::protocol::{MAX_BATCH_LENGTH, ScanRequest, ScanResponse};
 
@@ -51,8 +49,7 @@ impl Scanner {
                 let summary =
                     CheckpointSummary::read_from_store(snapshot).map_err(io::Error::other)?;
                 let batch = summary.compute_writes(self.shard, &ids, snapshot)?;
-                self.writes =
-                    batch.iter().map(|(key, value)| (key.into(), value.map(Vec::from))).collect();
+                self.writes = batch.to_map();
                 ScanResponse::Done
             }
             ScanRequest::StartPass { bucket_count, selected_buckets } => {

@@ -16,6 +16,7 @@ mod operands;
 mod purge;
 mod replacement;
 mod resources;
+mod snapshots;
 mod support;
 mod tree_races;
 mod trees;

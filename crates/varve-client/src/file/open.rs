@@ -32,7 +32,7 @@ impl OpenOptions {
     pub const WRITE: Self = Self { read: false, write: true, ..Self::READ };
     pub const READ_WRITE: Self = Self { write: true, ..Self::READ };
 
-    fn get_access(self) -> u16 {
+    pub(crate) fn get_access(self) -> u16 {
         let read_access =
             if self.execute { ACCESS_EXECUTE } else { ACCESS_READ * u16::from(self.read) };
         read_access | (ACCESS_WRITE * u16::from(self.write || self.truncate))

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 use varve_proto::{
     Attributes, Change, ChangeReply, DataServerStatus, DirectoryHandle, Errno, FileHandle,
-    ListingId, MonotonicTime, Name,
+    ListingId, MonotonicTime, Name, SnapshotEpoch,
 };
 
 use super::connection::ProxyConnection;
@@ -14,9 +14,10 @@ use super::file::ProxiedFile;
 use super::{MAX_WALK_NAME_COUNT, ProxyCall, ProxyOutput};
 use crate::backend::{Backend, CallHandle};
 use crate::engine::{CallRequest, CallResponse};
-use crate::{Client, Error, File, OpenOptions, Request};
+use crate::{Client, Error, File, MountConnector, OpenOptions, Request};
 
-pub(super) struct Proxied(pub(super) Arc<ProxyConnection>);
+/// The connector opens the connections to snapshots.
+pub(super) struct Proxied(pub(super) Arc<ProxyConnection>, pub(super) MountConnector);
 
 impl Drop for Proxied {
     fn drop(&mut self) {
@@ -58,6 +59,12 @@ impl Backend for Proxied {
                 output => Err(Error::from_unexpected_reply(output)),
             }
         })))
+    }
+
+    /// A handle's proof shows the permissions of one time, so a snapshot has a connection of its own.
+    fn open_snapshot(&self, client: &Client, snapshot: SnapshotEpoch) -> Result<Client, Error> {
+        let result = self.1.connect_client(client.get_config().options.clone(), Some(snapshot));
+        result.map_err(|error| Error::Rejected(error.to_string().into()))
     }
 
     fn walk_directories<'a>(

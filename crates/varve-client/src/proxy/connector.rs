@@ -9,7 +9,7 @@ use ring::rand::SystemRandom;
 use rustix::fs::{AtFlags, CWD, StatxFlags, XattrFlags};
 use varve_net::FrameDecoder;
 use varve_proto::codec::decode_value;
-use varve_proto::{VersionRange, WIRE_VERSIONS};
+use varve_proto::{SnapshotEpoch, VersionRange, WIRE_VERSIONS};
 
 use super::backend::Proxied;
 use super::connection::ProxyConnection;
@@ -66,7 +66,15 @@ impl MountConnector {
     /// # Panics
     /// Outside a tokio runtime that has I/O and time enabled.
     pub fn create_client(&self, options: ClientOptions) -> io::Result<Client> {
-        let (stream, cluster) = self.request_connection().map_err(|error| {
+        self.connect_client(options, None)
+    }
+
+    pub(super) fn connect_client(
+        &self,
+        options: ClientOptions,
+        snapshot: Option<SnapshotEpoch>,
+    ) -> io::Result<Client> {
+        let (stream, cluster) = self.request_connection(snapshot).map_err(|error| {
             let message = format!("cannot connect to the mount {:?}: {error}", self.mount_point);
             io::Error::new(error.kind(), message)
         })?;
@@ -80,15 +88,20 @@ impl MountConnector {
         // The engine has no driver. It supplies the configuration and the clock.
         let engine = Engine::new(config, BootClock);
         let connection = ProxyConnection::start(stream.try_into()?, cluster.credentials.clone());
-        Ok(Client::from_backend(engine, Proxied(connection)).with_credentials(cluster.credentials))
+        Ok(Client::from_backend(engine, Proxied(connection, self.clone()))
+            .with_credentials(cluster.credentials))
     }
 
-    fn request_connection(&self) -> io::Result<(UnixStream, ClusterDescription)> {
+    fn request_connection(
+        &self,
+        snapshot: Option<SnapshotEpoch>,
+    ) -> io::Result<(UnixStream, ClusterDescription)> {
         let job_id = std::env::var("SLURM_JOB_ID").ok().and_then(|text| text.parse().ok());
         let request = ConnectionRequest {
             socket_id: generate_id(),
             token: generate_id(),
             job_id: job_id.unwrap_or(0),
+            snapshot,
         };
         let address = SocketAddr::from_abstract_name(request.get_socket_name())?;
         let listener = UnixListener::bind_addr(&address)?;

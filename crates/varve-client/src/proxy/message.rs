@@ -8,9 +8,9 @@ use smallvec::{SmallVec, smallvec};
 use varve_net::append_frame_with;
 use varve_proto::codec::append_encoded;
 use varve_proto::{
-    Attributes, Change, ChangeOutput, Credentials, DataChange, DataServerStatus, DirectoryHandle,
-    FileHandle, FileKind, InodeId, LinkSource, ListingId, Name, NewFile, Node, Query, QueryOutput,
-    ShardId,
+    Attributes, CatalogRequest, Change, ChangeOutput, Credentials, DataChange, DataServerStatus,
+    DirectoryHandle, FileHandle, FileKind, InodeId, LinkSource, ListingId, Name, NewFile, Node,
+    Query, QueryOutput, ShardId, SnapshotEpoch,
 };
 
 use crate::{Changed, Error, OpenOptions, Request};
@@ -39,22 +39,31 @@ pub struct ConnectionRequest {
     /// The mount proves its identity with this. Any process can see `socket_id`.
     pub token: u128,
     pub job_id: u32,
+    /// The connection reads this snapshot instead of the live namespace.
+    pub snapshot: Option<SnapshotEpoch>,
 }
 
 impl ConnectionRequest {
     pub fn get_xattr_name(&self) -> String {
-        format!("{SOCKET_XATTR_NAME}.{}.{}.{}", self.socket_id, self.token, self.job_id)
+        let Self { socket_id, token, job_id, snapshot } = self;
+        let snapshot = snapshot.map_or(String::new(), |epoch| epoch.0.to_string());
+        format!("{SOCKET_XATTR_NAME}.{socket_id}.{token}.{job_id}.{snapshot}")
     }
 
     pub fn from_xattr_name(name: &[u8]) -> Option<Self> {
         let text = str::from_utf8(name.strip_prefix(SOCKET_XATTR_NAME.as_bytes())?).ok()?;
-        let ["", socket_id, token, job_id] = text.split('.').collect::<Vec<_>>()[..] else {
+        let ["", socket_id, token, job_id, snapshot] = text.split('.').collect::<Vec<_>>()[..]
+        else {
             return None;
         };
         Some(Self {
             socket_id: socket_id.parse().ok()?,
             token: token.parse().ok()?,
             job_id: job_id.parse().ok()?,
+            snapshot: match snapshot {
+                "" => None,
+                epoch => Some(SnapshotEpoch(epoch.parse().ok()?)),
+            },
         })
     }
 
@@ -308,7 +317,9 @@ fn list_query_nodes(query: &Query) -> Option<NodeList> {
         Query::ReadListing { listing, .. } if listing.directory.shards.contains(listing.shard) => {
             Node::Directory(listing.directory)
         }
-        Query::GetStatus { .. } | Query::GetPreferredLeaders { .. } => return Some(NodeList::new()),
+        Query::GetStatus { .. }
+        | Query::GetPreferredLeaders { .. }
+        | Query::Catalog(CatalogRequest::List) => return Some(NodeList::new()),
         _ => return None,
     };
     Some(smallvec![node])

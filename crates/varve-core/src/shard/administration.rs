@@ -57,6 +57,7 @@ impl ShardStateMachine {
                 .list_clients(now.monotonic, self.context.settings.lease_term),
             leased_key_count: leases.get_key_count() as u64,
             data_repair: database.namespace.data_repair,
+            snapshot_history: database.namespace.get_history_size(),
             session_count: self.executor.coordinator.sessions.get_count() as u64,
             counters: ShardCounters {
                 update_request_count: outbox.update_request_count,

@@ -12,7 +12,7 @@ use crate::coordinator::Coordinator;
 use crate::listing::PAGE_RESERVATION_BYTES;
 use crate::message::{AbortReason, ReadFailure};
 use crate::query::Reads;
-use crate::store::Completion;
+use crate::store::{Completion, Scan};
 use crate::stripe_read::{StripeResponse, send_stripe_response};
 use crate::task::Task;
 
@@ -92,7 +92,7 @@ impl Executor {
                 if let LoadedValue::Entry(directory, _, None) = value
                     && let Some(scan) = context.database.namespace.count_empty_read(directory)
                 {
-                    self.reads.listings.start_filter_scan(context, scan);
+                    self.reads.listings.start_scan(context, Scan::NameFilter(scan));
                 }
                 context.database.namespace.insert_loaded(value, generation_number);
                 context.tasks.finish_load(&key);
@@ -116,6 +116,7 @@ impl Executor {
                 let reply = encode_value(&ShardMessage::Answered { tag, result: Err(Errno::EIO) });
                 context.outbox.send_reserved_to_client(connection, PAGE_RESERVATION_BYTES, &reply);
             }
+            Completion::Cleanup(batch) => crate::snapshot::finish_cleanup_scan(context, batch),
             Completion::NameFilter(filter) => context.database.namespace.finish_filter_scan(filter),
             Completion::Checkpoint => self.checkpointer.finish_checkpoint(context),
         }

@@ -10,6 +10,7 @@ use crate::participant::{ForwardedLeaseRequests, PrepareTask};
 use crate::permission_fetch::{PermissionGrant, handle_permission_response};
 use crate::query::{Origin, Reads, relay_attributes_grant};
 use crate::rank_update::RankCall;
+use crate::snapshot::handle_snapshot_message;
 use crate::stripe_read::grant_stripe;
 use crate::task::Task;
 use crate::{PeerMessage, ProtocolError};
@@ -101,6 +102,7 @@ impl PeerInput {
                 .reads
                 .directories
                 .handle_stripe_response(context, peer, WaiterId(tag), response),
+            PeerMessage::Snapshot(message) => handle_snapshot_message(context, peer, message),
             PeerMessage::Thaw { directory } => {
                 executor.reads.stripes.thaw_stripe(context, directory)
             }

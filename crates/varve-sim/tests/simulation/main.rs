@@ -34,6 +34,7 @@ mod replication;
 mod requests;
 mod seeds;
 mod shared_files;
+mod snapshots;
 mod storage;
 mod store_repair;
 mod subscriptions;

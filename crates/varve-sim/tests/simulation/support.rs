@@ -73,7 +73,7 @@ pub(crate) fn build_entry_link(
 /// For each path: the inode's mode and link count.
 pub(crate) type Tree = BTreeMap<String, (u16, u32)>;
 
-async fn read_tree(client: Client) -> Result<Tree, Error> {
+pub(crate) async fn read_tree(client: Client) -> Result<Tree, Error> {
     let (mut tree, mut unread) = (Tree::new(), vec![(String::new(), client.get_root())]);
     while let Some((parent_path, directory)) = unread.pop() {
         for entry in client.read_directory_of(directory).await?.collect_entries().await? {

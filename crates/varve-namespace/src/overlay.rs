@@ -1,17 +1,17 @@
-//! A snapshot with some writes on top.
+//! A store with some writes on top.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
-use varve_namespace::{ScanVisitor, StoreReader};
+use crate::{ScanVisitor, StoreReader};
 
 /// Values by key; `None` hides the key.
-pub(crate) type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+pub type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
-pub(crate) struct Overlay<'a> {
-    pub(crate) base: &'a dyn StoreReader,
-    pub(crate) writes: &'a Writes,
+pub struct Overlay<'a> {
+    pub base: &'a dyn StoreReader,
+    pub writes: &'a Writes,
 }
 
 impl StoreReader for Overlay<'_> {

@@ -1,0 +1,70 @@
+//! Snapshots: the calls that manage them, and the client that reads one.
+
+mod backend;
+mod file;
+
+use varve_proto::codec::encode_value;
+use varve_proto::{
+    CatalogRequest, Errno, Query, QueryOutput, Snapshot, SnapshotEpoch, SnapshotName,
+};
+
+pub(crate) use self::backend::create_snapshot_client;
+use crate::{Client, Error};
+
+fn extract_snapshots(output: QueryOutput) -> Result<Vec<Snapshot>, Error> {
+    match output {
+        QueryOutput::Snapshots(snapshots) => Ok(snapshots),
+        output => Err(Error::from_unexpected_reply(output)),
+    }
+}
+
+impl Client {
+    /// Takes a snapshot of the whole file system, and returns once it is complete. It holds every
+    /// change that returned before this call. Requires root, and the client credentials.
+    ///
+    /// Gives `EEXIST` if the name is in use, `EMLINK` if there are
+    /// [`MAX_SNAPSHOT_COUNT`](varve_proto::MAX_SNAPSHOT_COUNT) snapshots, `ENOSPC` while a metadata
+    /// server is full, and `ENOENT` if the snapshot is deleted before it is complete. After
+    /// [`Error::OutcomeUnknown`] it may be pending, and then completes by itself.
+    pub async fn create_snapshot(&self, name: &SnapshotName) -> Result<Snapshot, Error> {
+        let (now, deadline) = (self.get_engine().get_time(), self.compute_deadline());
+        let id = xxhash_rust::xxh3::xxh3_64(&encode_value(&(self.get_client_id(), now.0, name)));
+        let send_request = async |request| {
+            let result = self.query_until(Query::Catalog(request), deadline).await;
+            result.map_err(Error::into_outcome_unknown)
+        };
+        send_request(CatalogRequest::Create { id, name: name.clone() }).await?;
+        let mut snapshots = extract_snapshots(send_request(CatalogRequest::Await { id }).await?)?;
+        snapshots.pop().ok_or_else(|| Error::from_unexpected_reply(snapshots))
+    }
+
+    /// Returns the complete snapshots, oldest first, and then the pending ones.
+    pub async fn list_snapshots(&self) -> Result<Vec<Snapshot>, Error> {
+        extract_snapshots(self.query(Query::Catalog(CatalogRequest::List)).await?)
+    }
+
+    /// Gives `ENOENT` if no snapshot has `name`.
+    pub async fn find_snapshot(&self, name: &SnapshotName) -> Result<Snapshot, Error> {
+        let mut snapshots = self.list_snapshots().await?.into_iter();
+        Ok(snapshots.find(|snapshot| snapshot.name == *name).ok_or(Errno::ENOENT)?)
+    }
+
+    /// Deletes a complete or pending snapshot. Its space is freed in the background.
+    pub async fn delete_snapshot(&self, name: &SnapshotName) -> Result<(), Error> {
+        let request = CatalogRequest::Delete { id: self.find_snapshot(name).await?.id };
+        self.query(Query::Catalog(request)).await.map(drop).map_err(Error::into_outcome_unknown)
+    }
+
+    /// Returns a client that reads the snapshot `name`, with this handle's credentials and the
+    /// permissions of that time. Its changes give `EROFS`, and its reads give `ESTALE` once the
+    /// snapshot is deleted. A pending snapshot gives `EBUSY`.
+    pub async fn open_snapshot(&self, name: &SnapshotName) -> Result<Self, Error> {
+        self.at_snapshot(self.find_snapshot(name).await?.cut.ok_or(Errno::EBUSY)?.epoch)
+    }
+
+    /// Like [`Self::open_snapshot`], for the epoch of a complete snapshot.
+    pub fn at_snapshot(&self, snapshot: SnapshotEpoch) -> Result<Self, Error> {
+        let shared = self.shared.backend.open_snapshot(self, snapshot)?.shared;
+        Ok(Self { shared, ..self.clone() })
+    }
+}

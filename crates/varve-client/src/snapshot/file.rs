@@ -1,0 +1,91 @@
+//! An open file of a snapshot.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use varve_proto::{ContentState, Errno, FileHandle, FileKind, Sharing};
+
+use crate::file_backend::FileBackend;
+use crate::{Client, Error, OpenOptions};
+
+pub(super) struct SnapshotFile {
+    handle: FileHandle,
+    size: u64,
+    /// The bytes from here to `size` are 0.
+    inline_bytes: Bytes,
+}
+
+impl SnapshotFile {
+    /// `client` reads the snapshot. Only inline contents are preserved, so any other file that has
+    /// contents or a writer gives `EOPNOTSUPP`.
+    pub(super) async fn open_file(
+        client: &Client,
+        _live_client: Client,
+        handle: FileHandle,
+        options: OpenOptions,
+    ) -> Result<Self, Error> {
+        if handle.kind != FileKind::Regular {
+            return Err(Errno::EINVAL.into());
+        }
+        let state = client.get_file_state(handle.inode, options.get_access()).await?;
+        let data = state.data.unwrap_or_default();
+        if data.uses_objects(state.size) || data.lease.sharing != Sharing::None {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        Ok(Self { handle, size: state.size, inline_bytes: data.contents.bytes })
+    }
+}
+
+#[async_trait]
+impl FileBackend for SnapshotFile {
+    fn get_handle(&self) -> FileHandle {
+        self.handle
+    }
+
+    fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        let mut bytes = vec![0; self.size.saturating_sub(offset).min(length as u64) as usize];
+        let stored = self.inline_bytes.get(offset as usize..).unwrap_or_default();
+        let stored_count = stored.len().min(bytes.len());
+        bytes[..stored_count].copy_from_slice(&stored[..stored_count]);
+        Ok(bytes.into())
+    }
+
+    async fn write_at(&self, _: u64, _: &[u8]) -> Result<(), Error> {
+        Err(Errno::EBADF.into())
+    }
+
+    async fn append(&self, _: &[u8]) -> Result<u64, Error> {
+        Err(Errno::EBADF.into())
+    }
+
+    async fn truncate(&self, _: u64) -> Result<(), Error> {
+        Err(Errno::EBADF.into())
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    async fn flush(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    async fn close(self: Box<Self>) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn get_content_state(&self) -> ContentState {
+        ContentState::default()
+    }
+
+    fn has_writer(&self) -> bool {
+        false
+    }
+
+    fn has_seen_other_writer(&self) -> bool {
+        false
+    }
+}
