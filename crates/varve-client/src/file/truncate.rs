@@ -86,6 +86,7 @@ impl OpenFile {
                     }
                 }
                 Err(error) if error == Errno::EAGAIN => {
+                    starvation_guard.claim_deferral(owner_shard).await;
                     self.service.engine.sleep(RETRY_DELAY).await
                 }
                 result => break result?,

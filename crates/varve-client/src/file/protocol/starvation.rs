@@ -1,5 +1,7 @@
 //! Keeps other clients' truncations from restarting one call without end.
 
+use std::time::Duration;
+
 use varve_proto::{DataEpoch, DataState, FileGeneration, FileHold, MonotonicTime};
 
 use super::owner_shard::OwnerShard;
@@ -24,6 +26,15 @@ impl StarvationGuard {
 
     pub fn for_repair() -> Self {
         Self { is_repair: true, ..Self::default() }
+    }
+
+    /// Lets a truncation that others have interrupted pass a deferral of its own client. The steps
+    /// between its attempts may have asked for that, and it would otherwise be outdated at its end.
+    pub(crate) async fn claim_deferral(&self, owner_shard: OwnerShard<'_>) {
+        if self.was_interrupted {
+            let hold = FileHold::DeferTruncations { duration: Duration::ZERO, is_truncation: true };
+            let _ = Box::pin(owner_shard.hold_file(hold)).await;
+        }
     }
 
     /// Records an attempt on `data`, and returns whether a truncation has followed the previous one.
