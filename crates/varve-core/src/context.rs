@@ -7,7 +7,7 @@ use varve_namespace::StoreKey;
 use varve_proto::{
     ClientId, InodeId, MonotonicTime, ShardCounters, ShardId, Timestamp, TransactionId,
 };
-use varve_txn::{Conflict, LockMode, LockSet, SendPolicy, WaiterId};
+use varve_txn::{Conflict, LockMode, LockSet, SendPolicy, Waiter, WaiterId};
 
 use crate::awaited_clients::AwaitedClients;
 use crate::database::Database;
@@ -135,7 +135,14 @@ impl Context {
             reserved_until = deadline.min(conflict.first_holder.since + self.get_drain_timeout());
             wake_time = wake_time.min(self.now.monotonic + self.get_drain_timeout() / 2);
         }
-        let waiter = self.tasks.suspend_for_lock(task, wake_time, conflict.key);
+        // A read does not keep the key, and a prepare applies wait-die to each holder.
+        let (priority, is_queued) = match &task {
+            Task::Change(task) => (task.first_time, true),
+            Task::Prepare(task) => (task.record.get_priority(), false),
+            _ => (Timestamp(i64::MIN), false),
+        };
+        let id = self.tasks.suspend_for_lock(task, wake_time, conflict.key);
+        let waiter = Waiter { id, priority, is_queued };
         self.database.locks.add_waiter(conflict.key, waiter, reserved_until);
     }
 

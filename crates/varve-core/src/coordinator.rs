@@ -12,7 +12,7 @@ use varve_proto::{
     RequestId, ShardId, ShardMessage, ShardSet, Timestamp, TransactionId,
 };
 use varve_txn::coverage::record_mark;
-use varve_txn::{Decision, Header, LockSet, Outcome, PrefetchStage, SendPolicy, SlabMap};
+use varve_txn::{Conflict, Decision, Header, LockSet, Outcome, PrefetchStage, SendPolicy, SlabMap};
 
 use crate::admission::{Admission, Verdict};
 use crate::context::Context;
@@ -24,6 +24,7 @@ use crate::placement::Placer;
 use crate::rank_update::RankUpdateTask;
 use crate::session::Sessions;
 use crate::snapshot::{find_hold_deadline, wait_for_release};
+use crate::target_queue::TargetQueues;
 use crate::task::Task;
 use crate::{AdmissionSettings, ConnectionId, PeerMessage, RequestRecord, TransactionRecord};
 
@@ -33,11 +34,11 @@ const FIRST_BACKOFF: Duration = Duration::from_micros(250);
 const MAX_BACKOFF: Duration = Duration::from_millis(50);
 
 pub(crate) struct ChangeTask {
-    id: RequestId,
+    pub(crate) id: RequestId,
     digest: u64,
     pub(crate) body: ChangeBody,
     pub(crate) hints: RemoteStateHints,
-    first_time: Timestamp,
+    pub(crate) first_time: Timestamp,
     /// The client whose turns it uses, and its memory, in the queues of `Admission`.
     pub(crate) connection: ConnectionId,
     pub(crate) byte_count: usize,
@@ -130,6 +131,7 @@ pub(crate) struct Coordinator {
     pub(crate) sessions: Sessions,
     pub(crate) admission: Admission,
     running_requests: SlabMap<RequestId, RunningRequest>,
+    target_queues: TargetQueues,
     /// For placement and backoff.
     random: fastrand::Rng,
 }
@@ -149,6 +151,7 @@ impl Coordinator {
             sessions,
             admission: Admission::new(settings),
             running_requests: SlabMap::default(),
+            target_queues: TargetQueues::default(),
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -312,6 +315,7 @@ impl Coordinator {
     ) {
         if let Some((request, reply)) = record.get_reply() {
             self.sessions.store_reply(request.id, Some((request.digest, reply)));
+            self.target_queues.release_target(request.id, &record.steps, &mut context.tasks);
             let topology = context.database.engine.get_topology();
             let participant_count = topology.count_servers(record.header.participants);
             self.complete_request(
@@ -337,6 +341,7 @@ impl Coordinator {
             context.counters.cross_server_change_count +=
                 u64::from(reply.result.is_ok() && reply.participant_count > 1);
         }
+        self.target_queues.release_target(id, &[], &mut context.tasks);
         let Some(running) = self.running_requests.remove(&id) else { return };
         if let Some(timer) = running.timer {
             context.record_reply(timer, result.map_or(1, |reply| reply.participant_count), policy);
@@ -403,6 +408,7 @@ impl Coordinator {
         task: Box<ChangeTask>,
         peer: ShardId,
     ) {
+        self.target_queues.release_target(task.id, &[], &mut context.tasks);
         if self.check_queue(context, &task, Some(peer)) {
             self.admission.enqueue_for_participant(peer, task, context.now.monotonic);
         }
@@ -422,6 +428,20 @@ impl Coordinator {
             self.complete_request(context, task.id, Err(refusal), SendPolicy::Immediate);
         }
         result.is_ok()
+    }
+
+    fn wait_for_lock(&mut self, context: &mut Context, task: Box<ChangeTask>, conflict: &Conflict) {
+        let mut wake_time = task.deadline;
+        if let Some(shard) = context.find_blocking_shard(conflict, task.deadline) {
+            return self.refuse_change(context, &task, shard);
+        } else if self.target_queues.is_head(task.id) {
+            // The changes behind it may not need this key, so they do not wait for a stuck holder.
+            match conflict.first_holder.since + context.get_drain_timeout() {
+                time if context.now.monotonic < time => wake_time = wake_time.min(time),
+                _ => self.target_queues.release_target(task.id, &[], &mut context.tasks),
+            }
+        }
+        context.wait_for_lock(Task::Change(task), conflict, wake_time);
     }
 
     pub(crate) fn resume_change(&mut self, context: &mut Context, task: Box<ChangeTask>) {
@@ -444,6 +464,12 @@ impl Coordinator {
         if let Some(deadline) = find_hold_deadline(context) {
             return wait_for_release(context, Task::Change(task), deadline);
         }
+        if let Some(target) = self.target_queues.find_claimed_target(&task) {
+            if context.now.monotonic >= task.deadline {
+                return self.refuse_change(context, &task, context.id);
+            }
+            return self.target_queues.enqueue_change(target, task, &mut context.tasks);
+        }
         let plan_context = PlanContext {
             id: context.database.engine.get_next_id(),
             time: context.now.wall,
@@ -464,11 +490,7 @@ impl Coordinator {
             plan_change(&mut context.database.namespace, plan_context, &task.body.change);
         if let Some(conflict) = context.database.locks.find_conflict(&locks, context.now.monotonic)
         {
-            let deadline = task.deadline;
-            return match context.find_blocking_shard(&conflict, deadline) {
-                Some(shard) => self.refuse_change(context, &task, shard),
-                None => context.wait_for_lock(Task::Change(task), &conflict, deadline),
-            };
+            return self.wait_for_lock(context, task, &conflict);
         }
         let result = match result {
             Ok(output) => Ok(output),
@@ -478,6 +500,7 @@ impl Coordinator {
                 return self.wait_for_failover(context, task, shard);
             }
             Err(PlanError::RankTooLow { moved, parent, rank }) => {
+                self.target_queues.release_target(task.id, &[], &mut context.tasks);
                 return RankUpdateTask::start_update(context, self, task, moved, parent, rank);
             }
         };
@@ -503,6 +526,7 @@ impl Coordinator {
             if context.now.monotonic >= task.deadline {
                 return self.refuse_change(context, &task, context.id);
             }
+            self.target_queues.claim_target(&task);
             return context.wait_for_revocation(Task::Change(task), &wait);
         }
         if record.is_local() {
@@ -583,6 +607,7 @@ impl Coordinator {
                 (peer, step_index, failure)
             }
             Some((_, AbortReason::Busy { shard })) => {
+                self.target_queues.claim_target(&task);
                 return self.retry_change(context, task, shard);
             }
             Some((peer, _)) => return self.retry_change(context, task, peer),
@@ -602,7 +627,18 @@ impl Coordinator {
             (
                 PreconditionFailure::RankTooLow { rank },
                 Action::MoveDirectory { directory, parent, .. },
-            ) => RankUpdateTask::start_update(context, self, task, directory.inode, *parent, rank),
+            ) => {
+                self.target_queues.release_target(task.id, &[], &mut context.tasks);
+                RankUpdateTask::start_update(context, self, task, directory.inode, *parent, rank)
+            }
+            // A backoff would outdate the new hint, and other shards would keep the entry.
+            (PreconditionFailure::EntryDiffers { .. }, _)
+                if context.now.monotonic < task.deadline =>
+            {
+                task.retry_count = 1;
+                self.target_queues.claim_target(&task);
+                self.resume_change(context, task)
+            }
             _ => self.replan_change(context, task, peer),
         }
     }
@@ -630,6 +666,9 @@ impl Coordinator {
         }
         let backoff = (FIRST_BACKOFF * (1 << task.retry_count.min(10))).min(MAX_BACKOFF);
         task.retry_count += 1;
+        if backoff == MAX_BACKOFF {
+            self.target_queues.release_target(task.id, &[], &mut context.tasks);
+        }
         context.tasks.suspend_task(
             Task::Change(task),
             context.now.monotonic + backoff.mul_f32(0.5 + self.random.f32()),

@@ -46,6 +46,7 @@ mod snapshot;
 mod store;
 mod stripe_read;
 mod subscription;
+mod target_queue;
 mod task;
 mod time_fold;
 mod watch;

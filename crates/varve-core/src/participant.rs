@@ -21,7 +21,7 @@ const OVERLOAD_BACKLOG_FACTOR: u64 = 4;
 
 /// A received transaction record on which this shard has not voted.
 pub(crate) struct PrepareTask {
-    record: TransactionRecord,
+    pub(crate) record: TransactionRecord,
     arrival_time: MonotonicTime,
     lease: Option<ForwardedLeaseRequest>,
 }

@@ -439,7 +439,9 @@ impl ShardStateMachine {
     fn run_ready_work(&mut self) {
         loop {
             self.executor.apply_decisions(&mut self.context);
-            if let Some(waiter) = self.context.tasks.woken.pop_front() {
+            let waiter = self.context.tasks.woken.pop_front();
+            if let Some(waiter) = waiter.or_else(|| self.context.database.locks.pop_queued_waiter())
+            {
                 self.executor.resume_task(&mut self.context, waiter);
             } else if let Some(frame) = self.context.outbox.take_loopback() {
                 self.handle_loopback(&frame);

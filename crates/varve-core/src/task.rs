@@ -142,6 +142,13 @@ impl Tasks {
         self.waiting.get(&waiter).map(|(task, _)| task)
     }
 
+    pub(crate) fn get_change_mut(&mut self, waiter: WaiterId) -> Option<&mut ChangeTask> {
+        match self.waiting.get_mut(&waiter)? {
+            (Task::Change(task), _) => Some(task),
+            _ => None,
+        }
+    }
+
     /// Removes a task that is not queued on a lock, if `is_expected` accepts it.
     pub(crate) fn take_task(
         &mut self,

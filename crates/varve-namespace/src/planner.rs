@@ -57,6 +57,11 @@ pub struct RemoteStateHints {
 }
 
 impl RemoteStateHints {
+    /// Replaces the guess of a remote target entry.
+    pub fn set_target(&mut self, node: Option<Node>) {
+        self.target.node = node;
+    }
+
     /// Records that `shard` found a false precondition in `steps[step_index]`. Returns the errno that ends the
     /// operation, or `None` if it must be planned again.
     pub fn record_precondition_failure(

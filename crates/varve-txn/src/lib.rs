@@ -16,7 +16,7 @@ mod timeout;
 mod topology;
 
 pub use engine::{Decision, Engine, EngineSettings, EngineStatus};
-pub use lock::{Conflict, LockHolder, LockKey, LockMode, LockSet, LockTable, WaiterId};
+pub use lock::{Conflict, LockHolder, LockKey, LockMode, LockSet, LockTable, Waiter, WaiterId};
 pub use message::{
     Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy, SettledRange,
 };

@@ -1,5 +1,7 @@
 //! Per-key locks. A caller takes all its keys on a shard or none, so it never waits while it
-//! holds one of them. Waiters are not granted anything: they are woken, in order, to try again.
+//! holds one of them. Waiters are not granted anything: they are woken, oldest first, to try again.
+//! A release wakes all *waiters*, but those in a key's *queue* only until one of them locks the key
+//! exclusively, so its cost does not grow with the queue.
 
 use std::collections::VecDeque;
 use std::mem::discriminant;
@@ -16,6 +18,15 @@ pub struct LockKey(pub u64);
 /// The caller's name for a waiting task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WaiterId(pub u64);
+
+#[derive(Debug, Clone, Copy)]
+pub struct Waiter {
+    pub id: WaiterId,
+    /// As in [`LockHolder`].
+    pub priority: Timestamp,
+    /// Whether it joins the key's queue.
+    pub is_queued: bool,
+}
 
 /// Of two modes that one transaction needs on a key, the greater one serves for both.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +107,9 @@ struct Lock {
 struct Contention {
     /// In the order of acquisition. A busy directory has thousands, which leave near the front.
     later_holders: VecDeque<LockHolder>,
-    waiters: Vec<WaiterId>,
+    waiters: VecDeque<Waiter>,
+    /// In the order of their IDs, like `waiters`.
+    queue: VecDeque<Waiter>,
     /// Until then no holder is added, so that a waiter for another mode is not starved.
     reserved_until: MonotonicTime,
 }
@@ -150,6 +163,8 @@ impl Lock {
 #[derive(Default)]
 pub struct LockTable {
     locks: SlabMap<LockKey, Lock>,
+    /// The queues of the keys that were released since `pop_queued_waiter` returned `None`.
+    released_queues: Vec<(LockKey, VecDeque<Waiter>)>,
 }
 
 impl LockTable {
@@ -210,7 +225,8 @@ impl LockTable {
         }
     }
 
-    /// Releases `locks`, and adds the waiters of each key that became free to `woken`.
+    /// Releases `locks`. Adds the waiters of each key that became free to `woken`, with the first of
+    /// its queue. After those have run, the caller continues with [`Self::pop_queued_waiter`].
     #[inline]
     pub fn release_locks(
         &mut self,
@@ -225,25 +241,78 @@ impl LockTable {
             if lock.remove_holder(id)
                 && let Some(Lock { contention: Some(contention), .. }) = self.locks.remove(&key)
             {
-                woken.extend(contention.waiters);
+                self.wake_waiters(key, *contention, woken);
             }
         }
     }
 
-    /// Queues `waiter` on the locked `key`, and keeps new holders out until `reserved_until`.
-    pub fn add_waiter(&mut self, key: LockKey, waiter: WaiterId, reserved_until: MonotonicTime) {
+    fn wake_waiters(
+        &mut self,
+        key: LockKey,
+        contention: Contention,
+        woken: &mut VecDeque<WaiterId>,
+    ) {
+        let Contention { mut waiters, mut queue, .. } = contention;
+        if let Some(earlier_queue) = self.get_released_queue(key) {
+            earlier_queue.append(&mut queue);
+        } else if let Some(&first) = queue.front() {
+            waiters.push_back(first);
+            self.released_queues.push((key, queue));
+        }
+        // Otherwise younger changes could keep the key from a transaction that they wait for elsewhere.
+        waiters.make_contiguous().sort_by_key(|waiter| waiter.priority);
+        woken.extend(waiters.iter().map(|waiter| waiter.id));
+    }
+
+    fn get_released_queue(&mut self, key: LockKey) -> Option<&mut VecDeque<Waiter>> {
+        self.released_queues.iter_mut().find(|(other, _)| *other == key).map(|(_, queue)| queue)
+    }
+
+    /// Returns the first of the queue of `key`, which has just been released.
+    pub fn get_next_waiter(&mut self, key: LockKey) -> Option<WaiterId> {
+        self.get_released_queue(key)?.front().map(|waiter| waiter.id)
+    }
+
+    /// Returns the next queued waiter for a released key that nobody has locked exclusively again.
+    #[inline]
+    pub fn pop_queued_waiter(&mut self) -> Option<WaiterId> {
+        while let Some((key, queue)) = self.released_queues.last_mut() {
+            match self.locks.get_mut(key) {
+                Some(lock) if lock.mode == LockMode::Exclusive => {
+                    let later_queue = &mut lock.contention.get_or_insert_default().queue;
+                    queue.append(later_queue);
+                    std::mem::swap(queue, later_queue);
+                }
+                _ if queue.is_empty() => {}
+                _ => return queue.pop_front().map(|waiter| waiter.id),
+            }
+            self.released_queues.pop();
+        }
+        None
+    }
+
+    /// Adds `waiter` to the waiters or the queue of the locked `key`, and keeps new holders out
+    /// until `reserved_until`.
+    pub fn add_waiter(&mut self, key: LockKey, waiter: Waiter, reserved_until: MonotonicTime) {
         let lock = self.locks.get_mut(&key).expect("only a locked key has waiters");
         let contention = lock.contention.get_or_insert_default();
-        contention.waiters.push(waiter);
+        if waiter.is_queued {
+            contention.queue.push_back(waiter);
+        } else {
+            contention.waiters.push_back(waiter);
+        }
         contention.reserved_until = contention.reserved_until.max(reserved_until);
     }
 
     pub fn remove_waiter(&mut self, key: LockKey, waiter: WaiterId) {
-        if let Some(lock) = self.locks.get_mut(&key)
-            && let Some(contention) = &mut lock.contention
-            && let Ok(index) = contention.waiters.binary_search(&waiter)
+        let remove_from = |queue: &mut VecDeque<Waiter>| {
+            queue.binary_search_by_key(&waiter, |other| other.id).map(|index| queue.remove(index))
+        };
+        _ = self.get_released_queue(key).map(remove_from);
+        if let Some(Lock { contention: Some(contention), .. }) = self.locks.get_mut(&key)
+            && remove_from(&mut contention.queue).is_err()
         {
-            contention.waiters.remove(index);
+            _ = remove_from(&mut contention.waiters);
         }
     }
 }
@@ -259,6 +328,10 @@ mod tests {
     fn create_holder(sequence: u64) -> LockHolder {
         let id = TransactionId { coordinator: ShardId(0), sequence };
         LockHolder { id, priority: Timestamp(sequence as i64), since: MonotonicTime(0) }
+    }
+
+    fn create_waiter(id: u64, is_queued: bool) -> Waiter {
+        Waiter { id: WaiterId(id), priority: Timestamp(id as i64), is_queued }
     }
 
     fn is_blocked(table: &LockTable, mode: LockMode, now: u64) -> bool {
@@ -290,7 +363,7 @@ mod tests {
             is_blocked(&table, LockMode::Exclusive, 0) && is_blocked(&table, LockMode::Shared, 0)
         );
 
-        table.add_waiter(KEY, WaiterId(9), MonotonicTime(10));
+        table.add_waiter(KEY, create_waiter(9, false), MonotonicTime(10));
         assert!(is_blocked(&table, LockMode::Commute, 9));
         assert!(
             !is_blocked(&table, LockMode::Commute, 10) && !is_blocked(&table, LockMode::Read, 9)
@@ -301,6 +374,27 @@ mod tests {
         table.release_locks(&locks, create_holder(2).id, &mut woken);
         assert_eq!(woken, [WaiterId(9)]);
         assert_eq!(table.get_locked_key_count(), 0);
+    }
+
+    #[test]
+    fn queue_advances_until_the_key_is_locked_again() {
+        let (mut table, mut woken) = (LockTable::default(), VecDeque::new());
+        let locks = LockSet::from([(KEY, LockMode::Exclusive)]);
+        table.acquire_locks(&locks, create_holder(1));
+        for (id, is_queued) in [(1, false), (2, true), (3, true), (4, false), (5, true)] {
+            table.add_waiter(KEY, create_waiter(id, is_queued), MonotonicTime(0));
+        }
+        table.release_locks(&locks, create_holder(1).id, &mut woken);
+        assert_eq!(woken, [1, 2, 4].map(WaiterId));
+        woken.drain(..).for_each(|waiter| table.remove_waiter(KEY, waiter));
+        assert_eq!(table.pop_queued_waiter(), Some(WaiterId(3)));
+
+        table.acquire_locks(&locks, create_holder(2));
+        table.add_waiter(KEY, create_waiter(6, true), MonotonicTime(0));
+        assert_eq!(table.pop_queued_waiter(), None);
+        table.release_locks(&locks, create_holder(2).id, &mut woken);
+        let queue = Vec::from_iter(std::iter::from_fn(|| table.pop_queued_waiter()));
+        assert_eq!(queue, [5, 6].map(WaiterId));
     }
 
     #[test]

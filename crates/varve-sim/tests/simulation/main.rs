@@ -1,6 +1,7 @@
 //! Seeded runs and scripted scenarios on the simulator.
 
 mod admission;
+mod contended_names;
 mod contention;
 mod copies;
 mod crash_points;
