@@ -94,7 +94,13 @@ impl Client {
 
     /// Waits until the other subscribers of `inode` have handled this client's earlier writes.
     pub async fn publish_change(&self, inode: InodeId) -> Result<(), Error> {
-        self.get_data_service()?.publish_change(self, inode).await
+        self.get_data_service()?.publish_change(self, inode, file::ChangeKind::Contents).await
+    }
+
+    /// A subscriber calls this before each read of bytes that it keeps, and from then on its listener
+    /// must not return [`crate::ChangeOutcome::SizeOnly`] while it has those bytes or is reading them.
+    pub async fn watch_contents(&self, inode: InodeId) -> Result<(), Error> {
+        self.get_data_service()?.watch_contents(self, inode).await
     }
 
     /// Commits this client's buffered writes to `inode`, if there are any.

@@ -52,7 +52,9 @@ pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
 #[doc(hidden)]
 pub use file::internal;
-pub use file::{ChangeListener, FileSubscription, OpenOptions, PageLease};
+pub use file::{
+    ChangeListener, ChangeOutcome, FileChange, FileSubscription, OpenOptions, PageLease,
+};
 pub use file_backend::File;
 pub use file_calls::DataSpace;
 pub use listing::DirectoryReader;

@@ -389,13 +389,18 @@ impl Reads {
                 self.subscriptions.remove_subscriptions(context, *holder, *sequence, inodes);
                 QueryOutput::Done
             }
-            Query::PublishChange { inode, holder, pending_tag } => {
-                let publisher = (*inode, *holder);
-                self.subscriptions.publish_change(context, task.origin, publisher, *pending_tag);
+            &Query::PublishChange { inode, holder, min_size, pending_tag } => {
+                let change = (inode, holder, min_size);
+                self.subscriptions.publish_change(context, task.origin, change, pending_tag)?;
                 return Ok(QueryStep::Delegated);
             }
-            Query::ConfirmChange { inode, holder, tag } => {
-                self.subscriptions.confirm_change(context, (*inode, *holder), *tag);
+            &Query::ConfirmChange { inode, holder, tag, size_only_sequence } => {
+                self.subscriptions.confirm_change(
+                    context,
+                    (inode, holder),
+                    tag,
+                    size_only_sequence,
+                );
                 QueryOutput::Done
             }
             Query::UseFile { inode, holder, intent, .. } => {

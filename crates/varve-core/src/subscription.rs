@@ -4,69 +4,32 @@
 //! are serving times, which stop while this shard cannot read its clients.
 
 mod log;
+mod subscriber;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use varve_namespace::ReadError;
 use varve_proto::limits::add_drift_margin;
-use varve_proto::{ClientId, InodeId, Notice, QueryOutput, SUBSCRIPTION_TERM, ShardMessage};
+use varve_proto::{
+    Change, ClientId, DataChange, FileGeneration, InodeId, MinSize, QueryOutput, SUBSCRIPTION_TERM,
+    Sharing,
+};
 use varve_txn::{SendPolicy, WaiterId};
 
 pub(crate) use self::log::SubscriptionLog;
-use crate::ConnectionId;
+use self::subscriber::Subscriber;
 use crate::context::Context;
 use crate::query::Origin;
-use crate::recall::{MIN_TIMER_DELAY, compute_report_deadline, get_serving_time, is_holder_alive};
+use crate::recall::{MIN_TIMER_DELAY, compute_report_deadline, get_serving_time};
 use crate::task::Task;
 
 /// For this long after `QueryOutput::PublicationPending`, the publisher may continue its wait.
 const PENDING_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
-fn get_open_lease_term(context: &Context) -> Duration {
-    context.database.namespace.holds.get_term()
-}
-
-/// A subscriber renews within `SUBSCRIPTION_TERM`, and may become unresponsive just before it would.
-fn compute_expiry(context: &Context) -> Duration {
-    get_serving_time(context) + SUBSCRIPTION_TERM + get_open_lease_term(context)
-}
-
-#[derive(Default)]
-struct Subscription {
-    sequence: u64,
-    expiry: Duration,
-    /// That of the latest publication, until the subscriber has confirmed it.
-    required_tag: Option<u64>,
-    /// While there is a `required_tag`: since when the subscriber has confirmed nothing.
-    wait_start: Duration,
-    /// The tag and the connection of the unconfirmed notice.
-    notice: Option<(u64, ConnectionId)>,
-}
-
-impl Subscription {
-    fn require_confirmation(&mut self, context: &Context, tag: u64) {
-        if self.required_tag.replace(tag).is_none() {
-            self.wait_start = get_serving_time(context);
-        }
-    }
-
-    /// Returns false once `holder` has left a notice unconfirmed for the open lease term, or has sent
-    /// nothing for that long. The latter covers all its files, so a dead node costs one term.
-    fn is_awaited(&self, context: &Context, holder: ClientId) -> bool {
-        is_holder_alive(context, holder)
-            && get_serving_time(context) < self.wait_start + get_open_lease_term(context)
-    }
-
-    fn send_due_notice(&mut self, context: &mut Context, (inode, holder): (InodeId, ClientId)) {
-        if let Some(tag) = self.required_tag
-            && let Some(connection) = context.leases.find_connection(holder)
-            && self.notice.is_none_or(|(_, used_connection)| used_connection != connection)
-        {
-            self.notice = Some((tag, connection));
-            let message = ShardMessage::Notice(Notice::FileChanged { inode, tag });
-            context.outbox.send_to_client(connection, &message, SendPolicy::Immediate);
-        }
-    }
+fn get_subscriber_keys(inode: InodeId) -> RangeInclusive<(InodeId, ClientId)> {
+    (inode, ClientId(0))..=(inode, ClientId(!0))
 }
 
 struct Publication {
@@ -80,7 +43,7 @@ struct Publication {
 
 #[derive(Default)]
 pub(crate) struct Subscriptions {
-    subscriptions: BTreeMap<InodeId, BTreeMap<ClientId, Subscription>>,
+    subscribers: BTreeMap<(InodeId, ClientId), Subscriber>,
     /// By file and tag.
     publications: BTreeMap<(InodeId, u64), Publication>,
     next_sweep_time: Duration,
@@ -90,10 +53,8 @@ impl Subscriptions {
     /// Returns the subscriptions of the shard's earlier incarnations.
     pub(crate) fn restore_from_log(context: &Context) -> Self {
         let mut restored = Self::default();
-        for (inode, holder) in context.subscription_log.list_subscriptions() {
-            let subscription =
-                Subscription { expiry: compute_expiry(context), ..Default::default() };
-            restored.subscriptions.entry(inode).or_default().insert(holder, subscription);
+        for key in context.subscription_log.list_subscriptions() {
+            restored.subscribers.entry(key).or_default().renew_subscription(context, 0);
         }
         restored
     }
@@ -106,26 +67,45 @@ impl Subscriptions {
         inodes: &[InodeId],
     ) {
         context.database.namespace.holds.renew_open_leases(holder, &[]);
+        self.insert_subscribers(context, holder, sequence, inodes);
+    }
+
+    /// Precedes each attempt of `change`, whose record therefore follows that of its subscription.
+    #[inline]
+    pub(crate) fn prepare_change(&mut self, context: &mut Context, change: &Change) {
+        if let Change::Data { inode, change } = change
+            && let DataChange::CommitExclusive { holder, subscription_sequence, .. } = *change
+            && let Some(sequence) = subscription_sequence
+        {
+            self.add_subscriptions(context, holder, sequence, &[*inode]);
+        }
+    }
+
+    fn insert_subscribers(
+        &mut self,
+        context: &mut Context,
+        holder: ClientId,
+        sequence: u64,
+        inodes: &[InodeId],
+    ) {
         let mut new_inodes = Vec::new();
         for &inode in inodes {
-            let subscription = self.subscriptions.entry(inode).or_default().entry(holder);
-            let subscription = subscription.or_insert_with(|| {
+            let subscriber = self.subscribers.entry((inode, holder)).or_insert_with(|| {
                 new_inodes.push(inode);
                 // `holder` may have had a subscription that a recovery has discarded.
-                let mut subscription = Subscription::default();
+                let mut subscriber = Subscriber::default();
                 for (key, publication) in
                     self.publications.range_mut((inode, 0)..=(inode, u64::MAX))
                 {
                     if publication.publisher != holder {
                         publication.pending_holders.insert(holder);
-                        subscription.require_confirmation(context, key.1);
+                        subscriber.require_confirmation(context, key.1, None);
                     }
                 }
-                subscription
+                subscriber
             });
-            subscription.sequence = subscription.sequence.max(sequence);
-            subscription.expiry = compute_expiry(context);
-            subscription.send_due_notice(context, (inode, holder));
+            subscriber.renew_subscription(context, sequence);
+            subscriber.send_due_notice(context, (inode, holder));
         }
         context.subscription_log.append_record(&mut context.outbox, holder, new_inodes, true);
     }
@@ -139,12 +119,8 @@ impl Subscriptions {
     ) {
         let mut removed_inodes = Vec::new();
         for &inode in inodes {
-            let Some(holders) = self.subscriptions.get_mut(&inode) else { continue };
-            if holders.get(&holder).is_some_and(|it| it.sequence < sequence) {
-                holders.remove(&holder);
-                if holders.is_empty() {
-                    self.subscriptions.remove(&inode);
-                }
+            if self.subscribers.get(&(inode, holder)).is_some_and(|it| it.sequence < sequence) {
+                self.subscribers.remove(&(inode, holder));
                 removed_inodes.push(inode);
                 self.end_waits(context, (inode, holder), u64::MAX);
             }
@@ -158,9 +134,9 @@ impl Subscriptions {
         &mut self,
         context: &mut Context,
         origin: Origin,
-        (inode, publisher): (InodeId, ClientId),
+        (inode, publisher, min_size): (InodeId, ClientId, Option<MinSize>),
         pending_tag: Option<u64>,
-    ) {
+    ) -> Result<(), ReadError> {
         let deadline = compute_report_deadline(context);
         if let Some(tag) = pending_tag
             && let Some(publication) = self.publications.get_mut(&(inode, tag))
@@ -168,14 +144,29 @@ impl Subscriptions {
             && publication.origin.is_none()
         {
             (publication.origin, publication.deadline) = (Some(origin), deadline);
-            return self.resume_publication(context, (inode, tag));
+            self.resume_publication(context, (inode, tag));
+            return Ok(());
+        }
+        let data = match context.database.namespace.get_inode_by_id(inode) {
+            Ok(inode) => inode.get_data(),
+            Err(ReadError::Errno(_)) => None,
+            Err(miss) => return Err(miss),
+        };
+        let min_size =
+            min_size.filter(|it| data.is_some_and(|data| data.fencing.epoch == it.epoch));
+        // The creator subscribes only when its lease ends, which a `chown` does not cause.
+        if let Some(lease) = data.map(|data| &data.lease)
+            && let (Sharing::Exclusive(holder), FileGeneration(0)) =
+                (lease.sharing, lease.generation)
+            && holder != publisher
+        {
+            self.insert_subscribers(context, holder, 0, &[inode]);
         }
         let tag = context.tasks.allocate_id().0;
         let mut pending_holders = BTreeSet::new();
-        for (&holder, subscription) in self.subscriptions.get_mut(&inode).into_iter().flatten() {
-            if holder != publisher {
-                subscription.require_confirmation(context, tag);
-                subscription.send_due_notice(context, (inode, holder));
+        for (&(_, holder), subscriber) in self.subscribers.range_mut(get_subscriber_keys(inode)) {
+            if holder != publisher && subscriber.require_confirmation(context, tag, min_size) {
+                subscriber.send_due_notice(context, (inode, holder));
                 pending_holders.insert(holder);
             }
         }
@@ -183,22 +174,21 @@ impl Subscriptions {
         let publication = Publication { origin, publisher, pending_holders, deadline, timer: None };
         self.publications.insert((inode, tag), publication);
         self.resume_publication(context, (inode, tag));
+        Ok(())
     }
 
     pub(crate) fn confirm_change(
         &mut self,
         context: &mut Context,
-        (inode, holder): (InodeId, ClientId),
+        key: (InodeId, ClientId),
         tag: u64,
+        size_only_sequence: Option<u64>,
     ) {
-        if let Some(subscription) =
-            self.subscriptions.get_mut(&inode).and_then(|it| it.get_mut(&holder))
-            && subscription.notice.take_if(|(sent_tag, _)| *sent_tag == tag).is_some()
+        if let Some(subscriber) = self.subscribers.get_mut(&key)
+            && subscriber.confirm_notice(context, tag, size_only_sequence)
         {
-            subscription.required_tag.take_if(|required_tag| *required_tag == tag);
-            subscription.wait_start = get_serving_time(context);
-            subscription.send_due_notice(context, (inode, holder));
-            self.end_waits(context, (inode, holder), tag);
+            subscriber.send_due_notice(context, key);
+            self.end_waits(context, key, tag);
         }
     }
 
@@ -226,9 +216,8 @@ impl Subscriptions {
         if let Some(timer) = publication.timer {
             context.tasks.take_task(timer, |_| true);
         }
-        let holders = self.subscriptions.get(&inode);
-        publication.pending_holders.retain(|holder| {
-            holders.and_then(|it| it.get(holder)).is_some_and(|it| it.is_awaited(context, *holder))
+        publication.pending_holders.retain(|&holder| {
+            self.subscribers.get(&(inode, holder)).is_some_and(|it| it.is_awaited(context, holder))
         });
         let now = get_serving_time(context);
         // A recovery may have discarded subscriptions. Until then, their clients subscribe again.
@@ -262,7 +251,7 @@ impl Subscriptions {
 
     /// Returns whether a client other than `writer` subscribes to `inode`.
     pub(crate) fn has_subscribers(&self, inode: InodeId, writer: ClientId) -> bool {
-        self.subscriptions.get(&inode).is_some_and(|it| it.keys().any(|holder| *holder != writer))
+        self.subscribers.range(get_subscriber_keys(inode)).any(|((_, holder), _)| *holder != writer)
     }
 
     pub(crate) fn remove_expired(&mut self, context: &mut Context) {
@@ -272,10 +261,8 @@ impl Subscriptions {
         }
         self.next_sweep_time = now + SUBSCRIPTION_TERM / 4;
         let mut expired_inodes = BTreeMap::<_, Vec<_>>::new();
-        for (&inode, holders) in &self.subscriptions {
-            for (&holder, _) in holders.iter().filter(|(_, it)| now >= it.expiry) {
-                expired_inodes.entry(holder).or_default().push(inode);
-            }
+        for (&(inode, holder), _) in self.subscribers.iter().filter(|(_, it)| now >= it.expiry) {
+            expired_inodes.entry(holder).or_default().push(inode);
         }
         for (holder, inodes) in expired_inodes {
             self.remove_subscriptions(context, holder, u64::MAX, &inodes);

@@ -86,11 +86,13 @@ impl Session {
             client,
             proxy_server,
         }));
-        file_system.client.set_change_listener(Box::new(move |inode| {
+        file_system.client.set_change_listener(Box::new(move |change| {
             Box::pin(async move {
+                let inode = change.inode;
                 let page_cache = file_system.files.page_cache.clone();
                 page_cache.apply_foreign_change(convert_inode(inode)).await;
                 file_system.namespace.refresh_directory(inode).await;
+                varve_client::ChangeOutcome::SizeAndContents
             })
         }))?;
         file_system.attach_barrier();

@@ -81,6 +81,8 @@ pub enum DataChange {
         writes: Option<WriteSummary>,
         contents: Option<Box<InlineContents>>,
         releases_lease: bool,
+        /// The owner shard first subscribes `holder` to the file, as `Query::SetSubscriptions` does.
+        subscription_sequence: Option<u64>,
     },
     /// See [`DataState::abort_lease`].
     AbortLease { holder: ClientId, generation: FileGeneration },
@@ -265,7 +267,15 @@ pub enum Notice {
     /// The shard sends no `RequestReport` until the next contact, so any file may get a subscriber.
     DeclaredUnresponsive,
     /// The subscriber refreshes its kernel's size and pages, and sends `Query::ConfirmChange`.
-    FileChanged { inode: InodeId, tag: u64 },
+    /// With `min_size`, only writes have changed the file since the previous notice.
+    FileChanged { inode: InodeId, tag: u64, min_size: Option<MinSize> },
+}
+
+/// A size that a file has reached. Only a later epoch can lower it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MinSize {
+    pub epoch: DataEpoch,
+    pub size: u64,
 }
 
 /// What a shard's worker does to a file that has had no link for one open lease term.

@@ -158,6 +158,8 @@ pub enum Query {
     PublishChange {
         inode: InodeId,
         holder: ClientId,
+        /// Covers the published writes and truncations. Other changes have none.
+        min_size: Option<crate::MinSize>,
         /// That of `PublicationPending`, to continue its wait without a new notice.
         pending_tag: Option<u64>,
     },
@@ -166,6 +168,9 @@ pub enum Query {
         inode: InodeId,
         holder: ClientId,
         tag: u64,
+        /// The subscriber has no pages. Until its `SetSubscriptions` with a higher sequence, it needs
+        /// no notice of the writes within the notice's `min_size`.
+        size_only_sequence: Option<u64>,
     },
     Catalog(CatalogRequest),
     /// Runs the encoded `query` in a complete snapshot, on one of `shards`. It reads that shard alone:

@@ -14,6 +14,7 @@ use super::protocol::owner_shard::{OwnerShard, get_data};
 use super::protocol::sharing::{complete_barrier, query_file_use, use_file};
 use super::set_id_bits::end_lease_for_set_id;
 use super::state::{AccessMode, ExclusiveLease};
+use super::{ChangeKind, FileChange};
 use crate::handle::extract_attributes;
 use crate::{Changed, Client, Error};
 
@@ -200,8 +201,10 @@ pub(crate) async fn finish_attribute_change(
         Box::pin(complete_barrier(owner_shard)).await?;
         changed.output = ChangeOutput::Done;
     }
-    if needs_publication(node, changes) && client.get_data_service().is_ok() {
-        Box::pin(client.publish_change(node.get_inode())).await?;
+    if needs_publication(node, changes)
+        && let Ok(service) = client.get_data_service()
+    {
+        Box::pin(service.publish_change(client, node.get_inode(), ChangeKind::Owner)).await?;
     }
     Ok(changed)
 }
@@ -220,7 +223,7 @@ impl Client {
             && let Ok(service) = self.get_data_service()
             && let Some(listener) = service.subscriptions.listener.get()
         {
-            listener(node.get_inode()).await;
+            listener(FileChange::new(service.clone(), node.get_inode(), None)).await;
         }
     }
 }

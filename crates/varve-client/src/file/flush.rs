@@ -171,6 +171,9 @@ impl<'a> Batch<'a> {
                     contents: writes.as_ref().and(self.contents.clone()).map(Box::new),
                     writes,
                     releases_lease,
+                    subscription_sequence: releases_lease
+                        .then(|| file.service.start_subscription(file.inode))
+                        .flatten(),
                 }
             } else {
                 return Ok(true);

@@ -326,10 +326,25 @@ impl OpenFile {
         client: &Client,
         change: DataChange,
     ) -> Result<ChangeOutput, Error> {
-        self.get_owner_shard(client)
-            .change_data(change)
-            .await
-            .map_err(|error| self.convert_error(error))
+        use DataChange::{
+            AbortLease, AcquirePageLease, CommitExclusive, Truncate, TruncateUnderLease,
+        };
+        let subscription_sequence = match change {
+            CommitExclusive { subscription_sequence, .. } => subscription_sequence,
+            // These end the lease for which a subscription may have been deferred.
+            AbortLease { .. }
+            | Truncate { .. }
+            | TruncateUnderLease { .. }
+            | AcquirePageLease { .. } => {
+                let result = self.service.complete_subscription(client, self.inode).await;
+                result.map(|()| None).map_err(Error::into_not_applied)?
+            }
+            _ => None,
+        };
+        let result = self.get_owner_shard(client).change_data(change).await;
+        let output = result.map_err(|error| self.convert_error(error))?;
+        subscription_sequence.inspect(|it| self.service.finish_subscription(self.inode, *it));
+        Ok(output)
     }
 
     /// At the inode's owner shard, `ENOENT` means that the open file was reclaimed.

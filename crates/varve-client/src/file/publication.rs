@@ -5,18 +5,28 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use varve_proto::{InodeId, Query, QueryOutput, ShardId};
+use varve_proto::{InodeId, MinSize, Query, QueryOutput, ShardId};
 
 use super::protocol::owner_shard::OwnerShard;
 use super::service::DataService;
 use crate::{Client, Error};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ChangeKind {
+    Contents,
+    Owner,
+}
+
 /// Returns whether the file has a subscriber other than this client.
-async fn wait_for_subscribers(owner_shard: OwnerShard<'_>) -> Result<bool, Error> {
+async fn wait_for_subscribers(
+    owner_shard: OwnerShard<'_>,
+    min_size: Option<MinSize>,
+) -> Result<bool, Error> {
     let OwnerShard { client, inode, .. } = owner_shard;
     let (deadline, mut pending_tag) = (client.compute_deadline(), None);
     loop {
-        let query = Query::PublishChange { inode, holder: owner_shard.get_holder(), pending_tag };
+        let query =
+            Query::PublishChange { inode, holder: owner_shard.get_holder(), min_size, pending_tag };
         let result = client.query_until(query, deadline).await;
         if pending_tag.is_some() && result.is_err() {
             owner_shard.check_deadline(deadline)?;
@@ -53,14 +63,17 @@ impl DataService {
         &self,
         client: &Client,
         inode: InodeId,
+        kind: ChangeKind,
     ) -> Result<(), Error> {
         let file = self.find_file(inode);
-        let period = match file.as_ref().map(|file| file.state.lock()) {
+        let (period, min_size) = match file.as_ref().map(|file| file.state.lock()) {
             Some(state) if !state.needs_publication() => return Ok(()),
-            state => state.and_then(|state| state.get_lease_period()),
+            Some(state) => (state.get_lease_period(), state.find_min_size()),
+            None => (None, None),
         };
+        let min_size = min_size.filter(|_| kind == ChangeKind::Contents);
         let owner_shard = OwnerShard { client, engine: &self.engine, inode };
-        let result = wait_for_subscribers(owner_shard).await;
+        let result = wait_for_subscribers(owner_shard, min_size).await;
         if let (false, Some(file)) = (result.map_err(Error::into_outcome_unknown)?, file) {
             file.state.lock().publication.exempt_period = period;
         }
@@ -77,6 +90,6 @@ impl super::OpenFile {
         {
             return Ok(());
         }
-        Box::pin(self.service.publish_change(client, self.inode)).await
+        Box::pin(self.service.publish_change(client, self.inode, ChangeKind::Contents)).await
     }
 }

@@ -72,7 +72,7 @@ impl super::OpenFile {
 impl DataService {
     /// Handles a `notice` from `shard`, or with `None` the end of the connection to it.
     pub(super) async fn handle_notice(
-        &self,
+        self: &std::sync::Arc<Self>,
         client: &Client,
         shard: ShardId,
         notice: Option<Notice>,
@@ -82,8 +82,8 @@ impl DataService {
                 self.subscriptions.record_disconnection(shard);
                 self.restore_connection(client, shard).await
             }
-            Some(Notice::FileChanged { inode, tag }) => {
-                self.handle_file_change(client, inode, tag).await
+            Some(Notice::FileChanged { inode, tag, min_size }) => {
+                self.handle_file_change(client, (inode, tag), min_size).await
             }
             Some(Notice::DeclaredUnresponsive) => self.end_exemptions(shard),
             Some(Notice::RequestReport { inode, tag, may_have_subscribers }) => {
@@ -151,7 +151,8 @@ impl DataService {
         // The lease has ended, or it was granted to a request that this client abandoned.
         let change = DataChange::AbortLease { holder: self.holder, generation };
         let owner_shard = OwnerShard { client, engine: &self.engine, inode };
-        !owner_shard.change_data(change).await.is_err_and(|error| error.is_retryable())
+        self.complete_subscription(client, inode).await.is_ok()
+            && !owner_shard.change_data(change).await.is_err_and(|error| error.is_retryable())
     }
 
     /// Connects to `shard` again if this client may hold an exclusive lease there.

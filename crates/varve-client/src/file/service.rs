@@ -58,7 +58,7 @@ impl DataService {
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
             pending_creates: PendingCreates::default(),
             unmatched_notice_count: AtomicU64::new(0),
-            subscriptions: Subscriptions::default(),
+            subscriptions: Subscriptions::new(),
             reconnections: Mutex::default(),
             unreported_loss: Arc::default(),
             last_sequence: AtomicU64::new(0),

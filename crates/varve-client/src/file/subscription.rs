@@ -1,54 +1,52 @@
 //! A mount's subscriptions to the changes of its open files. Its kernel uses their sizes and pages
 //! without a request, so another client's write returns only after the mount has refreshed them.
+//!
+//! A new subscription waits for the owner shard's log, which two rules avoid. A file's creator subscribes
+//! only when its exclusive lease ends. The subscription of an unchanged file outlasts its close.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod notice;
+mod table;
+
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use varve_proto::limits::{get_renewal_check_period, get_renewal_period};
-use varve_proto::{InodeId, MAX_RENEWAL_INODE_COUNT, Query, SUBSCRIPTION_TERM, ShardId};
+use varve_proto::{
+    FileGeneration, FileIntent, InodeId, MAX_RENEWAL_INODE_COUNT, MonotonicTime, Query,
+    SUBSCRIPTION_TERM, ShardId, Sharing,
+};
 
-use super::protocol::retry::{RETRY_DELAY, is_transient};
+pub use self::notice::{ChangeListener, ChangeOutcome, FileChange};
+use self::table::{Entry, ShardEntries, Status};
+use super::open_file::OpenFile;
+use super::protocol::retry::is_transient;
 use super::service::DataService;
 use crate::{Client, Error};
 
 /// The subscriptions of the files that are closed within this time end with one query. Until then,
 /// writers would wait for this client if it failed.
 const REMOVAL_DELAY: Duration = Duration::from_millis(10);
+/// A subscription outlasts the close for as long as its file had been unchanged, if that is at least this,
+/// and for at most half the open lease term.
+const MIN_RETENTION: Duration = Duration::from_secs(1);
+const MAX_RETAINED_COUNT: usize = 4096;
 
-/// Receives a subscribed file that another client has changed. That client waits for the result.
-pub type ChangeListener = Box<dyn Fn(InodeId) -> BoxFuture<'static, ()> + Send + Sync>;
-
-#[derive(Default)]
-struct Entry {
-    reference_count: usize,
-    is_confirmed: bool,
-    /// A query is ending the subscription, and the file has not been opened since.
-    is_ending: bool,
-}
-
-/// It exists while its shard has a task of `maintain_subscriptions`.
-#[derive(Default)]
-struct ShardEntries {
-    entries: BTreeMap<InodeId, Entry>,
-    /// Those of the entries without a reference.
-    closed_inodes: BTreeSet<InodeId>,
-    /// The shard may have another leader, which may lack a subscription.
-    is_disconnected: bool,
-    /// Wakes the task.
-    change: Arc<Notify>,
-}
-
-#[derive(Default)]
 pub(crate) struct Subscriptions {
     pub(crate) listener: OnceLock<ChangeListener>,
     shards: Mutex<BTreeMap<ShardId, ShardEntries>>,
+    retention_permits: Arc<Semaphore>,
 }
 
 impl Subscriptions {
+    pub(super) fn new() -> Self {
+        let retention_permits = Arc::new(Semaphore::new(MAX_RETAINED_COUNT));
+        Self { listener: OnceLock::new(), shards: Mutex::default(), retention_permits }
+    }
+
     fn update_shard<T>(
         &self,
         shard: ShardId,
@@ -57,15 +55,8 @@ impl Subscriptions {
         self.shards.lock().get_mut(&shard).map(update)
     }
 
-    fn update_entry(&self, inode: InodeId, update: impl FnOnce(&mut Entry)) {
-        self.update_shard(inode.get_owner_shard(), |shard| {
-            let Some(entry) = shard.entries.get_mut(&inode) else { return };
-            update(entry);
-            if entry.reference_count == 0 {
-                shard.closed_inodes.insert(inode);
-                shard.change.notify_one();
-            }
-        });
+    fn update_entry<T>(&self, inode: InodeId, update: impl FnOnce(&mut Entry) -> T) -> Option<T> {
+        self.update_shard(inode.get_owner_shard(), |it| it.entries.get_mut(&inode).map(update))?
     }
 
     pub(super) fn record_disconnection(&self, shard: ShardId) {
@@ -80,43 +71,107 @@ impl Subscriptions {
 pub struct FileSubscription {
     service: Arc<DataService>,
     inode: InodeId,
+    retention: Option<Duration>,
+    /// The entry's `change_count` at the open.
+    change_count: u64,
 }
 
 impl Drop for FileSubscription {
     fn drop(&mut self) {
-        self.service.subscriptions.update_entry(self.inode, |entry| entry.reference_count -= 1);
+        let Self { service, inode, .. } = self;
+        service.subscriptions.update_shard(inode.get_owner_shard(), |shard| {
+            let is_unchanged = shard.entries[inode].change_count == self.change_count;
+            let retention = self.retention.filter(|_| is_unchanged).and_then(|duration| {
+                let permit = service.subscriptions.retention_permits.clone().try_acquire_owned();
+                Some((service.engine.get_time() + duration, permit.ok()?))
+            });
+            shard.remove_reference(*inode, retention);
+        });
+    }
+}
+
+impl OpenFile {
+    /// Returns whether no other client can have changed the contents since this one created the file.
+    fn has_first_lease(&self) -> bool {
+        let state = self.state.lock();
+        let generation = state.get_lease().map(|lease| lease.get_generation());
+        generation == Some(FileGeneration(0))
+            && state.get_access_mode(FileIntent::Write, self.get_time()).is_some()
+    }
+
+    fn choose_retention(&self) -> Option<Duration> {
+        let (state, now) = (self.state.lock(), self.service.engine.get_driver().get_wall_time());
+        let age = now.0.saturating_sub(state.cache.get_latest_time().0);
+        let age = Duration::from_nanos(age.try_into().ok()?);
+        let has_writer =
+            state.has_writable_file() || state.get_data().lease.sharing != Sharing::None;
+        (!has_writer && age >= MIN_RETENTION)
+            .then_some(age.min(self.service.get_open_lease_term() / 2))
     }
 }
 
 impl DataService {
+    /// Like `Subscriptions::update_shard`, and starts the shard's task if it has none.
+    fn use_shard<T>(
+        self: &Arc<Self>,
+        client: &Client,
+        shard: ShardId,
+        update: impl FnOnce(&mut ShardEntries) -> T,
+    ) -> T {
+        update(self.subscriptions.shards.lock().entry(shard).or_insert_with(|| {
+            let entries = ShardEntries::default();
+            let client = Client::from_shared(client.shared.clone());
+            let change = entries.change.clone();
+            self.engine.spawn_task(self.clone().maintain_subscriptions(client, shard, change));
+            entries
+        }))
+    }
+
     /// See [`Client::subscribe_to_file`].
     pub(crate) async fn subscribe_to_file(
         self: &Arc<Self>,
         client: &Client,
         inode: InodeId,
     ) -> Result<FileSubscription, Error> {
-        let shard = inode.get_owner_shard();
-        let is_confirmed = {
-            let mut shards = self.subscriptions.shards.lock();
-            let shard_entries = shards.entry(shard).or_insert_with(|| {
-                let entries = ShardEntries::default();
-                let client = Client::from_shared(client.shared.clone());
-                let change = entries.change.clone();
-                self.engine.spawn_task(self.clone().maintain_subscriptions(client, shard, change));
-                entries
-            });
-            let entry = shard_entries.entries.entry(inode).or_default();
-            entry.reference_count += 1;
-            entry.is_ending = false;
-            shard_entries.closed_inodes.remove(&inode);
-            entry.is_confirmed
-        };
-        let subscription = FileSubscription { service: self.clone(), inode };
-        if !is_confirmed {
-            self.send_subscriptions(client, self.allocate_sequence(), &[inode], true).await?;
-            self.subscriptions.update_entry(inode, |entry| entry.is_confirmed = true);
+        let change_count = self.use_shard(client, inode.get_owner_shard(), |shard| {
+            shard.add_reference(inode, self.engine.get_time()).change_count
+        });
+        let file = self.find_file(inode);
+        let retention = file.as_ref().and_then(|file| file.choose_retention());
+        let subscription =
+            FileSubscription { service: self.clone(), inode, retention, change_count };
+        if !file.is_some_and(|file| file.has_first_lease()) {
+            self.complete_subscription(client, inode).await?;
         }
         Ok(subscription)
+    }
+
+    /// Returns the sequence for a request that subscribes to `inode`, if that is open and needs one.
+    pub(super) fn start_subscription(&self, inode: InodeId) -> Option<u64> {
+        self.subscriptions.update_entry(inode, |entry| {
+            (entry.is_open() && entry.status != Status::Confirmed).then(|| {
+                let sequence = self.allocate_sequence();
+                entry.record_request(sequence);
+                sequence
+            })
+        })?
+    }
+
+    /// Follows the success of the request that `start_subscription` gave `sequence`.
+    pub(super) fn finish_subscription(&self, inode: InodeId, sequence: u64) {
+        self.subscriptions.update_entry(inode, |entry| entry.record_reply(sequence));
+    }
+
+    /// Returns once the owner shard has the subscription to `inode`, or nothing needs it.
+    pub(super) async fn complete_subscription(
+        &self,
+        client: &Client,
+        inode: InodeId,
+    ) -> Result<(), Error> {
+        if let Some(sequence) = self.start_subscription(inode) {
+            Box::pin(self.send_subscriptions(client, sequence, &[inode], true)).await?;
+        }
+        Ok(())
     }
 
     /// All `inodes` have one owner shard.
@@ -127,55 +182,55 @@ impl DataService {
         inodes: &[InodeId],
         is_subscribed: bool,
     ) -> Result<(), Error> {
-        for inodes in inodes.chunks(MAX_RENEWAL_INODE_COUNT) {
-            let (shard, holder, inodes) =
-                (inodes[0].get_owner_shard(), self.holder, inodes.to_vec());
+        for chunk in inodes.chunks(MAX_RENEWAL_INODE_COUNT) {
+            let (shard, holder, inodes) = (chunk[0].get_owner_shard(), self.holder, chunk.to_vec());
             client
                 .query(Query::SetSubscriptions { shard, holder, sequence, inodes, is_subscribed })
                 .await?;
+            if is_subscribed {
+                chunk.iter().for_each(|inode| self.finish_subscription(*inode, sequence));
+            }
         }
         Ok(())
     }
 
-    /// Ends the subscriptions of closed files on `shard`. After a failure, the next call tries again.
-    async fn remove_subscriptions(&self, client: &Client, shard: ShardId) {
+    /// Ends the subscriptions on `shard` that may end by `time`. After a failure, the next call tries again.
+    async fn remove_subscriptions(&self, client: &Client, shard: ShardId, time: MonotonicTime) {
         // The next subscription to one of these files has a higher sequence.
-        let sequence = self.allocate_sequence();
-        let inodes = self.subscriptions.update_shard(shard, |shard| {
-            for inode in &shard.closed_inodes {
-                shard.entries.insert(*inode, Entry { is_ending: true, ..Entry::default() });
-            }
-            Vec::from_iter(shard.closed_inodes.iter().copied())
-        });
-        let (inodes, client) =
-            (inodes.unwrap_or_default(), client.with_timeout(self.lease_term / 2));
+        let (sequence, inodes) = self
+            .subscriptions
+            .update_shard(shard, |shard| {
+                let sequence = self.allocate_sequence();
+                (sequence, shard.start_removal(time, sequence))
+            })
+            .unwrap_or_default();
+        let client = client.with_timeout(self.lease_term / 2);
         let result = self.send_subscriptions(&client, sequence, &inodes, false).await;
         if !result.is_err_and(|error| is_transient(&error)) {
-            self.subscriptions.update_shard(shard, |shard| {
-                for inode in inodes {
-                    if shard.entries.get(&inode).is_some_and(|entry| entry.is_ending) {
-                        shard.entries.remove(&inode);
-                        shard.closed_inodes.remove(&inode);
-                    }
-                }
-            });
+            self.subscriptions.update_shard(shard, |shard| shard.finish_removal(&inodes));
         }
     }
 
     pub(super) async fn remove_all_subscriptions(&self, client: &Client) {
         let shards = Vec::from_iter(self.subscriptions.shards.lock().keys().copied());
-        join_all(shards.into_iter().map(|shard| self.remove_subscriptions(client, shard))).await;
+        let remove = |shard| self.remove_subscriptions(client, shard, MonotonicTime::NEVER);
+        join_all(shards.into_iter().map(remove)).await;
     }
 
-    /// Subscribes again to the open files of `shard`. Returns false if that must be repeated.
-    async fn renew_subscriptions(&self, client: &Client, shard: ShardId) -> bool {
-        let sequence = self.allocate_sequence();
-        let inodes = self.subscriptions.update_shard(shard, |shard| {
-            let entries = shard.entries.iter().filter(|(_, entry)| !entry.is_ending);
-            Vec::from_iter(entries.map(|(inode, _)| *inode))
-        });
-        let result =
-            self.send_subscriptions(client, sequence, &inodes.unwrap_or_default(), true).await;
+    /// Sends the subscriptions on `shard` whose status `is_due`. Returns false if that must be repeated.
+    async fn renew_subscriptions(
+        &self,
+        client: &Client,
+        shard: ShardId,
+        is_due: impl Fn(Status) -> bool,
+    ) -> bool {
+        let start_renewal = |entries: &mut ShardEntries| {
+            let sequence = self.allocate_sequence();
+            (sequence, entries.start_renewal(sequence, is_due))
+        };
+        let (sequence, inodes) =
+            self.subscriptions.update_shard(shard, start_renewal).unwrap_or_default();
+        let result = self.send_subscriptions(client, sequence, &inodes, true).await;
         !result.is_err_and(|error| is_transient(&error))
     }
 
@@ -190,44 +245,39 @@ impl DataService {
         loop {
             let term = self.get_open_lease_term();
             let check_time = self.engine.get_time() + get_renewal_check_period(term);
-            let is_changed = self.engine.run_until(check_time, change.notified()).await.is_some();
+            if self.engine.run_until(check_time, change.notified()).await.is_some() {
+                self.engine.sleep(REMOVAL_DELAY).await;
+            }
             let now = self.engine.get_time();
             let take_disconnection =
                 |it: &mut ShardEntries| std::mem::take(&mut it.is_disconnected);
             if self.subscriptions.update_shard(shard, take_disconnection) == Some(true) {
                 renewal_time = now;
             }
-            if now >= renewal_time && self.renew_subscriptions(&client, shard).await {
+            if now >= renewal_time
+                && self.renew_subscriptions(&client, shard, |it| it != Status::Ending).await
+            {
                 renewal_time = now + SUBSCRIPTION_TERM / 4;
+            }
+            self.remove_subscriptions(&client, shard, now).await;
+            {
+                let mut shards = self.subscriptions.shards.lock();
+                if shards[&shard].entries.is_empty() {
+                    shards.remove(&shard);
+                    return;
+                }
             }
             // Writers wait only for a subscriber that has an open lease, and it may have no file to renew.
             if now >= contact_time + get_renewal_period(term) {
                 let query =
                     Query::RenewOpenLeases { shard, holder: self.holder, inodes: Vec::new() };
                 contact_time = now;
-                let _ = client.with_timeout(self.lease_term).query(query).await;
+                let client = client.with_timeout(self.lease_term);
+                let _ = client.query(query).await;
+                // An eviction ends a creator's lease without its request.
+                let is_deferred = |status| matches!(status, Status::Unsent | Status::Sent);
+                self.renew_subscriptions(&client, shard, is_deferred).await;
             }
-            if is_changed {
-                self.engine.sleep(REMOVAL_DELAY).await;
-            }
-            self.remove_subscriptions(&client, shard).await;
-            let mut shards = self.subscriptions.shards.lock();
-            if shards[&shard].entries.is_empty() {
-                shards.remove(&shard);
-                return;
-            }
-        }
-    }
-
-    /// Answers `Notice::FileChanged`.
-    pub(super) async fn handle_file_change(&self, client: &Client, inode: InodeId, tag: u64) {
-        if let Some(listener) = self.subscriptions.listener.get() {
-            listener(inode).await;
-        }
-        // On this connection, the owner shard sends no further notice before the answer.
-        let query = Query::ConfirmChange { inode, holder: self.holder, tag };
-        while client.query(query.clone()).await.is_err_and(|error| is_transient(&error)) {
-            self.engine.sleep(RETRY_DELAY).await;
         }
     }
 }

@@ -167,6 +167,7 @@ impl ClientInput {
         if body.change.get_coordinator() != context.id {
             return Err(ProtocolError::WrongShard(context.id));
         }
+        executor.reads.subscriptions.prepare_change(context, &body.change);
         let is_paused = !self.is_starting_changes(context, executor);
         executor.coordinator.receive_change(context, request, is_paused);
         Ok(())

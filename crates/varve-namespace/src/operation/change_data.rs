@@ -265,6 +265,7 @@ impl FileUpdate<'_> {
                 ref writes,
                 ref contents,
                 releases_lease,
+                ..
             } => {
                 self.check_lease(holder, generation)?;
                 if let Some(writes) = writes {

@@ -38,6 +38,7 @@ mod shared_files;
 mod snapshots;
 mod storage;
 mod store_repair;
+mod subscribed_caches;
 mod subscriptions;
 mod support;
 mod truncations;

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use varve_client::{File, FileSubscription};
+use varve_client::{ChangeOutcome, File, FileSubscription, OpenOptions};
 use varve_sim::{Cluster, Fault};
 
-use crate::file_support::{OPEN_LEASE_TERM, create_config, open_shared_file};
+use crate::file_support::{
+    OPEN_LEASE_TERM, create_config, open_shared_file, start_with_short_open_lease_term,
+};
 use crate::support::SECOND;
 
 /// The open lease term with its margins, and one repetition of the writer's query.
@@ -42,7 +44,7 @@ impl SubscribedFile {
             let result = client.set_change_listener(Box::new(move |_| {
                 let (sender, receiver) = oneshot::channel();
                 calls.lock().unwrap().push(sender);
-                receiver.map(drop).boxed()
+                receiver.map(|_| ChangeOutcome::SizeAndContents).boxed()
             }));
             result.unwrap();
             let subscription = client.subscribe_to_file(inode).await.unwrap();
@@ -153,4 +155,82 @@ fn write_needs_one_refresh_however_long_that_takes() {
     assert!(!file.cluster.run_until(50 * SECOND, |_| append.is_finished()));
     assert_eq!(std::mem::take(&mut *file.running_calls.lock().unwrap()).len(), 1);
     assert!(file.cluster.run_until(SECOND / 10, |_| append.is_finished()));
+}
+
+fn open_and_close_file(cluster: &mut Cluster) -> varve_sim::Task<()> {
+    cluster.spawn_task(1, async |client| {
+        let file = client.open("/file", OpenOptions::READ).await.unwrap();
+        client.subscribe_to_file(file.get_handle().inode).await.unwrap();
+    })
+}
+
+#[test]
+fn subscription_of_an_unchanged_file_outlasts_its_close_until_a_write_or_a_timeout() {
+    let mut cluster = start_with_short_open_lease_term(1, 1);
+    let file = cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
+    let server = cluster.find_leader(file.handle.inode.get_owner_shard()).unwrap();
+    let time_write = |cluster: &mut Cluster| {
+        let start_time = cluster.get_time();
+        cluster.run_task(0, async |client| {
+            let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+            file.append(b"+").await.unwrap();
+            file.close().await.unwrap();
+        });
+        cluster.get_time() - start_time
+    };
+    for is_written in [false, true] {
+        time_write(&mut cluster);
+        cluster.run_for(OPEN_LEASE_TERM);
+        let open = open_and_close_file(&mut cluster);
+        cluster.finish_task(&open);
+        cluster.run_for(SECOND / 10);
+        cluster.apply_fault(Fault::PauseServer(server));
+        let open = open_and_close_file(&mut cluster);
+        assert!(cluster.run_until(SECOND / 10, |_| open.is_finished()));
+        cluster.apply_fault(Fault::ResumeServer(server));
+        if is_written {
+            time_write(&mut cluster);
+        }
+        cluster.run_for(if is_written { SECOND / 10 } else { OPEN_LEASE_TERM });
+        cluster.apply_fault(Fault::PauseClient(1));
+        assert!(time_write(&mut cluster) < OPEN_LEASE_TERM / 2);
+        cluster.apply_fault(Fault::ResumeClient(1));
+    }
+}
+
+#[test]
+fn creator_subscribes_without_a_request_and_is_awaited_for_a_chown_and_after_its_lease() {
+    for is_chown in [false, true] {
+        let mut cluster = start_with_short_open_lease_term(1, 1);
+        let file = cluster
+            .run_task(1, async |client| client.create_and_open("/file", 0o666).await.unwrap());
+        let inode = file.get_handle().inode;
+        let _subscription = cluster.run_task(1, async move |client| {
+            client.subscribe_to_file(inode).now_or_never().unwrap().unwrap()
+        });
+        let _file = cluster.run_task(1, async move |_| {
+            if !is_chown {
+                file.append(b"+").await.unwrap();
+                file.flush().await.unwrap();
+            }
+            file
+        });
+        cluster.apply_fault(Fault::PauseClient(1));
+        let change = cluster.spawn_task(0, async move |client| {
+            if is_chown {
+                client
+                    .set_attributes(
+                        "/file",
+                        varve_proto::AttributeChanges { uid: Some(1), ..Default::default() },
+                    )
+                    .await
+                    .unwrap();
+            } else {
+                client.open("/file", OpenOptions::WRITE).await.unwrap().append(b"+").await.unwrap();
+            }
+        });
+        assert!(!cluster.run_until(OPEN_LEASE_TERM * 2 / 3, |_| change.is_finished()));
+        cluster.apply_fault(Fault::ResumeClient(1));
+        assert!(cluster.run_until(SECOND, |_| change.is_finished()));
+    }
 }

@@ -1,6 +1,6 @@
 //! Whether a write must wait for the file's subscribers.
 
-use varve_proto::FileGeneration;
+use varve_proto::{FileGeneration, MinSize};
 
 use super::{ExclusiveLease, State};
 
@@ -22,6 +22,12 @@ impl State {
     pub(crate) fn get_lease_period(&self) -> Option<LeasePeriod> {
         let generation = self.get_lease().map(ExclusiveLease::get_generation)?;
         Some(LeasePeriod { generation, notice_count: self.publication.notice_count })
+    }
+
+    /// Returns a size that covers this client's writes, unless it may not know its latest truncation.
+    pub(crate) fn find_min_size(&self) -> Option<MinSize> {
+        let min_size = MinSize { epoch: self.get_data().fencing.epoch, size: self.get_size() };
+        (!self.cache.is_expired()).then_some(min_size)
     }
 
     pub(crate) fn needs_publication(&self) -> bool {
