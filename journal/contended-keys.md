@@ -33,3 +33,7 @@ The rate would stay the same, one rename per commit.
 
 A head gives up its position when it waits for an unreachable or slow shard, a rank update or an old lock, or when its backoff has reached 50 ms. It keeps it during a revocation,
 so an unresponsive client can delay the replacements of one name by a lease term.
+
+## Real processes
+
+Four servers with three replicas, 200 clients and 1,000 renames, one run of a debug build at a load average of 140 on 32 cores: 5.8 s and 1,618 aborts in a striped directory, and 0.6 s in a single one.

@@ -114,6 +114,9 @@ impl Model {
             Change::Remove { parent, name, is_directory, .. } => {
                 self.plan_removal(caller, (parent, name), *is_directory)
             }
+            Change::RemoveFiles { parent, names, path } => {
+                self.plan_file_removals(caller, parent, names, path)
+            }
             Change::Rename {
                 source_parent, source_name, target_parent, target_name, mode, ..
             } => {

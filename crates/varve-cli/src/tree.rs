@@ -18,7 +18,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
@@ -26,7 +25,7 @@ use varve_client::{Client, Error, ListingSpool, Symlinks};
 use varve_proto::{DirectoryEntry, Errno, Node};
 
 pub(crate) use self::directory::Directory;
-pub(crate) use self::removal::{RemovalOutcome, acquire_removal_permit};
+pub(crate) use self::removal::{RemovalOutcome, acquire_removal_permit, remove_in_batches};
 use self::visitor::Origin;
 pub(crate) use self::visitor::{Entry, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
@@ -429,16 +428,7 @@ impl<V: Visitor> TreeWalker<V> {
 
     /// Returns whether no visit failed.
     async fn visit_batch(&self, client: &Client, entries: Vec<Entry<'_>>) -> anyhow::Result<bool> {
-        let mut results = Vec::with_capacity(entries.len());
-        if self.visitor.is_sending_requests() {
-            let visits: Vec<_> =
-                entries.iter().map(|&entry| self.visitor.visit_entry(client, entry)).collect();
-            results = join_all(visits).await;
-        } else {
-            for &entry in &entries {
-                results.push(self.visitor.visit_entry(client, entry).await);
-            }
-        }
+        let results = self.visitor.visit_entries(client, &entries).await;
         self.progress.inc(entries.len() as u64);
         let (mut outputs, mut is_complete) = (Vec::with_capacity(entries.len()), true);
         for (entry, result) in entries.into_iter().zip(results) {

@@ -114,6 +114,7 @@ fn get_change_directory(change: &Change) -> Option<InodeId> {
         | Change::Mkdir { parent, .. }
         | Change::Link { parent, .. }
         | Change::Remove { parent, .. }
+        | Change::RemoveFiles { parent, .. }
         | Change::Rename { source_parent: parent, .. } => Some(parent.inode),
         Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
             get_node_directory(node)

@@ -55,7 +55,7 @@ impl RequestTimer {
             Change::Mkdir { .. } => Operation::Mkdir,
             Change::Link { .. } => Operation::Link,
             Change::Remove { is_directory: true, .. } => Operation::Rmdir,
-            Change::Remove { .. } => Operation::Unlink,
+            Change::Remove { .. } | Change::RemoveFiles { .. } => Operation::Unlink,
             Change::Rename { .. } => Operation::Rename,
             Change::SetAttributes { .. }
             | Change::Data { change: DataChange::SetAttributes { .. }, .. } => {

@@ -41,6 +41,9 @@ impl<'a> Planner<'a> {
             Change::Remove { parent, name, is_directory, .. } => {
                 self.plan_remove(parent, name, *is_directory)
             }
+            Change::RemoveFiles { parent, names, path } => {
+                self.plan_file_removals(parent, names, path)
+            }
             Change::Rename {
                 source_parent, source_name, target_parent, target_name, mode, ..
             } => {

@@ -21,16 +21,10 @@ impl Planner<'_> {
         Preconditions { node, path, filter }: &Preconditions,
     ) -> Result<(), PlanError> {
         let (entry, _) = self.read_entry(parent, name)?;
-        if path.len() > MAX_PATH_ENTRY_COUNT {
-            return Err(Errno::ENAMETOOLONG.into());
-        } else if node.is_some() && entry.node != *node {
+        if node.is_some() && entry.node != *node {
             return Err(Errno::ENOENT.into());
         }
-        if !path.is_empty() {
-            let shards = self.choose_path_shards(path)?;
-            let action = Action::RequirePath { path: path.clone(), directory: parent.inode };
-            self.add_step(shards, action)?;
-        }
+        self.require_path(parent, path)?;
         match (filter, entry.node) {
             (None, _) => Ok(()),
             (Some(filter), Some(Node::File(file))) => {
@@ -39,6 +33,20 @@ impl Planner<'_> {
             }
             (Some(_), _) => Err(Errno::ESTALE.into()),
         }
+    }
+
+    pub(crate) fn require_path(
+        &mut self,
+        parent: &DirectoryHandle,
+        path: &[PathEntry],
+    ) -> Result<(), PlanError> {
+        if path.len() > MAX_PATH_ENTRY_COUNT {
+            return Err(Errno::ENAMETOOLONG.into());
+        } else if path.is_empty() {
+            return Ok(());
+        }
+        let shards = self.choose_path_shards(path)?;
+        self.add_step(shards, Action::RequirePath { path: path.into(), directory: parent.inode })
     }
 
     /// Returns one shard for each entry. Either replica of the root serves, because a change there

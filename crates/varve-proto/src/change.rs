@@ -151,6 +151,14 @@ pub enum Change {
         inode: InodeId,
         change: DataChange,
     },
+    /// Unlinks all of `names` or none, and requires `path` as [`Preconditions::path`] does. Gives
+    /// `EINVAL` unless there are from 1 to [`crate::limits::MAX_REMOVED_FILE_COUNT`] names, on one
+    /// shard, of distinct files.
+    RemoveFiles {
+        parent: DirectoryHandle,
+        names: Vec<Name>,
+        path: Vec<PathEntry>,
+    },
 }
 
 /// What [`Change::Link`] links to.
@@ -235,11 +243,16 @@ impl Change {
             | Self::Mkdir { parent, name, .. }
             | Self::Link { parent, name, .. }
             | Self::Remove { parent, name, .. } => [Some((parent, name)), None],
-            Self::SetAttributes { .. } | Self::ChangeXattr { .. } | Self::Data { .. } => {
-                [None, None]
-            }
+            Self::RemoveFiles { .. }
+            | Self::SetAttributes { .. }
+            | Self::ChangeXattr { .. }
+            | Self::Data { .. } => [None, None],
         };
-        entries.into_iter().flatten()
+        let batch = match self {
+            Self::RemoveFiles { parent, names, .. } => Some(std::iter::repeat(parent).zip(names)),
+            _ => None,
+        };
+        entries.into_iter().flatten().chain(batch.into_iter().flatten())
     }
 
     /// They apply to the first of [`Self::list_entries`].
@@ -255,7 +268,10 @@ impl Change {
 
     /// Returns the path that the change requires, which is empty for most.
     pub fn get_expected_path(&self) -> &[PathEntry] {
-        self.get_preconditions().map_or(&[], |preconditions| &preconditions.path)
+        match self {
+            Self::RemoveFiles { path, .. } => path,
+            _ => self.get_preconditions().map_or(&[], |preconditions| &preconditions.path),
+        }
     }
 
     /// Returns the coordinator. It depends on the request alone, so a retry reaches the same one.
@@ -274,6 +290,9 @@ impl Change {
                 node.get_inode().get_owner_shard()
             }
             Self::Data { inode, .. } => inode.get_owner_shard(),
+            Self::RemoveFiles { parent, names, .. } => names
+                .first()
+                .map_or(parent.inode.get_owner_shard(), |name| parent.get_entry_shard(name)),
         }
     }
 }

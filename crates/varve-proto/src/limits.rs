@@ -50,3 +50,5 @@ pub fn get_renewal_check_period(open_lease_term: Duration) -> Duration {
 pub fn add_drift_margin(term: Duration) -> Duration {
     term + term / 10
 }
+/// The names in one [`crate::Change::RemoveFiles`].
+pub const MAX_REMOVED_FILE_COUNT: usize = 64;

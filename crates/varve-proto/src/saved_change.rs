@@ -73,6 +73,7 @@ enum SavedChange<'a> {
         target_parent: DirectoryHandle, target_name: Cow<'a, Name>,
         mode: RenameMode, preconditions: SavedPreconditions<'a>,
     },
+    RemoveFiles { parent: DirectoryHandle, names: Cow<'a, [Name]>, path: Cow<'a, [PathEntry]> },
 }
 
 type SavedPreconditions<'a> = Cow<'a, Option<Box<Preconditions>>>;
@@ -119,6 +120,9 @@ impl<'a> SavedChange<'a> {
                 mode,
                 preconditions,
             ),
+            Change::RemoveFiles { parent, ref names, ref path } => {
+                Self::RemoveFiles { parent, names: Borrowed(names), path: Borrowed(path) }
+            }
             Change::SetAttributes { node, changes } => Self::SetAttributes { node, changes },
             Change::ChangeXattr { node, ref name, ref change } => Self::ChangeXattr {
                 node,
@@ -291,6 +295,9 @@ impl<'a> SavedChange<'a> {
                 }
             }
             Self::Unlink { parent, name } => Change::create_unlink(parent, name.into_owned()),
+            Self::RemoveFiles { parent, names, path } => {
+                Change::RemoveFiles { parent, names: names.into(), path: path.into() }
+            }
             Self::Rmdir { parent, name } => Change::create_rmdir(parent, name.into_owned()),
             Self::RemoveEntry { parent, name, expected_node, expected_path } => {
                 let preconditions = Preconditions::new(expected_node, expected_path.into());

@@ -47,6 +47,7 @@ pub(super) fn describe_change(change: &Change) -> String {
         Change::Remove { parent, name, is_directory, .. } => {
             format!("{} {}/{name}", if *is_directory { "rmdir" } else { "unlink" }, parent.inode)
         }
+        Change::RemoveFiles { parent, names, .. } => format!("unlink {}/{names:?}", parent.inode),
         Change::Rename { source_parent, source_name, target_parent, target_name, mode, .. } => {
             let (source, target) = (source_parent.inode, target_parent.inode);
             format!("rename {source}/{source_name} {target}/{target_name} {mode:?}")

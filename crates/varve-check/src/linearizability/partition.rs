@@ -37,6 +37,7 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                 | Change::Mkdir { .. }
                 | Change::Link { .. }
                 | Change::Remove { .. }
+                | Change::RemoveFiles { .. }
                 | Change::Rename { .. } => {}
                 Change::Data { inode, .. } => inodes.push(*inode),
                 Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {

@@ -1,12 +1,12 @@
 //! Changes that Linux lacks: those with conditions, and a link that replaces a file.
 
 use varve_proto::{
-    AttributeFilter, Change, Credentials, Errno, InodeId, LinkSource, NewFile, PathEntry,
-    Preconditions,
+    AttributeFilter, Change, Credentials, DirectoryHandle, Errno, InodeId, LinkSource, Name,
+    NewFile, PathEntry, Preconditions,
 };
 
-use super::Model;
 use super::entry_rules::{Location, Plan};
+use super::{ErrnoSet, Model};
 
 /// Makes `errno` one of the possible errors of `plan`, unless `is_met`.
 fn add_condition(plan: Plan, is_met: bool, errno: Errno) -> Plan {
@@ -55,6 +55,31 @@ impl Model {
             && self.has_path(path, location.0.inode);
         let is_match = filter.as_ref().is_none_or(|filter| self.matches_filter(location, filter));
         add_condition(add_condition(plan, is_in_place, Errno::ENOENT), is_match, Errno::ESTALE)
+    }
+
+    /// `names` is a valid count of names on one shard.
+    pub(super) fn plan_file_removals(
+        &self,
+        caller: &Credentials,
+        parent: &DirectoryHandle,
+        names: &[Name],
+        path: &[PathEntry],
+    ) -> Plan {
+        let (mut updates, mut errnos, mut keys) = (Vec::new(), ErrnoSet::default(), Vec::new());
+        for name in names {
+            match self.plan_removal(caller, (parent, name), false) {
+                Ok(mut name_updates) => updates.append(&mut name_updates),
+                Err(name_errnos) => {
+                    name_errnos.iter().for_each(|errno| errnos.insert_if(true, errno))
+                }
+            }
+            if let Some((key, _)) = self.find_child(self.get_key(parent.inode), name) {
+                errnos.insert_if(keys.contains(&key), Errno::EINVAL);
+                keys.push(key);
+            }
+        }
+        errnos.insert_if(!self.has_path(path, parent.inode), Errno::ENOENT);
+        errnos.into_result().map(|()| updates)
     }
 
     pub(super) fn plan_directory_replacement(

@@ -88,7 +88,10 @@ impl Model {
                     footprint.0.extend(ancestors.map(|key| (Resource::Inode(key), Access::Read)));
                 }
             }
-            Change::Link { .. } | Change::Remove { .. } | Change::Rename { .. } => {}
+            Change::Link { .. }
+            | Change::Remove { .. }
+            | Change::RemoveFiles { .. }
+            | Change::Rename { .. } => {}
             Change::Data { inode, .. } => footprint.add_inode(self.get_key(*inode), access),
             Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
                 footprint.add_inode(self.get_key(node.get_inode()), access);

@@ -378,6 +378,9 @@ impl Generator {
                 let node = self.entries.get(&(*source_parent, source_name.clone())).copied();
                 self.set_entry(parent, name, node);
             }
+            (Change::RemoveFiles { parent, names, .. }, Ok(_)) => {
+                names.iter().for_each(|name| self.set_entry(parent, name, None))
+            }
             (Change::Remove { parent, name, .. }, Ok(_))
             | (Change::Remove { parent, name, preconditions: None, .. }, Err(Errno::ENOENT)) => {
                 self.set_entry(parent, name, None)

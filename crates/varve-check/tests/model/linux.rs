@@ -209,6 +209,7 @@ impl LinuxDirectory {
         let get_parent = |parent: &DirectoryHandle| self.get_descriptor(parent.inode);
         match change {
             Change::Data { .. }
+            | Change::RemoveFiles { .. }
             | Change::Link { source: LinkSource::Symlink(_), .. }
             | Change::Rename { mode: RenameMode::ReplaceDirectory(_), .. } => {
                 unreachable!("the generator makes no such change")

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
 use serde::Serialize;
 use tokio::sync::OnceCell;
 use varve_client::{Client, Error, PathChange, Symlinks};
@@ -14,6 +15,7 @@ use super::ignore_errno;
 use crate::operand::{Operand, OperandResolver};
 use crate::tree::{
     Directory, Entry, TreeWalker, Visitor, acquire_removal_permit, get_worker_count,
+    remove_in_batches,
 };
 
 #[derive(clap::Args, Serialize)]
@@ -113,6 +115,22 @@ impl Visitor for Remover {
         }
         let _permit = acquire_removal_permit().await;
         entry.remove_name(client, None, None).await
+    }
+
+    async fn visit_entries(
+        &self,
+        client: &Client,
+        entries: &[Entry<'_>],
+    ) -> Vec<Result<(), Error>> {
+        let results = remove_in_batches(client, entries).await;
+        let visits =
+            Vec::from_iter(entries.iter().zip(results).map(|(&entry, result)| async move {
+                match result {
+                    Some(result) => result,
+                    None => self.visit_entry(client, entry).await,
+                }
+            }));
+        join_all(visits).await
     }
 }
 

@@ -1,14 +1,17 @@
 //! The removals of a walk. Each applies only while its whole path is in place.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use varve_client::{Client, Error};
-use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
+use varve_proto::limits::{MAX_PATH_ENTRY_COUNT, MAX_REMOVED_FILE_COUNT};
 use varve_proto::{AttributeFilter, Change, Errno, Name, Node, Preconditions, RenameMode};
 
-use super::Directory;
+use super::visitor::Origin;
+use super::{Directory, Entry};
 use crate::client::defer_interruption;
 
 /// It bounds the memory of their paths, and the work that an interruption waits for.
@@ -31,6 +34,42 @@ pub(crate) enum RemovalOutcome {
     EntryChanged,
     /// The entry remains, because its directory was not at its path.
     PathChanged,
+}
+
+/// Removes the files among `entries`, which have one parent, in as few transactions as their shards
+/// allow. Returns `None` for each entry that needs a removal of its own, which finds its error.
+pub(crate) async fn remove_in_batches(
+    client: &Client,
+    entries: &[Entry<'_>],
+) -> Vec<Option<Result<(), Error>>> {
+    let mut results = vec![None; entries.len()];
+    let Some(Entry { origin: Origin::Listing(parent, _), .. }) = entries.first() else {
+        return results;
+    };
+    let (mut groups, mut inodes) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+    for (index, entry) in entries.iter().enumerate() {
+        if let (Origin::Listing(_, name), Node::File(file)) = (entry.origin, entry.node)
+            && inodes.insert(file.inode)
+        {
+            let shards = (parent.handle.get_entry_shard(name), file.inode.get_owner_shard());
+            groups.entry(shards).or_default().push((index, name));
+        }
+    }
+    let batches =
+        Vec::from_iter(groups.values().flat_map(|group| group.chunks(MAX_REMOVED_FILE_COUNT)));
+    let removals = Vec::from_iter(batches.iter().map(|batch| async move {
+        let _permit = acquire_removal_permit().await;
+        let names = batch.iter().map(|&(_, name)| name.clone()).collect();
+        let change =
+            Change::RemoveFiles { parent: parent.handle, names, path: parent.list_path_entries() };
+        parent.run_removal(client.change(change)).await.map(drop)
+    }));
+    for (batch, result) in batches.iter().zip(join_all(removals).await) {
+        if !matches!(result, Err(Error::Errno(_))) {
+            batch.iter().for_each(|&(index, _)| results[index] = Some(result.clone()));
+        }
+    }
+    results
 }
 
 impl Directory {
@@ -60,6 +99,22 @@ impl Directory {
         }
     }
 
+    /// Gives `ENOENT` if the walk has ended, and ends it at an error that is no errno.
+    async fn run_removal<T>(
+        &self,
+        removal: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        if self.tree.is_stopped.load(Ordering::Relaxed) {
+            return Err(Errno::ENOENT.into());
+        }
+        let _guard = defer_interruption().await;
+        let result = removal.await;
+        if matches!(&result, Err(error) if !matches!(error, Error::Errno(_))) {
+            self.tree.is_stopped.store(true, Ordering::Relaxed);
+        }
+        result
+    }
+
     /// Like [`Self::apply_removal`]. Gives `ENOENT` if that removes nothing, or the walk has ended.
     pub(super) async fn remove_entry(
         &self,
@@ -69,15 +124,8 @@ impl Directory {
         expected_node: Option<Node>,
         filter: Option<AttributeFilter>,
     ) -> Result<(), Error> {
-        if self.tree.is_stopped.load(Ordering::Relaxed) {
-            return Err(Errno::ENOENT.into());
-        }
-        let _guard = defer_interruption().await;
-        let result = self.apply_removal(client, name, listed_node, expected_node, filter).await;
-        if matches!(&result, Err(error) if !matches!(error, Error::Errno(_))) {
-            self.tree.is_stopped.store(true, Ordering::Relaxed);
-        }
-        match result? {
+        let removal = self.apply_removal(client, name, listed_node, expected_node, filter);
+        match self.run_removal(removal).await? {
             RemovalOutcome::Removed => return Ok(()),
             RemovalOutcome::EntryChanged => {}
             RemovalOutcome::PathChanged => self.record_skipped_entries(),

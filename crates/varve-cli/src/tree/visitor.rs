@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
 use varve_client::{Client, Error};
 use varve_proto::{AttributeFilter, Attributes, Change, Errno, Name, Node, Preconditions};
 
@@ -137,6 +138,26 @@ pub(crate) trait Visitor: Send + Sync + 'static {
         client: &Client,
         entry: Entry<'_>,
     ) -> impl Future<Output = Result<Self::Output, Error>> + Send;
+
+    /// Returns the result of each of `entries`, which have one parent.
+    fn visit_entries(
+        &self,
+        client: &Client,
+        entries: &[Entry<'_>],
+    ) -> impl Future<Output = Vec<Result<Self::Output, Error>>> + Send {
+        async move {
+            let visits =
+                Vec::from_iter(entries.iter().map(|&entry| self.visit_entry(client, entry)));
+            if self.is_sending_requests() {
+                return join_all(visits).await;
+            }
+            let mut results = Vec::with_capacity(entries.len());
+            for visit in visits {
+                results.push(visit.await);
+            }
+            results
+        }
+    }
 
     /// Receives the successful results of one batch of visits. An error ends the walk.
     fn finish_batch(&self, _outputs: Vec<(Entry<'_>, Self::Output)>) -> anyhow::Result<()> {

@@ -395,13 +395,24 @@ impl Cache {
                 }
                 target
             }
+            Change::RemoveFiles { parent, names, .. } => {
+                for name in names {
+                    self.suspend_node(self.guess_node(parent, name), grants);
+                }
+                None
+            }
             Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => Some(*node),
             Change::Data { inode, .. } => {
                 self.suspend_key(inode.get_owner_shard().into(), LeaseKey::Inode(*inode), grants);
                 None
             }
         };
-        match changed_node {
+        self.suspend_node(changed_node, grants);
+    }
+
+    #[inline]
+    fn suspend_node(&mut self, node: Option<Node>, grants: &mut Vec<GrantId>) {
+        match node {
             Some(Node::Directory(directory)) => {
                 self.suspend_key(directory.shards, LeaseKey::Inode(directory.inode), grants);
                 self.suspend_key(directory.shards, LeaseKey::Stripe(directory.inode), grants);

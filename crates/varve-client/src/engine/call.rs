@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use slab::Slab;
 use varve_proto::limits::{
-    MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_ENTRY_COUNT, MAX_XATTR_VALUE_BYTES,
+    MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_ENTRY_COUNT, MAX_REMOVED_FILE_COUNT,
+    MAX_XATTR_VALUE_BYTES,
 };
 use varve_proto::{
     Change, ChangeReply, Credentials, Errno, GrantId, LinkSource, MonotonicTime, NewFile, Query,
@@ -126,6 +127,9 @@ impl CallRequest {
                 }
                 _ if change.get_expected_path().len() > MAX_PATH_ENTRY_COUNT => {
                     Err(Errno::ENAMETOOLONG)
+                }
+                Change::RemoveFiles { names, .. } if names.len() > MAX_REMOVED_FILE_COUNT => {
+                    Err(Errno::EINVAL)
                 }
                 Change::ChangeXattr { name, change, .. } => {
                     check_size(name, MAX_NAME_BYTES, Errno::ERANGE)?;

@@ -281,6 +281,7 @@ fn list_change_nodes(change: &Change) -> Option<NodeList> {
         }
         | Change::Mkdir { parent, .. }
         | Change::Remove { parent, .. }
+        | Change::RemoveFiles { parent, .. }
         | Change::Link { parent, source: LinkSource::Symlink(_), .. } => {
             smallvec![Node::Directory(parent)]
         }

@@ -1,6 +1,7 @@
 //! unlink and rmdir.
 
-use varve_proto::{ChangeOutput, DirectoryHandle, Errno, Name, Node};
+use varve_proto::limits::MAX_REMOVED_FILE_COUNT;
+use varve_proto::{ChangeOutput, DirectoryHandle, Errno, Name, Node, PathEntry};
 
 use super::PlanResult;
 use crate::planner::Planner;
@@ -18,6 +19,35 @@ impl Planner<'_> {
         check_type(&node, is_rmdir)?;
         self.release_node(node)?;
         Ok(ChangeOutput::Done)
+    }
+
+    pub(super) fn plan_file_removals(
+        &mut self,
+        parent: &DirectoryHandle,
+        names: &[Name],
+        path: &[PathEntry],
+    ) -> PlanResult {
+        let shard = self.get_shard();
+        if !(1..=MAX_REMOVED_FILE_COUNT).contains(&names.len())
+            || names.iter().any(|name| parent.get_entry_shard(name) != shard)
+        {
+            return Err(Errno::EINVAL.into());
+        }
+        self.require_path(parent, path)?;
+        // Each step is validated alone, so two must not change one key.
+        let mut nodes = Vec::with_capacity(names.len());
+        for name in names {
+            let node = self.read_entry(parent, name)?.0.node.ok_or(Errno::ENOENT)?;
+            if nodes.contains(&node) {
+                return Err(Errno::EINVAL.into());
+            }
+            nodes.push(node);
+        }
+        if self.namespace.get_stripe(parent)?.entry_count < names.len() as u64 {
+            // A damaged count must not make a committed record inapplicable.
+            return Err(Errno::EIO.into());
+        }
+        names.iter().try_fold(ChangeOutput::Done, |_, name| self.plan_remove(parent, name, false))
     }
 }
 

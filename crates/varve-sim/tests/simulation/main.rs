@@ -30,6 +30,7 @@ mod partial_partitions;
 mod progress;
 mod races;
 mod regressions;
+mod removal_batches;
 mod renewals;
 mod replication;
 mod requests;

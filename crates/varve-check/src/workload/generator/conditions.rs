@@ -34,10 +34,32 @@ impl Generator {
         }
     }
 
+    /// Returns a removal of `name` with up to two other files of its stripe, if there are any.
+    fn create_removal_batch(&mut self, parent: DirectoryHandle, name: &Name) -> Option<Change> {
+        let shard = parent.get_entry_shard(name);
+        let others = self.entries.iter().filter(|((directory, other), node)| {
+            *directory == parent
+                && other != name
+                && parent.get_entry_shard(other) == shard
+                && !node.is_directory()
+        });
+        let mut names = Vec::from_iter(others.map(|((_, other), _)| other.clone()).take(2));
+        if names.is_empty() || self.is_chosen(50) {
+            return None;
+        }
+        names.push(name.clone());
+        Some(Change::RemoveFiles { parent, names, path: self.choose_expected_path(parent) })
+    }
+
     /// Returns `change` itself if it has no conditional form.
     pub(super) fn add_conditions(&mut self, mut change: Change) -> Change {
         if let Change::Create { parent, name, file: NewFile::Symlink { target }, .. } = change {
             change = Change::create_link(LinkSource::Symlink(target), parent, name);
+        }
+        if let Change::Remove { parent, name, is_directory: false, .. } = &change
+            && let Some(batch) = self.create_removal_batch(*parent, name)
+        {
+            return batch;
         }
         let find_node =
             |(parent, name): (&_, &Name)| self.entries.get(&(*parent, name.clone())).copied();

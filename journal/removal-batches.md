@@ -1,0 +1,20 @@
+# `rm -r` checks its path once per batch
+
+Since [commands-23](bug-commands-23-removals-after-a-move.md), each removal of `rm -r` was a transaction with the shards of its whole path. On 16 servers it logged 18 times the bytes of a plain unlink, and took 5 times the server CPU.
+
+`Change::RemoveFiles` removes up to 64 files of one stripe under one `RequirePath`. It has the same steps as single removals, so leases, replay, snapshots and fsck need no new case.
+
+- It is all or nothing. After any errno, the command removes those files singly, which reports each file's own error. So a batch needs no list of results.
+- A batch has files of one owner shard, so a dead server holds up no other file.
+- Two names of one inode are refused, because each step is validated alone. The command leaves the second name to a single removal.
+
+| Per file: 100,000 files of `populate`, 8 servers, three replicas, one run of a debug build on a busy machine | Plain unlink | `rm -r` |
+|---|---|---|
+| Cross-server changes | 0 | 0.09 |
+| Log bytes | 366 | 1,791 |
+| Server CPU, µs | 37 | 35 |
+
+The CPU time meets the goal of twice an unlink's, and the log bytes do not. Every participant logs the whole record, and each file's two steps repeat the directory's handle and the inode.
+One action with a list of names would need about a third of that (estimated), but also its own case wherever actions are applied, locked, revoked or replayed.
+
+`find --delete` still removes singly: it prints each name, and its filters are per file.
