@@ -1,5 +1,6 @@
 //! The `varve` binary: parses the command line and dispatches.
 
+mod allocator;
 mod client;
 mod cluster;
 mod copy;
@@ -33,7 +34,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A parallel file system with atomic cross-server operations
 #[derive(Parser)]

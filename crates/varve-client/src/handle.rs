@@ -86,6 +86,12 @@ impl Client {
         self.get_engine().read_cache(|cache| cache.find_entry(&parent, name.as_bytes()))
     }
 
+    /// Returns the attributes of `directory`, if valid leases cover all its stripes. It renews none of
+    /// their timers, so that a path walk need not keep all servers busy.
+    pub fn peek_cached_attributes(&self, directory: DirectoryHandle) -> Option<Attributes> {
+        self.get_engine().read_cache(|cache| cache.peek_attributes(&directory))
+    }
+
     /// Returns the owner and mode of `node`, if a valid lease covers them.
     pub fn find_cached_permissions(&self, node: Node) -> Option<Permissions> {
         self.get_engine().read_cache(|cache| cache.find_permissions(node))

@@ -42,6 +42,7 @@ pub struct Connector {
     request_authority: Option<RequestAuthority>,
     servers: Arc<ServerTable>,
     pub(crate) data_runtime: Option<tokio::runtime::Handle>,
+    sends_directly: bool,
 }
 
 impl Client {
@@ -64,6 +65,7 @@ impl Connector {
             request_authority,
             servers: ServerTable::new(config, credentials),
             data_runtime: None,
+            sends_directly: false,
         })
     }
 
@@ -76,6 +78,13 @@ impl Connector {
     #[must_use]
     pub fn with_data_runtime(self, runtime: tokio::runtime::Handle) -> Self {
         Self { data_runtime: Some(runtime), ..self }
+    }
+
+    /// Makes a call that starts outside a tokio task send its request on its own thread. That saves
+    /// waking the runtime, but such calls then share no packet.
+    #[must_use]
+    pub fn with_direct_sends(self) -> Self {
+        Self { sends_directly: true, ..self }
     }
 
     /// Returns the cluster file as it was read.
@@ -130,7 +139,12 @@ impl Connector {
             while let Some(event) = engine.pop_event() {
                 match event {
                     DriverEvent::Connect(id) => {
-                        let task = run_socket(id, engine.clone(), self.servers.clone());
+                        let task = run_socket(
+                            id,
+                            engine.clone(),
+                            self.servers.clone(),
+                            self.sends_directly,
+                        );
                         sockets.insert(id.server, tokio::spawn(task));
                     }
                     DriverEvent::Disconnect(id) => {

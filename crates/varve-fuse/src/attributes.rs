@@ -77,14 +77,13 @@ pub(crate) async fn read_attributes(client: &Client, node: Node) -> Result<Attri
     Ok(attributes)
 }
 
-/// Returns the exact attributes of `directory` if one lease has them. Using the leases of all
-/// stripes would make each path walk renew them.
+/// Returns the exact attributes of `directory` if leases have them.
 pub(crate) fn find_leased_attributes(
     client: &Client,
     directory: DirectoryHandle,
 ) -> Option<Attributes> {
     if directory.get_layout_kind() == LayoutKind::Striped {
-        return None;
+        return client.peek_cached_attributes(directory);
     }
     match client.query_cache(&Query::GetAttributes { node: Node::Directory(directory) })? {
         Ok(QueryOutput::Attributes(attributes)) => Some(attributes),

@@ -1,7 +1,8 @@
 //! The identity of the process behind a kernel request.
 
 use std::io::Read;
-use std::sync::Once;
+use std::path::PathBuf;
+use std::sync::{LazyLock, Once};
 
 use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
 use procfs::FromBufRead;
@@ -57,6 +58,10 @@ pub(crate) fn verify_procfs() -> anyhow::Result<()> {
         "/proc must be mounted, and belong to this process's PID namespace"
     );
     Ok(())
+}
+
+fn read_namespace(process: impl std::fmt::Display, kind: &str) -> Option<PathBuf> {
+    std::fs::read_link(format!("/proc/{process}/ns/{kind}")).ok()
 }
 
 impl Caller {
@@ -135,11 +140,18 @@ impl Caller {
     fn read_capabilities(self) -> std::io::Result<Capabilities> {
         let sets = rustix::thread::capabilities(Pid::from_raw(self.thread_id.cast_signed()))?;
         let set = CapabilitySet::from_bits_truncate(sets.effective.bits() as u32);
-        if set.is_empty() || self.shares_namespace("user") == Some(true) {
+        if set.is_empty() || self.shares_user_namespace() {
             return Ok(Capabilities { set, namespace: None });
         }
         let (users, groups) = (self.read_id_map("uid_map")?, self.read_id_map("gid_map")?);
         Ok(Capabilities { set, namespace: Some(UserNamespace { users, groups }) })
+    }
+
+    /// A process with several threads cannot change its user namespace.
+    fn shares_user_namespace(self) -> bool {
+        static OWN_NAMESPACE: LazyLock<Option<PathBuf>> =
+            LazyLock::new(|| read_namespace("self", "user"));
+        OWN_NAMESPACE.is_some() && read_namespace(self.thread_id, "user") == *OWN_NAMESPACE
     }
 
     /// Each line has the first ID in the caller's namespace, the first in the reader's, and a count.
@@ -172,8 +184,7 @@ impl Caller {
     /// Returns whether the caller is in the mount's namespace of the type `kind`, or `None` if the
     /// mount may not inspect the caller.
     pub(crate) fn shares_namespace(self, kind: &str) -> Option<bool> {
-        let namespace = std::fs::read_link(format!("/proc/{}/ns/{kind}", self.thread_id)).ok()?;
-        Some(namespace == std::fs::read_link(format!("/proc/self/ns/{kind}")).ok()?)
+        Some(read_namespace(self.thread_id, kind)? == read_namespace("self", kind)?)
     }
 
     /// The kernel also interrupts a call to stop, freeze or trace the caller, which gives `None`.

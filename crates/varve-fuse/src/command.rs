@@ -127,6 +127,8 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     // The usual soft limit of 1,024 is below one descriptor per server.
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    // Each thread's allocator would fill huge pages of its own.
+    rustix::thread::disable_transparent_huge_pages(true)?;
     let runtime = create_runtime("request", REQUEST_THREAD_COUNT)?;
     let _runtime_context = runtime.enter();
     let (client, connector) = runtime.block_on(connect_client(args))?;
@@ -186,7 +188,9 @@ async fn connect_client(args: &MountArgs) -> anyhow::Result<(Client, Connector)>
         ..Default::default()
     };
     let data_runtime = create_runtime("data", DATA_THREAD_COUNT)?.handle().clone();
-    let connector = Connector::from_cluster_file(&args.config)?.with_data_runtime(data_runtime);
+    let connector = Connector::from_cluster_file(&args.config)?
+        .with_data_runtime(data_runtime)
+        .with_direct_sends();
     let client = connector.create_client(options);
     let root = Node::Directory(client.get_root());
     client.with_timeout(TRANSITION_TIMEOUT).get_permissions_of(root).await?;

@@ -2,7 +2,9 @@
 //! requests that signals interrupt.
 //!
 //! The session thread that read a request polls its future once, which suffices for an answer from
-//! a lease or a buffer. A future that has to wait moves to the runtime.
+//! a lease or a buffer. A future that has to wait moves to the runtime when it is woken.
+
+mod deferred_task;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use varve_client::Error;
 
+use self::deferred_task::start_task;
 use crate::caller::{Caller, PendingSignal};
 use crate::errno::RequestKind;
 use crate::reader_pool::ReaderPool;
@@ -88,10 +91,7 @@ impl Dispatcher {
         task: impl Future<Output = ()> + Send + 'static,
     ) {
         self.readers.begin_background_request();
-        let mut task = Box::pin(task);
-        if self.poll_once(task.as_mut()).is_pending() {
-            self.runtime.spawn(task);
-        }
+        start_task(&self.runtime, Box::pin(task));
         reply.ok();
         self.readers.end_request(true);
     }
@@ -163,11 +163,12 @@ impl Dispatcher {
         let interrupt_senders = self.interrupt_senders.clone();
         interrupt_senders.lock().insert(request_id, sender);
         let operation = create_operation(Interrupt(receiver));
-        self.runtime.spawn(async move {
+        let task = async move {
             let result = operation.await;
             interrupt_senders.lock().remove(&request_id);
             reply.send_result(kind, result);
-        });
+        };
+        start_task(&self.runtime, Box::pin(task));
     }
 
     /// fuser repeats an interrupt that arrives before the request's handler has returned.

@@ -80,9 +80,8 @@ impl Prefetcher {
 
     /// Notes a permission check of `directory` that needed the caller's stack.
     pub(crate) fn record_permission_check(&self, caller: Caller, directory: DirectoryHandle) {
-        if directory.get_layout_kind() != LayoutKind::Striped
-            && self.promotion.lock().record_check(directory.inode, Instant::now())
-        {
+        let is_striped = directory.get_layout_kind() == LayoutKind::Striped;
+        if self.promotion.lock().record_check(directory.inode, is_striped, Instant::now()) {
             let client = self.create_client(caller);
             tokio::spawn(async move { client.get_attributes_of(Node::Directory(directory)).await });
         }

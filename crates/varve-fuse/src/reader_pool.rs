@@ -2,8 +2,9 @@
 //! more than the request itself. See journal/mount-speed.md.
 //!
 //! - The kernel gives each request to the reader that has waited longest, so surplus threads park
-//!   here until requests queue up.
-//! - While the machine has an idle core, the last reader polls briefly before it blocks.
+//!   here. One reader that is always busy needs no wake-up, so another joins it only after a lasting
+//!   backlog, and only if a core is idle.
+//! - While a core is idle, the last reader polls briefly before it blocks.
 
 mod idle_cores;
 
@@ -22,6 +23,12 @@ pub(crate) const SESSION_THREAD_COUNT: usize = 4;
 const MAX_PARK_DURATION: Duration = Duration::from_millis(100);
 /// Exceeds the time in which a caller on an idle core wakes and sends its next request.
 const POLL_DURATION: Duration = Duration::from_micros(100);
+/// One in this many requests of concurrent callers checks for a backlog.
+const BACKLOG_CHECK_INTERVAL: usize = 4;
+/// This many consecutive checks must find one.
+const MIN_BACKLOG_COUNT: usize = 4;
+/// A reader that has joined for a backlog stays until replies have found another idle this often.
+const SURPLUS_TOLERANCE: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct ReaderPool {
@@ -36,8 +43,12 @@ struct PoolState {
     busy_count: usize,
     parked_count: usize,
     idle_cores: IdleCoreMonitor,
-    /// The thread of the latest request, or 0 if it is unknown or the next request is a bulk transfer.
+    /// The thread of the latest request.
     latest_caller_id: u32,
+    is_bulk_transfer: bool,
+    concurrent_request_count: usize,
+    backlog_count: usize,
+    remaining_surplus_count: usize,
 }
 
 impl PoolState {
@@ -53,22 +64,43 @@ impl ReaderPool {
 
     /// Precedes the `begin_request` of a large READ or WRITE, which gains from a second core.
     pub(crate) fn record_bulk_transfer(&self) {
-        self.state.lock().latest_caller_id = 0;
+        self.state.lock().is_bulk_transfer = true;
     }
 
     /// Marks this session thread as busy with a request of the thread `caller_id`, and unparks
-    /// another if a request is waiting.
+    /// another if that would help.
     pub(crate) fn begin_request(&self, caller_id: u32) {
         let mut state = self.state.lock();
         state.busy_count += 1;
         // The queue is FIFO, so a second caller shows up between two requests of the first.
         let is_only_caller = caller_id != 0 && caller_id == state.latest_caller_id;
         state.latest_caller_id = caller_id;
-        let can_unpark = !is_only_caller && state.parked_count > 0 && !state.has_idle_reader();
+        let is_bulk_transfer = std::mem::take(&mut state.is_bulk_transfer);
+        if state.parked_count == 0 || state.has_idle_reader() {
+            return;
+        }
+        let needs_reader = match is_bulk_transfer {
+            true => self.has_queued_request(),
+            false => !is_only_caller && self.has_lasting_backlog(&mut state),
+        };
         drop(state);
-        if can_unpark && self.has_queued_request() {
+        if needs_reader {
             self.unpark_signal.notify_one();
         }
+    }
+
+    fn has_lasting_backlog(&self, state: &mut PoolState) -> bool {
+        state.concurrent_request_count += 1;
+        if !state.concurrent_request_count.is_multiple_of(BACKLOG_CHECK_INTERVAL) {
+            return false;
+        }
+        let has_backlog = state.idle_cores.has_idle_core() && self.has_queued_request();
+        state.backlog_count = if has_backlog { state.backlog_count + 1 } else { 0 };
+        let is_lasting = state.backlog_count == MIN_BACKLOG_COUNT;
+        if is_lasting {
+            (state.backlog_count, state.remaining_surplus_count) = (0, SURPLUS_TOLERANCE);
+        }
+        is_lasting
     }
 
     /// Like [`Self::begin_request`], for a request that no caller waits for.
@@ -84,7 +116,9 @@ impl ReaderPool {
         if !has_replied {
             return;
         }
-        if is_surplus {
+        if is_surplus && state.remaining_surplus_count > 0 {
+            state.remaining_surplus_count -= 1;
+        } else if is_surplus {
             state.parked_count += 1;
             assert!(state.parked_count < SESSION_THREAD_COUNT, "one thread must read");
             self.unpark_signal.wait_for(&mut state, MAX_PARK_DURATION);

@@ -189,6 +189,15 @@ impl<'a> CacheReader<'a> {
         Some(merge_stripes(&headers))
     }
 
+    pub(crate) fn peek_attributes(&mut self, directory: &DirectoryHandle) -> Option<Attributes> {
+        let find_header = |shard| Some(self.find_stripe(shard, directory.inode)?.header);
+        let headers: Option<SmallVec<[StripeHeader; 16]>> =
+            directory.shards.iter().map(find_header).collect();
+        (self.renewal_shards, self.expiring_shards) = (ShardSet::EMPTY, ShardSet::EMPTY);
+        let headers = headers.filter(|it| it[0].attributes.node == Node::Directory(*directory))?;
+        Some(merge_stripes(&headers))
+    }
+
     fn read_attributes(&mut self, node: Node) -> Result<QueryOutput, ReadError> {
         let attributes = match node {
             Node::File(_) => self.find_file_of(node).map(|file| file.attributes),

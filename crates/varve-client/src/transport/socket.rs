@@ -4,10 +4,11 @@ use std::future::poll_fn;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use varve_net::{
@@ -23,22 +24,32 @@ const MAX_RETRANSMISSION_COUNT: u8 = 4;
 const OUTPUT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the engine's connection `id` until it fails.
-pub(super) async fn run_socket(id: ConnectionId, engine: Arc<Engine>, servers: Arc<ServerTable>) {
+pub(super) async fn run_socket(
+    id: ConnectionId,
+    engine: Arc<Engine>,
+    servers: Arc<ServerTable>,
+    sends_directly: bool,
+) {
     // Boxed, so that the handshake's state is freed when it ends.
     let cause = match Box::pin(connect_server(id, &engine, &servers)).await {
         Ok(connection) => {
             servers.record_open_lease_term(connection.open_lease_term);
             let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-            engine.handle_connected(id, waker);
-            let mut pump = Pump {
+            let pump = Arc::new(Mutex::new(Pump {
                 id,
-                engine: &engine,
+                engine: engine.clone(),
                 connection,
                 output: Vec::new(),
                 written_count: 0,
                 output_check_time: Instant::now(),
+                send_error: None,
+            }));
+            let send_waker = match sends_directly {
+                true => Arc::new(DirectSender { pump: Arc::downgrade(&pump), waker }).into(),
+                false => waker,
             };
-            let Err(error) = poll_fn(|context| pump.poll_until_error(context)).await;
+            engine.handle_connected(id, send_waker);
+            let Err(error) = poll_fn(|context| pump.lock().poll_until_error(context)).await;
             Disconnection::Failed(error.to_string().into())
         }
         Err(cause) => {
@@ -78,22 +89,47 @@ async fn connect_server(
     })
 }
 
+/// See [`super::Connector::with_direct_sends`].
+struct DirectSender {
+    pump: Weak<Mutex<Pump>>,
+    /// That of the socket's task.
+    waker: Waker,
+}
+
+impl Wake for DirectSender {
+    fn wake(self: Arc<Self>) {
+        if tokio::task::try_id().is_none()
+            && let Some(pump) = self.pump.upgrade()
+            && let Some(mut pump) = pump.try_lock()
+        {
+            match pump.poll_send(&mut Context::from_waker(&self.waker)) {
+                Poll::Ready(Err(error)) => pump.send_error = Some(error),
+                _ => return,
+            }
+        }
+        self.waker.wake_by_ref();
+    }
+}
+
 /// Moves frames between an established connection and the engine.
-struct Pump<'a> {
+struct Pump {
     id: ConnectionId,
-    engine: &'a Engine,
+    engine: Arc<Engine>,
     connection: Connection,
     output: Vec<u8>,
     /// Bytes of `output` that TLS has accepted.
     written_count: usize,
     output_check_time: Instant,
+    /// That of a [`DirectSender`].
+    send_error: Option<io::Error>,
 }
 
-impl Pump<'_> {
+impl Pump {
     fn poll_until_error(
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<io::Result<std::convert::Infallible>> {
+        self.send_error.take().map_or(Ok(()), Err)?;
         let _ = self.poll_receive(context)?;
         let _ = self.poll_send(context)?;
         self.check_output()?;

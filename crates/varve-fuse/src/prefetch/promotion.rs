@@ -2,7 +2,8 @@
 //!
 //! With only its permissions leased, each GETATTR needs the caller's kernel stack, which costs more
 //! than the rest of the request. But other nodes' changes in the directory must revoke a full lease.
-//! So each promotion of a directory needs more permission checks than the one before.
+//! So each promotion of a directory needs more permission checks than the one before. A walk
+//! does not renew the timers of all stripes, so a striped directory is promoted at fixed counts instead.
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use varve_proto::InodeId;
 
 const INITIAL_THRESHOLD: u32 = 32;
 const THRESHOLD_FACTOR: u32 = 8;
+const STRIPED_INTERVAL: u32 = 512;
 /// All counts start again after this time, or at this count of directories.
 const RESET_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_DIRECTORY_COUNT: usize = 4096;
@@ -29,7 +31,12 @@ pub(crate) struct LeasePromotion {
 impl LeasePromotion {
     /// Counts a permission check of `directory` that needed a stack. Returns whether to request the
     /// lease now.
-    pub(crate) fn record_check(&mut self, directory: InodeId, now: Instant) -> bool {
+    pub(crate) fn record_check(
+        &mut self,
+        directory: InodeId,
+        is_striped: bool,
+        now: Instant,
+    ) -> bool {
         if self.reset_time <= Some(now) || self.counters.len() == MAX_DIRECTORY_COUNT {
             self.counters.clear();
             self.reset_time = Some(now + RESET_INTERVAL);
@@ -37,6 +44,9 @@ impl LeasePromotion {
         let initial_counter = Counter { check_count: 0, threshold: INITIAL_THRESHOLD };
         let counter = self.counters.entry(directory).or_insert(initial_counter);
         counter.check_count += 1;
+        if is_striped {
+            return counter.check_count.is_multiple_of(STRIPED_INTERVAL);
+        }
         let is_due = counter.check_count == counter.threshold;
         if is_due {
             counter.threshold = counter.threshold.saturating_mul(THRESHOLD_FACTOR);
@@ -54,7 +64,8 @@ mod tests {
         let mut promotion = LeasePromotion::default();
         let start_time = Instant::now();
         for now in [start_time, start_time + RESET_INTERVAL] {
-            let due_counts = (1..=10_000).filter(|_| promotion.record_check(InodeId::ROOT, now));
+            let due_counts =
+                (1..=10_000).filter(|_| promotion.record_check(InodeId::ROOT, false, now));
             assert_eq!(Vec::from_iter(due_counts), [32, 256, 2048]);
         }
     }
