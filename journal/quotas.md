@@ -16,7 +16,7 @@ The command chooses the version, so a delayed request replaces nothing. Every sh
 
 **Shards pull, and hold budgets.** The plan had each shard push its counters every second and after a growth of Q. That allows an overshoot of shards × Q, or of shards times the largest
 `ftruncate`, and it refuses a write for up to a second after an `rm` has made room. Instead a shard admits growth up to a *ceiling*, and raises that by asking all peers for their levels and unspent budgets.
-Logical clocks order concurrent rounds, as in Ricart and Agrawala's lock, so two never grant the same remainder. A shard refuses only after a round that began after the request, and first revokes the others' budgets.
+Of two concurrent rounds, the later counts the earlier one's claim, so they never grant the same remainder. I first used logical clocks for that order, but a new leader's clock starts at 0. The links' order and the shard index suffice. A shard refuses only after a round that began after the request, and first revokes the others' budgets.
 An ID without a limit causes no message, and neither does one that stays below its ceiling.
 
 **The allowance is a query, not a field of the lease.** Replies of changes are stored types with a dozen producers, and shared writes have no lease. A writer asks for the file size up to which it may write in the present generation.

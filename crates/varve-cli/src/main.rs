@@ -15,6 +15,7 @@ mod log_dump;
 mod manual;
 mod metadata_server;
 mod operand;
+mod quota;
 mod replication;
 mod setup;
 mod snapshot;
@@ -77,6 +78,12 @@ enum Command {
     /// Take, list and delete snapshots of the file system
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
+    /// Set or show the limits and the usage of users, groups and projects
+    #[command(subcommand)]
+    Quota(quota::QuotaCommand),
+    /// Set or show project IDs
+    #[command(subcommand)]
+    Project(quota::ProjectCommand),
     /// Show which servers are down, slow, full or in doubt
     Status(status::StatusArgs),
     /// Show the busiest jobs, users and directories
@@ -116,6 +123,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Mds(args) => return metadata_server::run_metadata_server(args),
         Command::Fsck(args) => return fsck::run_fsck(args),
         Command::Du(args) => return tree::du::run_du(args),
+        Command::Project(command) => return quota::run_project(command),
 
         Command::Cluster(command) => cluster::run_cluster(command),
         Command::Init(args) => setup::run_init(args),
@@ -127,6 +135,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Data(args) => varve_data::run_data_server(args),
         Command::Snapshot(command) => snapshot::run_snapshot(command),
         Command::Status(args) => status::run_status(args),
+        Command::Quota(command) => quota::run_quota(command),
         Command::Top(args) => top::run_top(args),
         Command::Log(command) => log_dump::run_log(command),
         Command::Bench(args) => varve_bench::run_bench(args),

@@ -20,3 +20,9 @@ pub(crate) fn format_user(uid: u32) -> String {
     let user = uzers::get_user_by_uid(uid);
     user.map_or(uid.to_string(), |user| crate::text::escape_bytes(user.name().as_encoded_bytes()))
 }
+
+/// Returns the group's name, or else the number.
+pub(crate) fn format_group(gid: u32) -> String {
+    let group = uzers::get_group_by_gid(gid);
+    group.map_or(gid.to_string(), |it| crate::text::escape_bytes(it.name().as_encoded_bytes()))
+}

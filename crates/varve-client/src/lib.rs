@@ -41,6 +41,7 @@ mod path;
 mod path_change;
 mod protected_link;
 pub mod proxy;
+mod quota;
 mod request;
 mod snapshot;
 mod status;

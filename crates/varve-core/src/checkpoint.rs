@@ -4,8 +4,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{Generation, InodeCounts, StoreKey, StoreReader, Stripe, WriteBatch};
-use varve_proto::codec::{append_encoded, decode_next, decode_value};
+use varve_namespace::{
+    Generation, InodeCounts, StoreKey, StoreReader, Stripe, UsageRecord, WriteBatch,
+};
+use varve_proto::codec::{append_encoded, decode_next, decode_value, encode_value};
 use varve_proto::{
     DISK_VERSION, InodeId, LogPosition, MonotonicTime, ShardId, Timestamp, check_active_version,
 };
@@ -79,8 +81,10 @@ pub fn create_initial_writes(
         batch.push_write(&StoreKey::Stripe(InodeId::ROOT), Some(&root));
     }
     let directory_count = u64::from(has_root && shard == InodeId::ROOT.get_owner_shard());
+    let usage = UsageRecord::from_root(shard, has_root.then_some(&root));
     let state = ShardState {
         counts: InodeCounts { file_count: 0, directory_count },
+        records: encode_value(&LogRecord::Usage(usage)),
         ..ShardState::create_empty()
     };
     batch.push_write(&StoreKey::ShardState, Some(&state));
@@ -103,6 +107,8 @@ pub fn create_replacement_writes(
     for record in [next_sequence, replacement.create_settled_record(shard)] {
         append_encoded(&LogRecord::Engine(record), &mut state.records);
     }
+    let usage = UsageRecord::from_root(shard, root.map(|root| &root.stripe));
+    append_encoded(&LogRecord::Usage(usage), &mut state.records);
     let mut batch = WriteBatch::default();
     if let Some(RootCopy { stripe, entries }) = root {
         for (name, node) in entries {
@@ -145,6 +151,8 @@ impl Checkpoint {
             let record = LogRecord::DataSettings(namespace.data_settings.clone().into());
             append_encoded(&record, &mut records);
         }
+        append_encoded(&LogRecord::Usage(namespace.usage.export_record()), &mut records);
+        context.quotas.limits.export_record(&mut records);
         let discards = context.discarded_ranges.export_records(namespace);
         for record in context.snapshots.export_records(namespace) {
             append_encoded(&record, &mut records);

@@ -105,16 +105,22 @@ pub struct CheckpointSummary {
     /// Transactions without an outcome. The store has none of their effects.
     pub prepared: Vec<TransactionRecord>,
     pub committed: Vec<TransactionId>,
+    pub usage: varve_namespace::UsageRecord,
 }
 
 impl CheckpointSummary {
     pub fn read_from_store(store: &dyn StoreReader) -> Result<Self, StartError> {
         let state = ShardState::read_from_store(store)?;
-        let mut summary =
-            Self { counts: state.counts, prepared: Vec::new(), committed: Vec::new() };
+        let mut summary = Self {
+            counts: state.counts,
+            prepared: Vec::new(),
+            committed: Vec::new(),
+            usage: Default::default(),
+        };
         let mut records = state.records.as_slice();
         while !records.is_empty() {
             match decode_next(&mut records)? {
+                LogRecord::Usage(record) => summary.usage = record,
                 LogRecord::Transaction(record) => summary.prepared.push(record),
                 LogRecord::Engine(EngineRecord::Decided {
                     id, outcome: Outcome::Commit, ..

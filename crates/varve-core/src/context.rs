@@ -47,6 +47,7 @@ pub(crate) struct Context {
     pub(crate) store_requests: VecDeque<StoreRequest>,
     pub(crate) counters: ShardCounters,
     pub(crate) latencies: Latencies,
+    pub(crate) quotas: crate::quota::Quotas,
 }
 
 impl Context {
@@ -54,6 +55,11 @@ impl Context {
     pub(crate) fn record_client_wait(&mut self, inode: InodeId, client: ClientId) {
         let (now, lease_term) = (self.now.monotonic, self.settings.lease_term);
         self.awaited_clients.record_wait((inode, client), now, lease_term);
+    }
+
+    /// Returns when the request arrived that times out at `deadline`.
+    pub(crate) fn compute_arrival_time(&self, deadline: MonotonicTime) -> MonotonicTime {
+        MonotonicTime(deadline.0.saturating_sub(self.settings.request_timeout.as_nanos() as u64))
     }
 
     pub(crate) fn remove_expired_clients(&mut self) {

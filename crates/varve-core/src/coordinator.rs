@@ -21,6 +21,7 @@ use crate::latency::RequestTimer;
 use crate::lease::{EncodedLeaseUpdate, GrantBuilder};
 use crate::message::{AbortReason, ForwardedLeaseRequest};
 use crate::placement::Placer;
+use crate::quota::{QuotaVerdict, admit_change, wait_for_round};
 use crate::rank_update::RankUpdateTask;
 use crate::session::Sessions;
 use crate::snapshot::{find_hold_deadline, wait_for_release};
@@ -486,7 +487,7 @@ impl Coordinator {
                 random: &mut self.random,
             },
         };
-        let Plan { result, steps, locks } =
+        let Plan { growth, result, steps, locks } =
             plan_change(&mut context.database.namespace, plan_context, &task.body.change);
         if let Some(conflict) = context.database.locks.find_conflict(&locks, context.now.monotonic)
         {
@@ -528,6 +529,17 @@ impl Coordinator {
             }
             self.target_queues.claim_target(&task);
             return context.wait_for_revocation(Task::Change(task), &wait);
+        }
+        match growth.map(|it| admit_change(context, &it, record.is_local(), task.deadline)) {
+            None | Some(QuotaVerdict::Admit) => {}
+            Some(QuotaVerdict::Refuse) => return self.fail_change(context, &task, Errno::EDQUOT),
+            Some(QuotaVerdict::Wait) if context.now.monotonic >= task.deadline => {
+                return self.refuse_change(context, &task, context.id);
+            }
+            Some(QuotaVerdict::Wait) => {
+                let deadline = task.deadline;
+                return wait_for_round(context, Task::Change(task), deadline);
+            }
         }
         if record.is_local() {
             self.commit_local(context, &record, &locks);

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{CheckpointSummary, LogRecord, ShardState, StartError};
 
-/// Hashes the namespace, its history, file locks, inode counts, sessions and prepared transactions in `store`.
+/// Hashes the namespace, its history, file locks, inode counts, usage, sessions and prepared transactions in `store`.
 ///
 /// The result depends only on the log up to the checkpoint's position: not on earlier checkpoints'
 /// positions, on hash table order, or on the disk format in which a value was last written.
@@ -41,9 +41,11 @@ pub fn compute_state_digest(store: &dyn StoreReader) -> Result<u64, StartError> 
         })?;
         result?;
     }
-    let mut prepared = CheckpointSummary::read_from_store(store)?.prepared;
+    let CheckpointSummary { mut prepared, mut usage, .. } =
+        CheckpointSummary::read_from_store(store)?;
+    usage.entries.sort_unstable_by_key(|(id, _)| *id);
     prepared.sort_unstable_by_key(|record| record.header.id);
-    hash_value(&mut hasher, &(state.counts, state.incarnations, prepared));
+    hash_value(&mut hasher, &(state.counts, state.incarnations, prepared, usage));
     hash_value(&mut hasher, &(sessions.get_last_id(), sessions.list_sorted_slots()));
     Ok(hasher.digest())
 }

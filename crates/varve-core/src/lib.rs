@@ -35,6 +35,7 @@ mod permission_fetch;
 mod placement;
 mod query;
 mod query_queue;
+mod quota;
 mod rank_update;
 mod recall;
 mod record;

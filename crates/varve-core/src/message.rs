@@ -133,4 +133,5 @@ pub enum PeerMessage {
     /// From a shard without replicas. The following messages depend on it, so the receiver logs it.
     DurableVersion(crate::LogVersion),
     Snapshot(crate::SnapshotMessage),
+    Quota(crate::quota::QuotaMessage),
 }

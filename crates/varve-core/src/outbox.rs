@@ -466,6 +466,10 @@ impl Outbox {
         }
     }
 
+    pub(crate) fn list_client_connections(&self) -> Vec<ConnectionId> {
+        self.queues.clients.keys().copied().collect()
+    }
+
     pub(crate) fn is_client_connected(&self, connection: ConnectionId) -> bool {
         self.queues.clients.contains_key(&connection)
     }

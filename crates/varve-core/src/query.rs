@@ -198,6 +198,9 @@ pub(crate) fn read_inode(
                 extension.filter(|_| file.kind == FileKind::Symlink).ok_or(Errno::EINVAL)?;
             QueryOutput::Bytes(extension.symlink_target.clone())
         }
+        Query::GetXattr { node, name } if name == varve_proto::PROJECT_XATTR => {
+            QueryOutput::Bytes(namespace.get_reserved_fields(node)?.project_id.to_string().into())
+        }
         Query::GetXattr { node, name } => {
             let permissions = namespace.get_permissions(node)?;
             let value = namespace.get_xattrs(node)?.get_value(caller, node, &permissions, name)?;
@@ -269,6 +272,10 @@ impl Reads {
         let result = match step {
             Ok(_) if let Query::ProbeHolder { inode, holder, .. } = task.query => {
                 return self.recalls.probe_holder(context, task.origin, inode, holder);
+            }
+            Ok(_) if let Query::Quota { query, .. } = &task.query => {
+                let query = query.clone();
+                return crate::quota::run_quota_query(context, task, &query);
             }
             Ok(_) if let Query::AtSnapshot { .. } = task.query => {
                 return start_snapshot_read(context, &mut self.listings, task);
@@ -422,7 +429,7 @@ impl Reads {
                 locks.insert(get_position_lock(*inode), LockMode::Read);
                 read_inode(&mut context.database.namespace, caller, &task.query)?
             }
-            Query::Catalog(_) | Query::AtSnapshot { .. } => QueryOutput::Done,
+            Query::Catalog(_) | Query::AtSnapshot { .. } | Query::Quota { .. } => QueryOutput::Done,
             Query::GetStatus { .. }
             | Query::GetActivity { .. }
             | Query::GetPreferredLeaders { .. } => {

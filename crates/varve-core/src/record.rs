@@ -135,4 +135,8 @@ pub enum LogRecord {
     /// here, and takes none of them for damage.
     ActiveVersion(u32),
     Snapshot(crate::SnapshotRecord),
+    /// The usage counters. Only a checkpoint has this record.
+    Usage(varve_namespace::UsageRecord),
+    /// Limits of quotas, each of which replaces an earlier version.
+    QuotaLimits(crate::quota::LimitList),
 }

@@ -46,6 +46,7 @@ impl Replay {
             subscription_log: Default::default(),
             snapshots: Default::default(),
             awaited_clients: Default::default(),
+            quotas: Default::default(),
             tasks: Default::default(),
             outbox: Outbox::new(config.shard, position, &config.settings),
             store_requests: Default::default(),
@@ -216,6 +217,8 @@ impl Replay {
             LogRecord::Subscriptions { client, inodes, is_added } => {
                 self.context.subscription_log.apply_record(client, &inodes, is_added)
             }
+            LogRecord::Usage(record) => database.namespace.usage.load_record(record),
+            LogRecord::QuotaLimits(limits) => _ = self.context.quotas.limits.merge_entries(limits),
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
             LogRecord::DataSettings(settings) => database.namespace.data_settings = *settings,
             LogRecord::LostLocks { may_be_held } => {

@@ -156,6 +156,7 @@ impl ShardStateMachine {
         let mut deadline = tasks.get_next_deadline().min(membership.get_next_deadline());
         if self.is_serving() {
             deadline = deadline.min(database.engine.get_next_deadline());
+            deadline = deadline.min(self.context.quotas.get_next_deadline());
             deadline = deadline.min(self.context.snapshots.get_next_deadline());
         }
         if self.clients.is_starting_changes(&self.context, &self.executor) {
@@ -191,6 +192,8 @@ impl ShardStateMachine {
         advance_snapshots(&mut self.context, &mut self.executor.reads.listings, has_backlog);
         self.run_ready_work();
         self.run_queued_requests();
+        crate::quota::handle_tick(&mut self.context);
+        self.run_ready_work();
         crate::recall::request_contact(&mut self.context);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
@@ -203,6 +206,7 @@ impl ShardStateMachine {
             self.context.leases.remove_expired(now, &mut self.context.outbox);
             self.executor.reads.recalls.remove_expired(now);
             self.executor.reads.subscriptions.remove_expired(&mut self.context);
+            crate::quota::run_sweep(&mut self.context);
             self.context.remove_expired_clients();
             self.executor.reads.listings.expire_listings(&mut self.context);
         }
@@ -504,6 +508,7 @@ impl ShardStateMachine {
                 database.engine.handle_peer_down(peer, outbox);
                 tasks.wake_callers(peer);
             }
+            crate::quota::handle_reachability(&mut self.context, peer);
             self.run_ready_work();
         }
     }

@@ -51,6 +51,8 @@ pub(crate) enum Completion {
         connection: ConnectionId,
         tag: u64,
     },
+    /// `None` if the store is damaged.
+    Usage(Option<crate::quota::UsageScan>),
 }
 
 /// A read of one key from the store's current state.
@@ -99,6 +101,7 @@ pub(crate) enum Scan {
     Query { connection: ConnectionId, tag: u64, timer: RequestTimer, query: StoreQuery },
     NameFilter(FilterScan),
     Cleanup(CleanupScan),
+    Usage(crate::quota::UsageScan),
 }
 
 /// A client's query that a store thread answers.
@@ -117,6 +120,7 @@ impl PageRead {
         StoreResult(match *self.scan {
             Scan::Query { connection, tag, .. } => Completion::DamagedPage { connection, tag },
             Scan::NameFilter(_) => Completion::NameFilter(None),
+            Scan::Usage(_) => Completion::Usage(None),
             Scan::Cleanup(_) => Completion::Cleanup(None),
         })
     }
@@ -128,6 +132,7 @@ impl PageRead {
                 Completion::Page { connection, timer, message: encode_value(&message) }
             }
             Scan::NameFilter(scan) => Completion::NameFilter(Some(scan.build_filter(snapshot)?)),
+            Scan::Usage(scan) => Completion::Usage(Some(scan.run_step(snapshot)?)),
             Scan::Cleanup(scan) => Completion::Cleanup(Some(scan.find_rows(snapshot)?)),
         }))
     }

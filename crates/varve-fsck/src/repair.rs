@@ -161,11 +161,15 @@ fn plan_attributes(shard: ShardId, attributes: &SharedAttributes) -> Plan {
     };
     let xattrs =
         attributes.xattrs.clone().map(|xattrs| Action::SetDirectoryXattrs { directory, xattrs });
-    [Action::SetDirectoryAttributes { directory, changes }]
-        .into_iter()
-        .chain(xattrs)
-        .map(|it| (shard, it))
-        .collect()
+    let fields = attributes.fields.clone().unwrap_or_default();
+    [
+        Action::SetDirectoryAttributes { directory, changes },
+        Action::SetDirectoryFields { directory, fields },
+    ]
+    .into_iter()
+    .chain(xattrs)
+    .map(|it| (shard, it))
+    .collect()
 }
 
 /// Stripes come first, because the other repairs change their entries and counts.
@@ -189,6 +193,7 @@ fn plan_stripe_repairs(fault: &Fault) -> Plan {
                 default_stripe_count,
                 position: has_position
                     .then(|| ParentLink::with_highest_bound(parent, handle.initial_rank, 0)),
+                reserved: attributes.fields.clone(),
                 xattrs: attributes.xattrs.clone().unwrap_or_default(),
                 ..Stripe::new(handle, permissions, Timestamp(time))
             };
@@ -216,6 +221,9 @@ fn plan_removals(fault: &Fault) -> Plan {
 /// `root_conflicts` holds the entries that the root's owner shard lacks.
 fn plan_corrections(fault: &Fault, root_conflicts: &BTreeMap<&Name, Node>) -> Plan {
     match *fault {
+        Fault::WrongUsage { shard, ref correction } => {
+            vec![(shard, Action::CorrectUsage(correction.clone().into()))]
+        }
         Fault::StripesDiffer { shard, ref expected } => plan_attributes(shard, expected),
         // If the copies give one name to two inodes, the owner shard's entry wins.
         Fault::RootCopiesDiffer { ref entry } if entry.shard != InodeId::ROOT.get_owner_shard() => {
@@ -418,8 +426,13 @@ impl Repairer<'_> {
         };
         // With root squash, the client has created it as nobody.
         let permissions = LOST_AND_FOUND_PERMISSIONS;
-        let attributes =
-            SharedAttributes { handle, permissions, default_stripe_count: 1, xattrs: None };
+        let attributes = SharedAttributes {
+            fields: None,
+            handle,
+            permissions,
+            default_stripe_count: 1,
+            xattrs: None,
+        };
         self.apply_plan(
             handle.shards.iter().flat_map(|it| plan_attributes(it, &attributes)).collect(),
         )

@@ -46,7 +46,9 @@ pub(crate) async fn get_xattr(
 ) -> Result<Vec<u8>, Error> {
     match name {
         CAPABILITY_NAME => Err(Errno::ENODATA.into()),
-        name if name.starts_with(SYSTEM_PREFIX) => Err(Errno::EOPNOTSUPP.into()),
+        name if name.starts_with(SYSTEM_PREFIX) && name != varve_proto::PROJECT_XATTR => {
+            Err(Errno::EOPNOTSUPP.into())
+        }
         DEFAULT_STRIPE_COUNT_NAME if node.is_directory() => {
             let attributes = caller.create_primary_client(client).get_attributes_of(node).await;
             attributes.map(|attributes| attributes.default_stripe_count.to_string().into())

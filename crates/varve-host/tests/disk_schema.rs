@@ -86,6 +86,7 @@ impl Deserializer<'static> for &mut Tracer {
         deserialize_u128 visit_u128 0,
         deserialize_i16 visit_i16 0,
         deserialize_i64 visit_i64 0,
+        deserialize_i128 visit_i128 0,
         deserialize_f64 visit_f64 0.0,
         deserialize_string visit_borrowed_str "a",
         deserialize_bytes visit_borrowed_bytes b"a",
@@ -93,7 +94,7 @@ impl Deserializer<'static> for &mut Tracer {
     }
 
     serde::forward_to_deserialize_any! {
-        <W: Visitor<'static>> i8 i32 i128 f32 char str unit unit_struct identifier ignored_any
+        <W: Visitor<'static>> i8 i32 f32 char str unit unit_struct identifier ignored_any
     }
 
     fn deserialize_any<V: Visitor<'static>>(self, _: V) -> Result<V::Value, Error> {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use prometheus_client::encoding::text::encode;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
@@ -12,7 +13,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use varve_core::LatencyHistogram;
-use varve_proto::{DataRepairStatus, MetadataServerId, ShardCounters};
+use varve_proto::{DataRepairStatus, MetadataServerId, Quota, ShardCounters};
 
 use crate::report::Report;
 use crate::store::Database;
@@ -51,6 +52,7 @@ impl Metrics {
         self.register_runtime(&mut registry);
         register_gauges(&mut registry, &report, database);
         register_redundancy(&mut registry, &report);
+        register_quotas(&mut registry, &report);
         register_data_repair(&mut registry, &report.status.data_repair);
         register_counters(&mut registry, &report.status.counters);
         let help = "Time from the arrival of a request until its reply may be sent";
@@ -185,6 +187,27 @@ fn register_redundancy(registry: &mut Registry, report: &Report) {
     }
 }
 
+fn register_quotas(registry: &mut Registry, report: &Report) {
+    type GetValue = fn(&Quota) -> f64;
+    let gauges: [(_, _, GetValue); 4] = [
+        ("quota_used_bytes", "This server's part of an ID's bytes", |it| it.usage.bytes as f64),
+        ("quota_used_inodes", "This server's part of an ID's inodes", |it| {
+            it.usage.inode_count as f64
+        }),
+        ("quota_byte_limit", "An ID's byte limit, or 0", |it| it.byte_limit.value as f64),
+        ("quota_inode_limit", "An ID's inode limit, or 0", |it| it.inode_limit.value as f64),
+    ];
+    for (name, help, get_value) in gauges {
+        let family = Family::<[(&str, String); 2], Gauge<f64, AtomicU64>>::default();
+        for (id, quota) in &report.quotas {
+            let (kind, number) = id.get_kind_and_number();
+            let labels = [("kind", kind.into()), ("id", number.to_string())];
+            family.get_or_create(&labels).set(get_value(quota));
+        }
+        registry.register(name, help, family);
+    }
+}
+
 fn register_data_repair(registry: &mut Registry, status: &DataRepairStatus) {
     for (name, help, value) in [
         ("degraded_files", "Files that lack a copy of their contents", status.degraded_file_count),
@@ -227,6 +250,7 @@ fn register_counters(registry: &mut Registry, counters: &ShardCounters) {
             "Frames that carried prepares to a peer",
             counters.update_request_count,
         ),
+        ("quota_messages", "Messages to peers about quotas", counters.quota_message_count),
         ("shipped_records", "Prepares in those frames", counters.shipped_record_count),
     ] {
         registry.register(name, help, ConstCounter::new(value));

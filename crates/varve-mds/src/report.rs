@@ -1,7 +1,9 @@
 //! The state of a server, summed over the shards that it leads, for administrators and metrics.
 
+use std::collections::BTreeMap;
+
 use varve_core::{LatencyHistogram, ShardStateMachine};
-use varve_proto::{ShardId, ShardSet, ShardStatus};
+use varve_proto::{Quota, QuotaId, ShardId, ShardSet, ShardStatus};
 use varve_replica::{ReplicaRole, Replicator};
 
 #[derive(Debug, Clone, Default)]
@@ -12,6 +14,8 @@ pub(crate) struct Report {
     pub led_count: usize,
     pub latencies: Vec<LatencyHistogram>,
     pub redundancy: Redundancy,
+    /// The IDs that have a limit.
+    pub quotas: BTreeMap<QuotaId, Quota>,
 }
 
 /// What one server knows of the replicas. Without them, only `damaged_count` applies.
@@ -65,6 +69,13 @@ impl Report {
         self.led_count += 1;
         self.status.add_shard(&server.get_status());
         self.add_latencies(server);
+    }
+
+    pub(crate) fn add_shard_with_quotas(&mut self, server: &ShardStateMachine) {
+        self.add_shard(server);
+        for (id, quota) in server.list_limited_quotas() {
+            self.quotas.entry(id).or_default().add_shard(quota);
+        }
     }
 
     /// Keeps the counts of a shard that stops, so that the server's counters never decrease.

@@ -7,7 +7,7 @@ use varve_proto::{
 };
 use varve_txn::{LockKey, LockMode, LockSet};
 
-use crate::{FileLockChange, Inode, Repair, StoreKey, Xattrs};
+use crate::{FileLockChange, Inode, Repair, ReservedFields, StoreKey, UsageRecord, Xattrs};
 
 /// The template of every stripe of a new directory.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +126,14 @@ pub enum Action {
     /// The last step of a transaction with several participants, unless the epoch is 0. It lists no
     /// shard. A participant prepares the transaction only in this epoch.
     RequireEpoch(SnapshotEpoch),
+    /// Like `CreateDirectoryWithPolicy`, with the fields that the directory inherits.
+    CreateDirectoryWithFields(NewDirectory, DataPolicy, Box<ReservedFields>),
+    SetDirectoryFields {
+        directory: InodeId,
+        fields: Box<ReservedFields>,
+    },
+    /// Adds differences to the usage counters. Requires that they still have the record's revision.
+    CorrectUsage(Box<UsageRecord>),
 }
 
 /// An action, and the shards that each perform it on their own state.
@@ -204,7 +212,7 @@ impl Action {
                     locks.insert(get_entry_lock(directory.inode, name), Commute);
                 }
             }
-            Self::RequireEpoch(_) => {}
+            Self::RequireEpoch(_) | Self::CorrectUsage(_) => {}
             Self::Repair(repair) => locks.insert(get_inode_lock(repair.get_inode()), Exclusive),
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
             Self::RaiseChangeTime { inode, is_directory: true } => {
@@ -223,6 +231,11 @@ impl Action {
                 NewDirectory { handle: DirectoryHandle { inode, .. }, .. },
                 _,
             )
+            | Self::CreateDirectoryWithFields(
+                NewDirectory { handle: DirectoryHandle { inode, .. }, .. },
+                ..,
+            )
+            | Self::SetDirectoryFields { directory: inode, .. }
             | Self::RemoveDirectory { directory: DirectoryHandle { inode, .. } }
             | Self::SetDirectoryAttributes { directory: inode, .. }
             | Self::FoldTimeOffsets { directory: inode, .. }
@@ -242,6 +255,7 @@ impl Action {
                 | Self::ChangeFileLocks { .. }
                 | Self::SetQueueEntry { .. }
                 | Self::RemoveInode { .. }
+                | Self::CorrectUsage(_)
                 | Self::Repair(_)
         )
     }
@@ -265,6 +279,21 @@ impl Action {
         })
     }
 
+    /// Returns the inode whose charge to its user, group and project the action may change.
+    pub fn get_charged_inode(&self) -> Option<InodeId> {
+        match self {
+            Self::PutInode { id: inode, .. }
+            | Self::DropLink { file: FileHandle { inode, .. } }
+            | Self::RemoveDirectory { directory: DirectoryHandle { inode, .. } }
+            | Self::SetDirectoryAttributes { directory: inode, .. }
+            | Self::SetDirectoryFields { directory: inode, .. } => Some(*inode),
+            Self::CreateDirectory(directory)
+            | Self::CreateDirectoryWithPolicy(directory, _)
+            | Self::CreateDirectoryWithFields(directory, ..) => Some(directory.handle.inode),
+            _ => None,
+        }
+    }
+
     /// Returns the inode or the stripe whose old value must be cached when the action is applied.
     pub fn get_modified_key(&self) -> Option<StoreKey> {
         match self {
@@ -274,6 +303,7 @@ impl Action {
             }
             Self::LowerRank { directory, .. }
             | Self::SetDirectoryAttributes { directory, .. }
+            | Self::SetDirectoryFields { directory, .. }
             | Self::FoldTimeOffsets { directory, .. }
             | Self::SetDirectoryXattrs { directory, .. } => Some(StoreKey::Stripe(*directory)),
             Self::RaiseChangeTime { inode, is_directory: false } => Some(StoreKey::Inode(*inode)),
@@ -287,6 +317,8 @@ impl Action {
             | Self::ChangeFileLocks { .. }
             | Self::SetQueueEntry { .. }
             | Self::CreateDirectory(_)
+            | Self::CreateDirectoryWithFields(..)
+            | Self::CorrectUsage(_)
             | Self::CreateDirectoryWithPolicy(..)
             | Self::RequireOwner { .. }
             | Self::RequireAttributes { .. }

@@ -13,8 +13,8 @@ pub use self::applicability::ApplyError;
 use crate::action::mix_bits;
 use crate::cache::{EntryKey, InodeKey, QueueKey, StripeKey};
 use crate::{
-    Action, Inode, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, StoreKey, Stripe,
-    Xattrs,
+    Action, Inode, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, ReservedFields,
+    StoreKey, Stripe, Xattrs,
 };
 
 impl Inode {
@@ -105,6 +105,9 @@ impl Namespace {
             }
             Action::PutInode { id, inode, is_new } => {
                 self.counts.file_count += u64::from(*is_new);
+                let old_inode =
+                    (!is_new).then(|| self.cache.get_value(InodeKey(*id)).ok()?).flatten();
+                self.usage.replace_file(*id, old_inode.and_then(Inode::get_charge), Some(inode));
                 self.cache.put_value(InodeKey(*id), Some(inode.clone()), !is_new);
             }
             Action::AddLink { file } => {
@@ -112,14 +115,27 @@ impl Namespace {
             }
             Action::DropLink { file } => self.drop_link(*file, time),
             Action::CreateDirectory(directory) => {
-                self.create_stripe(directory, Xattrs::default(), time)
+                self.create_stripe(directory, Xattrs::default(), None, time)
             }
             Action::CreateDirectoryWithPolicy(directory, policy) => {
-                self.create_stripe(directory, policy.to_xattrs(), time)
+                self.create_stripe(directory, policy.to_xattrs(), None, time)
             }
+            Action::CreateDirectoryWithFields(directory, policy, fields) => {
+                self.create_stripe(directory, policy.to_xattrs(), Some(fields.clone()), time)
+            }
+            Action::SetDirectoryFields { directory, fields } => {
+                self.change_owners(*directory, id, time, |stripe| {
+                    stripe.reserved = fields.clone().into_stored()
+                })
+            }
+            Action::CorrectUsage(correction) => self.usage.apply_correction(correction),
             Action::RemoveDirectory { directory } => {
                 self.counts.directory_count -=
                     u64::from(directory.inode.get_owner_shard() == self.shard);
+                let stripe = self.cache.get_value(StripeKey(directory.inode)).ok().flatten();
+                self.usage
+                    .counters
+                    .replace_charge(stripe.and_then(|it| it.get_charge(self.shard)), None);
                 self.cache.put_value(StripeKey(directory.inode), None, true);
             }
             Action::MoveDirectory { directory, parent, parent_rank_bound } => {
@@ -136,14 +152,15 @@ impl Namespace {
                     .min(position.parent_rank_bound.saturating_add(1).max(*target_rank));
             }
             Action::SetDirectoryAttributes { directory, changes } => {
-                let stripe = self.change_stripe(*directory, id, time);
-                stripe.permissions = changes.permissions;
-                stripe.default_stripe_count = changes.default_stripe_count;
-                stripe.times.access = changes.access_time.unwrap_or(stripe.times.access);
-                if let Some(modify_time) = changes.modify_time {
-                    (stripe.times.modify, stripe.time_offsets.modify) = (modify_time, 0);
-                    stripe.is_modify_time_explicit = true;
-                }
+                self.change_owners(*directory, id, time, |stripe| {
+                    stripe.permissions = changes.permissions;
+                    stripe.default_stripe_count = changes.default_stripe_count;
+                    stripe.times.access = changes.access_time.unwrap_or(stripe.times.access);
+                    if let Some(modify_time) = changes.modify_time {
+                        (stripe.times.modify, stripe.time_offsets.modify) = (modify_time, 0);
+                        stripe.is_modify_time_explicit = true;
+                    }
+                })
             }
             Action::SetDirectoryXattrs { directory, xattrs } => {
                 self.change_stripe(*directory, id, time).xattrs = xattrs.clone();
@@ -173,6 +190,7 @@ impl Namespace {
             }
             Action::ChangeFileLocks { id, change } => self.apply_lock_change(*id, change),
             Action::RemoveInode { id } => {
+                self.usage.replace_file(*id, None, None);
                 self.remove_file_locks(*id, |_| true);
                 self.cache.put_value(InodeKey(*id), None, true);
                 self.cache.put_value(QueueKey(*id), None, true);
@@ -206,6 +224,22 @@ impl Namespace {
         stripe.record_change(id, time);
         self.time_folds.check_stripe(stripe);
         stripe
+    }
+
+    /// Like `change_stripe`, for a `change` that may replace the user, the group or the project.
+    fn change_owners(
+        &mut self,
+        directory: InodeId,
+        id: TransactionId,
+        time: Timestamp,
+        change: impl FnOnce(&mut Stripe),
+    ) {
+        let shard = self.shard;
+        let stripe = self.change_stripe(directory, id, time);
+        let old_charge = stripe.get_charge(shard);
+        change(stripe);
+        let new_charge = stripe.get_charge(shard);
+        self.usage.counters.replace_charge(old_charge, new_charge);
     }
 
     fn set_entry(
@@ -252,8 +286,10 @@ impl Namespace {
 
     fn drop_link(&mut self, file: FileHandle, time: Timestamp) {
         let inode = self.cache.get_value_mut(InodeKey(file.inode));
+        let old_charge = inode.get_charge();
         inode.change_link_count(-1, time);
         if inode.link_count == 0 {
+            self.usage.replace_file(file.inode, old_charge, Some(inode));
             self.counts.file_count -= 1;
             match inode.get_queue_reason() {
                 None => self.cache.put_value(InodeKey(file.inode), None, true),
@@ -262,9 +298,16 @@ impl Namespace {
         }
     }
 
-    fn create_stripe(&mut self, directory: &NewDirectory, xattrs: Xattrs, time: Timestamp) {
+    fn create_stripe(
+        &mut self,
+        directory: &NewDirectory,
+        xattrs: Xattrs,
+        reserved: Option<Box<ReservedFields>>,
+        time: Timestamp,
+    ) {
         let NewDirectory { handle, parent, parent_rank_bound, .. } = *directory;
-        let mut stripe = Stripe { xattrs, ..Stripe::from_template(directory, time) };
+        let mut stripe = Stripe { xattrs, reserved, ..Stripe::from_template(directory, time) };
+        self.usage.counters.add_stripe(&stripe, self.shard);
         if handle.inode.get_owner_shard() == self.shard {
             self.counts.directory_count += 1;
             stripe.position = Some(ParentLink {

@@ -65,12 +65,15 @@ impl Action {
                 [None, Some(LeaseKey::Stripe(*directory))]
             }
             Self::SetDirectoryAttributes { directory, .. }
+            | Self::SetDirectoryFields { directory, .. }
             | Self::SetDirectoryXattrs { directory, .. } => get_directory_keys(*directory),
             Self::Repair(repair) => match &**repair {
                 Repair::SetParent { .. } | Repair::UpdateQueueEntry { .. } => [None, None],
                 repair => get_directory_keys(repair.get_inode()),
             },
             Self::CreateDirectory(_)
+            | Self::CreateDirectoryWithFields(..)
+            | Self::CorrectUsage(_)
             | Self::CreateDirectoryWithPolicy(..)
             | Self::MoveDirectory { .. }
             | Self::LowerRank { .. }

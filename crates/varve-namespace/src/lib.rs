@@ -27,6 +27,7 @@ mod serving_clock;
 mod store;
 mod time_fold;
 mod truncation_deferral;
+mod usage;
 mod validate;
 
 pub use action::{
@@ -56,5 +57,6 @@ pub use serving_clock::ServingState;
 pub use store::{
     ScanVisitor, StoreReader, WriteBatch, create_decode_error, scan_files, scan_queue,
 };
+pub use usage::{Growth, UsageRecord, UsageSums, UsageTable};
 pub use validate::{PreconditionFailure, ValidationContext};
 pub use varve_proto::Xattrs;

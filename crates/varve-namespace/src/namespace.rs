@@ -50,6 +50,7 @@ pub struct Namespace {
     pub(crate) shard: ShardId,
     pub(crate) cache: Cache,
     pub(crate) name_filters: NameFilters,
+    pub usage: crate::UsageTable,
     pub(crate) counts: InodeCounts,
     /// Read by planning only, so replay does not depend on it.
     pub holds: OpenFileLeases,
@@ -78,6 +79,7 @@ impl Namespace {
             shard,
             cache: Cache::default(),
             name_filters: NameFilters::default(),
+            usage: Default::default(),
             counts,
             holds: OpenFileLeases::default(),
             data_repair: DataRepairStatus::default(),

@@ -12,8 +12,9 @@ mod remove;
 mod rename;
 mod set_attributes;
 mod set_lock;
+mod set_project;
 
-use varve_proto::{Change, ChangeOutput, RenameMode};
+use varve_proto::{Change, ChangeOutput, PROJECT_XATTR, RenameMode};
 
 use crate::PlanError;
 use crate::planner::Planner;
@@ -56,6 +57,9 @@ impl<'a> Planner<'a> {
             Change::Data { inode, change } => self.plan_change_data(*inode, change),
             Change::SetAttributes { node, changes } => {
                 self.plan_set_attributes(node, changes, None)
+            }
+            Change::ChangeXattr { node, name, change } if name == PROJECT_XATTR => {
+                self.plan_set_project(node, change)
             }
             Change::ChangeXattr { node, name, change } => {
                 self.plan_change_xattr(node, name, change)

@@ -135,6 +135,8 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// The keys that the coordinator has read or will change.
     pub locks: LockSet,
+    /// What the quotas must admit before the plan commits.
+    pub growth: Option<crate::Growth>,
 }
 
 /// An entry's shards, directory, name and planned value.
@@ -143,6 +145,7 @@ type EntryCheck<'a> = (ShardSet, DirectoryHandle, &'a Name, Option<Node>);
 pub(crate) struct Planner<'a> {
     pub(crate) namespace: &'a mut Namespace,
     pub(crate) context: PlanContext<'a>,
+    pub(crate) growth: Option<crate::Growth>,
     steps: Vec<Step>,
     locks: LockSet,
     /// Set once the plan rests on a remote entry: the steps that hold the source and the target.
@@ -160,6 +163,7 @@ pub fn plan_change<'a>(
     let mut planner = Planner {
         namespace,
         context,
+        growth: None,
         steps: Vec::new(),
         locks: LockSet::default(),
         entry_checks: None,
@@ -169,7 +173,7 @@ pub fn plan_change<'a>(
     if let Err(PlanError::Errno(_)) = result {
         planner.keep_preconditions();
     }
-    Plan { result, steps: planner.steps, locks: planner.locks }
+    Plan { result, steps: planner.steps, locks: planner.locks, growth: planner.growth }
 }
 
 impl<'a> Planner<'a> {
@@ -309,6 +313,7 @@ impl<'a> Planner<'a> {
     /// Replaces the steps with the preconditions of the errno that planning ended with.
     fn keep_preconditions(&mut self) {
         self.steps.clear();
+        self.growth = None;
         // A remote failure is known only to a plan that rests on a remote entry.
         let Some(entry_checks) = self.entry_checks.take() else { return };
         for (shards, directory, name, node) in entry_checks {

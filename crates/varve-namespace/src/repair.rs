@@ -97,6 +97,7 @@ impl Namespace {
             Repair::CreateStripe(ref stripe) => {
                 let directory = stripe.handle.inode;
                 self.counts.directory_count += u64::from(directory.get_owner_shard() == self.shard);
+                self.usage.counters.add_stripe(stripe, self.shard);
                 self.cache.put_value(StripeKey(directory), Some(Arc::new(stripe.clone())), false);
             }
             Repair::SetCounts { directory, counts, .. } => {

@@ -74,8 +74,8 @@ pub struct InodeExtension {
     pub reserved: Option<Box<ReservedFields>>,
 }
 
-/// Stored fields of an inode or a stripe that no operation sets yet. Updates keep them, and those
-/// with the default take no space.
+/// Optional fields that a file's inode has, or every stripe of a directory. Those with the default
+/// take no space.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ReservedFields {
     pub project_id: u32,

@@ -134,9 +134,9 @@ impl Namespace {
                     return Err(Errno::ENOENT.into());
                 }
             }
-            Action::CreateDirectory(_) | Action::CreateDirectoryWithPolicy(..) => {
-                context.check_space()?
-            }
+            Action::CreateDirectory(_)
+            | Action::CreateDirectoryWithPolicy(..)
+            | Action::CreateDirectoryWithFields(..) => context.check_space()?,
             Action::RemoveDirectory { directory } => {
                 if self.get_stripe(directory)?.entry_count != 0 {
                     return Err(Errno::ENOTEMPTY.into());
@@ -162,6 +162,11 @@ impl Namespace {
             Action::RaiseChangeTime { inode, is_directory } => {
                 self.has_inode(*inode, *is_directory)?;
             }
+            Action::CorrectUsage(correction) => {
+                if correction.revision != self.usage.revision {
+                    return Err(Errno::ESTALE.into());
+                }
+            }
             Action::Repair(repair) => self.validate_repair(repair)?,
             Action::RequireOwner { node } => {
                 self.get_permissions(node)?.check_sticky_removal(caller)?
@@ -169,6 +174,7 @@ impl Namespace {
             // The coordinator has checked these against its own stripe, under the same lock.
             // Another stripe is missing only in a damaged cluster.
             Action::SetDirectoryAttributes { directory, .. }
+            | Action::SetDirectoryFields { directory, .. }
             | Action::FoldTimeOffsets { directory, .. }
             | Action::SetDirectoryXattrs { directory, .. } => {
                 self.cache.get_value(StripeKey(*directory))?.ok_or(Errno::EIO)?;

@@ -269,6 +269,8 @@ pub enum Notice {
     /// The subscriber refreshes its kernel's size and pages, and sends `Query::ConfirmChange`.
     /// With `min_size`, only writes have changed the file since the previous notice.
     FileChanged { inode: InodeId, tag: u64, min_size: Option<MinSize> },
+    /// A byte limit exists, so the client extends a file only after a `QuotaQuery::ReserveSize`.
+    ByteLimits,
 }
 
 /// A size that a file has reached. Only a later epoch can lower it.

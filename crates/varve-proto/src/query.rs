@@ -184,6 +184,10 @@ pub enum Query {
         #[serde(with = "serde_bytes")]
         query: Vec<u8>,
     },
+    Quota {
+        shard: ShardId,
+        query: Box<crate::QuotaQuery>,
+    },
 }
 
 impl Query {
@@ -222,6 +226,7 @@ impl Query {
             Self::GetPreferredLeaders { shards } | Self::AtSnapshot { shards, .. } => *shards,
             Self::Catalog(_) => CATALOG_SHARD.into(),
             Self::GetStatus { shard }
+            | Self::Quota { shard, .. }
             | Self::GetActivity { shard }
             | Self::ProbeHolder { shard, .. }
             | Self::ReportWrites { shard, .. }
@@ -279,4 +284,6 @@ pub enum QueryOutput {
     },
     Snapshots(Vec<Snapshot>),
     SnapshotStripe(Box<SnapshotStripe>),
+    Quotas(Vec<(crate::QuotaId, crate::Quota)>),
+    AllowedSize(u64),
 }

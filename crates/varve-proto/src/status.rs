@@ -32,6 +32,8 @@ pub struct ShardCounters {
     pub recovery_count: u64,
     /// Requests that were refused because their queue was full.
     pub queue_refusal_count: u64,
+    /// Messages to peers about the usage and the limits of quotas.
+    pub quota_message_count: u64,
 }
 
 /// An unresponsive client that calls on other nodes wait for.
@@ -166,6 +168,7 @@ impl ShardCounters {
             shipped_record_count: self.shipped_record_count + other.shipped_record_count,
             in_doubt_at_start_count: self.in_doubt_at_start_count + other.in_doubt_at_start_count,
             recovery_count: self.recovery_count + other.recovery_count,
+            quota_message_count: self.quota_message_count + other.quota_message_count,
             queue_refusal_count: self.queue_refusal_count + other.queue_refusal_count,
         };
     }

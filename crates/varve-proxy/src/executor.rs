@@ -98,7 +98,8 @@ impl<'a> Executor<'a> {
                 client.run_change_listener(&change).await;
                 changed.into()
             }
-            ProxyCall::Probe(shard) | ProxyCall::Query(Query::GetStatus { shard })
+            ProxyCall::Probe(shard)
+            | ProxyCall::Query(Query::GetStatus { shard } | Query::Quota { shard, .. })
                 if shard.to_index() >= client.get_shard_count() =>
             {
                 return Err(Errno::EINVAL.into());

@@ -4,7 +4,7 @@
 //! consistent inode sum to zero over all shards, so only buckets with another sum need their facts.
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{ParentLink, Xattrs};
+use varve_namespace::{ParentLink, ReservedFields, Xattrs};
 use varve_proto::codec::append_encoded;
 use varve_proto::{DirectoryHandle, FileHandle, InodeId, Name, Node, Permissions, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -24,6 +24,7 @@ pub struct SharedAttributes {
     pub handle: DirectoryHandle,
     pub permissions: Permissions,
     pub default_stripe_count: i16,
+    pub fields: Option<Box<ReservedFields>>,
     /// Set for the root only. Other directories keep theirs on the owner shard.
     pub xattrs: Option<Xattrs>,
 }

@@ -3,9 +3,10 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{ParentLink, StripeCounts};
+use varve_namespace::{ParentLink, StripeCounts, UsageRecord};
 use varve_proto::{
-    DataServerId, DirectoryHandle, FileHandle, InodeId, Name, ObjectSummary, ShardId,
+    DataServerId, DirectoryHandle, FileHandle, InodeId, Name, ObjectSummary, QuotaId, QuotaUsage,
+    ShardId,
 };
 
 use crate::fact::{SharedAttributes, StoredEntry};
@@ -120,6 +121,11 @@ pub enum Fault {
         server: DataServerId,
         object: ObjectSummary,
     },
+    /// The usage counters of quotas differ from the sums over the shard's inodes.
+    WrongUsage {
+        shard: ShardId,
+        correction: UsageRecord,
+    },
 }
 
 impl Fault {
@@ -145,6 +151,7 @@ impl Fault {
             Self::DifferentCopies { .. } => "different_copies",
             Self::OrphanObject { .. } => "orphan_object",
             Self::WrongObjectEpoch { .. } => "wrong_object_epoch",
+            Self::WrongUsage { .. } => "wrong_usage",
             Self::WrongQueueEntry { .. } => "wrong_queue_entry",
         }
     }
@@ -153,6 +160,7 @@ impl Fault {
     pub fn get_location(&self) -> Option<(InodeId, Option<&Name>)> {
         Some(match self {
             Self::InvalidKey { .. }
+            | Self::WrongUsage { .. }
             | Self::WrongQueueEntry { .. }
             | Self::LostData { entry: None, .. }
             | Self::DiscardedWrites { entry: None, .. }
@@ -230,6 +238,14 @@ impl fmt::Display for Fault {
             ),
             Self::RankOrder { position, .. } => {
                 format!("the parent's rank is above the bound {}", position.parent_rank_bound)
+            }
+            Self::WrongUsage { shard, correction } => {
+                let describe_entry = |(id, usage): &(QuotaId, QuotaUsage)| {
+                    format!("{id} by {} bytes and {} inodes", usage.bytes, usage.inode_count)
+                };
+                let examples = Vec::from_iter(correction.entries.iter().take(3).map(describe_entry));
+                let (count, examples) = (correction.entries.len(), examples.join(", "));
+                format!("the inodes on shard {shard} differ from {count} usage counters: {examples}")
             }
             Self::WrongQueueEntry { inode } => {
                 format!("the reclaim queue does not match inode {inode}")

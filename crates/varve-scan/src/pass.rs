@@ -3,7 +3,9 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, StripeCounts, decode_stored_value};
+use varve_namespace::{
+    Inode, StoreKey, StoreReader, Stripe, StripeCounts, UsageRecord, UsageSums, decode_stored_value,
+};
 use varve_proto::codec::encode_value;
 use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, ShardId};
 
@@ -13,6 +15,9 @@ use crate::protocol::{MAX_BATCH_LENGTH, PassStep, RankBound};
 
 /// Keys in one step, which then takes about a tenth of a second.
 const MAX_STEP_KEY_COUNT: usize = 1 << 18;
+
+/// Their fault fits in a frame.
+const MAX_CORRECTED_ID_COUNT: usize = 1 << 17;
 
 enum Output {
     Digests(Vec<u64>),
@@ -34,6 +39,8 @@ pub(crate) struct Pass {
     /// The remaining ranges of keys, last first. Other keys are not part of the namespace.
     ranges: Vec<(Vec<u8>, Vec<u8>)>,
     entry_range: Option<EntryRange>,
+    /// The revision of the usage counters, and the sums that become their errors.
+    pub(crate) usage: Option<(u64, UsageSums)>,
     step: PassStep,
     buffer: Vec<u8>,
 }
@@ -49,9 +56,11 @@ pub(crate) fn read_stripe(
 }
 
 pub fn summarize_stripe(shard: ShardId, stripe: Stripe) -> StoredStripe {
-    let Stripe { handle, permissions, default_stripe_count, position, xattrs, .. } = stripe;
+    let Stripe { handle, permissions, default_stripe_count, position, xattrs, reserved, .. } =
+        stripe;
     let xattrs = (handle.inode == InodeId::ROOT).then_some(xattrs);
-    let attributes = SharedAttributes { handle, permissions, default_stripe_count, xattrs };
+    let attributes =
+        SharedAttributes { handle, permissions, default_stripe_count, fields: reserved, xattrs };
     StoredStripe { shard, attributes, position }
 }
 
@@ -69,6 +78,7 @@ impl Pass {
             shard,
             output,
             ranges,
+            usage: None,
             entry_range: None,
             step: PassStep::default(),
             buffer: Vec::new(),
@@ -97,6 +107,15 @@ impl Pass {
                 break;
             }
             self.finish_entry_range();
+        }
+        if let Some((revision, sums)) = self.usage.take_if(|_| self.ranges.is_empty()) {
+            let mut entries = sums.list_sorted_entries();
+            // The next round of a repair finds the others.
+            entries.truncate(MAX_CORRECTED_ID_COUNT);
+            if !entries.is_empty() {
+                let correction = UsageRecord { revision, entries };
+                self.add_fault(Fault::WrongUsage { shard: self.shard, correction });
+            }
         }
         let mut step = std::mem::take(&mut self.step);
         step.rank_bounds.sort_unstable();
@@ -191,6 +210,7 @@ impl Pass {
         {
             self.add_fault(Fault::WrongQueueEntry { inode });
         }
+        self.usage.iter_mut().for_each(|(_, sums)| sums.add_inode(value));
         let Inode { kind, link_count, .. } = *value;
         // A file without links awaits the reclamation of its data.
         self.step.counts.file_count += u64::from(link_count > 0);
@@ -249,6 +269,7 @@ impl Pass {
 
     fn check_stripe(&mut self, store: &dyn StoreReader, mut stripe: Stripe) -> io::Result<()> {
         let (shard, directory) = (self.shard, stripe.handle);
+        self.usage.iter_mut().for_each(|(_, sums)| sums.add_stripe(&stripe, shard));
         let mut counts = StripeCounts::default();
         if let Some(entries) = stripe.inline_entries.take() {
             for DirectoryEntry { name, node } in entries {

@@ -4,7 +4,9 @@ use std::io;
 use std::ops::ControlFlow;
 
 use varve_core::{CheckpointSummary, RootCopy};
-use varve_namespace::{Overlay, StoreKey, StoreReader, Writes, decode_stored_value, scan_files};
+use varve_namespace::{
+    Overlay, StoreKey, StoreReader, UsageSums, Writes, decode_stored_value, scan_files,
+};
 use varve_proto::{InodeId, Name, Node, ShardId};
 
 use crate::fact::StoredEntry;
@@ -53,7 +55,11 @@ impl Scanner {
                 ScanResponse::Done
             }
             ScanRequest::StartPass { bucket_count, selected_buckets } => {
-                self.pass = Some(Pass::new(self.shard, bucket_count, selected_buckets.as_deref()));
+                let mut pass = Pass::new(self.shard, bucket_count, selected_buckets.as_deref());
+                if selected_buckets.is_none() {
+                    pass.usage = self.start_recount(snapshot)?;
+                }
+                self.pass = Some(pass);
                 ScanResponse::Done
             }
             ScanRequest::ContinuePass => {
@@ -82,6 +88,18 @@ impl Scanner {
                 ScanResponse::Entries(entries)
             }
         })
+    }
+
+    /// Returns `None` while the shard is still counting its inodes from an earlier format.
+    fn start_recount(&self, snapshot: &dyn StoreReader) -> io::Result<Option<(u64, UsageSums)>> {
+        let usage = CheckpointSummary::read_from_store(snapshot).map_err(io::Error::other)?.usage;
+        let mut sums = usage.start_recount();
+        // The pass reads these writes, which the counters lack.
+        for (key, value) in &self.writes {
+            let stored_value = snapshot.get_value(key)?;
+            sums.replace_value(self.shard, key, value.as_deref(), stored_value.as_deref());
+        }
+        Ok((usage.revision > 0).then_some((usage.revision, sums)))
     }
 
     /// All `pairs` have the same parent.

@@ -39,7 +39,8 @@ fn read_all_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 fn unknown_disk_versions_are_refused_with_nothing_changed() {
     let cluster = TestCluster::start(PROGRAM, 1, 1);
     run_lines(&cluster, &["touch /kept"]);
-    cluster.kill_servers(&cluster.list_servers().unwrap()).unwrap();
+    // A rewritten identity file makes the directory a copy, which needs a clean stop.
+    cluster.stop_all().unwrap();
     let (metadata_server, data_server) =
         (MetadataServerId(0).into(), ServerAddress::from_data_index(0));
     for (server, file_name, version_prefix) in [
@@ -162,9 +163,9 @@ fn create_image(image_path: &Path, specification: ClusterSpecification) {
     let mut tar = Command::new("tar");
     tar.args(["--create", "--gzip", "--owner=0", "--group=0", "--sort=name", "--file"])
         .arg(image_path);
-    // The image needs no key, and RocksDB's diagnostic files describe the machine.
+    // The image needs no key, and RocksDB's diagnostic files and the fingerprint describe the machine.
     tar.args(
-        ["*.pem", "*.pid", "mds-?.log", "data-?.log", "LOG*"]
+        ["*.pem", "*.pid", "mds-?.log", "data-?.log", "LOG*", "log-fingerprint"]
             .map(|name| format!("--exclude={name}")),
     );
     CommandOutput::capture(tar.arg(".").current_dir(cluster.get_directory())).expect_success();
@@ -221,6 +222,11 @@ fn check_contents(cluster: TestCluster) {
     assert!(run_as_root("cat /b/symlink") == create_file_contents(9_000_000));
     assert!(run_as_root("cat /b/moved") == create_file_contents(1000));
     run_as_root("mkdir --stripe-count 3 /striped/new");
+    let quota: serde_json::Value =
+        serde_json::from_slice(&run_as_root("quota show --project 0 --json")).unwrap();
+    // The files, the symbolic link's target, and five directories.
+    assert_eq!(quota["used_bytes"], 9_000_000 + 1000 + "../a/large".len());
+    assert_eq!(quota["used_inodes"], WIDE_ENTRY_COUNT + 2 + 5);
     run_lines(&cluster, &["fsck"]);
 }
 

@@ -77,8 +77,11 @@ async fn dangling_entry() {
     let plant = |stores: &Stores<'_>| {
         stores.delete_key(2, &StoreKey::Inode(stores.fixture.get_inode("/two/linked")))
     };
-    let repaired =
-        plant_and_repair(plant, &["dangling_entry /one/link", "dangling_entry /two/linked"]).await;
+    let repaired = plant_and_repair(
+        plant,
+        &["dangling_entry /one/link", "dangling_entry /two/linked", "wrong_usage -"],
+    )
+    .await;
     assert_eq!(repaired.list_lost_names(), ["/one/link", "/two/linked"]);
     assert_eq!(repaired.tree.len(), repaired.fixture.tree.len() - 2);
 }
@@ -123,13 +126,42 @@ async fn wrong_link_count() {
 }
 
 #[tokio::test]
+async fn wrong_usage() {
+    let plant = |stores: &Stores<'_>| {
+        let key = StoreKey::Inode(stores.fixture.get_inode("/two/file"));
+        stores.change_value(2, &key, |inode: &mut Inode| {
+            (inode.permissions.uid, inode.size) = (5, 9)
+        });
+    };
+    let repaired = plant_and_repair(plant, &["wrong_usage -"]).await;
+    let quotas = create_client(&repaired.fixture.cluster).list_quotas().await.unwrap();
+    assert_eq!(quotas[&QuotaId::User(5)].usage, QuotaUsage { bytes: 9, inode_count: 1 });
+    // The root takes the place of that file, and one file has two names.
+    assert_eq!(quotas[&QuotaId::User(0)].usage.inode_count, repaired.tree.len() as i64 - 1);
+}
+
+#[tokio::test]
+async fn stripes_with_different_projects() {
+    let plant = |stores: &Stores<'_>| {
+        let fields = varve_namespace::ReservedFields { project_id: 7, ..Default::default() };
+        stores.change_stripe(2, "/all", |stripe| stripe.reserved = Some(fields.into()));
+    };
+    plant_and_repair(plant, &["stripes_differ /all"]).await.assert_tree_is_unchanged();
+}
+
+#[tokio::test]
 async fn missing_stripe() {
     // One of the three is the owner shard, which also holds the position.
     for server in 0..3 {
         let plant = |stores: &Stores<'_>| {
             stores.delete_key(server, &StoreKey::Stripe(stores.fixture.get_inode("/all")))
         };
-        let repaired = plant_and_repair(plant, &["missing_stripe /all"]).await;
+        // The owner shard has also lost an inode that its counters include.
+        let is_owner_shard = Name::new("all").is_ok_and(|name| {
+            DirectoryHandle::create_root(3).get_entry_shard(&name).to_index() == server
+        });
+        let faults = &["missing_stripe /all", "wrong_usage -"][..1 + usize::from(is_owner_shard)];
+        let repaired = plant_and_repair(plant, faults).await;
         repaired.assert_tree_is_unchanged();
         assert_eq!(list_strings(&repaired.report["repair"]["incomplete_directories"]), ["/all"]);
     }
@@ -281,7 +313,7 @@ async fn undecodable_value_is_reported_and_blocks_repair() {
     fixture.change_stores(|stores| {
         stores.put_value(2, &StoreKey::Inode(fixture.get_inode("/two/file")), &255u8)
     });
-    let expected_faults = ["dangling_entry /two/file", "invalid_key -"];
+    let expected_faults = ["dangling_entry /two/file", "invalid_key -", "wrong_usage -"];
     fixture.cluster.run_command(["fsck", "--repair"]).expect_failure(1, &["server 2 is corrupt"]);
     assert_eq!(list_faults(&run_fsck(&fixture.cluster, &[])), expected_faults);
 }
@@ -296,7 +328,7 @@ async fn inline_contents_beyond_the_size_are_reported() {
             data.contents.bytes = "bytes".into();
         })
     });
-    let expected_faults = ["dangling_entry /two/file", "invalid_key -"];
+    let expected_faults = ["dangling_entry /two/file", "invalid_key -", "wrong_usage -"];
     assert_eq!(list_faults(&run_fsck(&fixture.cluster, &[])), expected_faults);
 }
 
@@ -321,7 +353,8 @@ async fn faults_beyond_the_limit_are_counted_and_repaired_in_later_rounds() {
     let report = run_fsck(&fixture.cluster, &["--max-faults", "7"]);
     assert_eq!((list_faults(&report).len(), &report["fault_count"]), (7, &fault_count.into()));
     let report = run_fsck(&fixture.cluster, &["--repair", "--max-faults", "7"]);
-    assert_eq!(list_strings(&report["repair"]["lost_names"]).len(), fault_count);
+    // One fault is that of the usage counters.
+    assert_eq!(list_strings(&report["repair"]["lost_names"]).len(), fault_count - 1);
 }
 
 #[tokio::test]

@@ -36,6 +36,7 @@ mod parallel_io;
 mod paused_mounts;
 mod permissions;
 mod prefetch;
+mod quotas;
 mod raw_io;
 mod real_clients;
 mod refused_writes;

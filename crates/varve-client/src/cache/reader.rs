@@ -316,6 +316,7 @@ impl<'a> CacheReader<'a> {
                 let file = self.find_file_of(Node::File(*file)).ok_or(Miss)?;
                 QueryOutput::Bytes(file.extension.as_ref().ok_or(Miss)?.symlink_target.clone())
             }
+            Query::GetXattr { name, .. } if name == varve_proto::PROJECT_XATTR => return Err(Miss),
             Query::GetXattr { node, name } => {
                 let (xattrs, permissions) = self.find_xattrs(*node).ok_or(Miss)?;
                 QueryOutput::Bytes(xattrs.get_value(caller, node, &permissions, name)?.to_vec())

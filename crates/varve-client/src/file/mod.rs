@@ -7,6 +7,7 @@
 //! It has three layers. [`protocol`] and [`state`] use neither each other nor the modules beside them.
 //! Those combine the two: `service` has the client's open files, and `open_file` one of them.
 
+mod allowance;
 mod attributes;
 mod flush;
 mod flush_wait;

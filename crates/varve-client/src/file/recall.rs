@@ -85,6 +85,7 @@ impl DataService {
             Some(Notice::FileChanged { inode, tag, min_size }) => {
                 self.handle_file_change(client, (inode, tag), min_size).await
             }
+            Some(Notice::ByteLimits) => {}
             Some(Notice::DeclaredUnresponsive) => self.end_exemptions(shard),
             Some(Notice::RequestReport { inode, tag, may_have_subscribers }) => {
                 if may_have_subscribers {

@@ -1,7 +1,7 @@
 //! One client's table of open files, and its periodic work.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once, Weak};
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub struct DataService {
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
     /// See [`Client::check_discarded_writes`].
     pub(crate) unreported_loss: Arc<Mutex<Option<Error>>>,
+    /// A shard has sent `Notice::ByteLimits`.
+    pub(super) has_byte_limits: Arc<AtomicBool>,
     last_sequence: AtomicU64,
     files: Mutex<FxHashMap<InodeId, Weak<OpenFile>>>,
     maintenance_start: Once,
@@ -50,6 +52,7 @@ impl DataService {
     /// See [`Client::attach_data_engine`].
     pub(crate) fn attach_to_client(client: &Client, engine: Arc<DataEngine>) {
         let driver = engine.get_driver().clone();
+        let has_byte_limits = Arc::new(AtomicBool::new(false));
         let service = Arc::new(DataService {
             holder: engine.get_config().holder,
             lease_term: client.get_config().lease_term,
@@ -61,6 +64,7 @@ impl DataService {
             subscriptions: Subscriptions::new(),
             reconnections: Mutex::default(),
             unreported_loss: Arc::default(),
+            has_byte_limits: has_byte_limits.clone(),
             last_sequence: AtomicU64::new(0),
             files: Mutex::default(),
             maintenance_start: Once::new(),
@@ -69,6 +73,8 @@ impl DataService {
         assert!(client.shared.data_service.set(service).is_ok(), "the client has a data engine");
         let shared = Arc::downgrade(&client.shared);
         client.get_engine().set_notice_handler(Arc::new(move |shard, notice| {
+            // The reply that follows the notice may start a write.
+            has_byte_limits.fetch_or(notice == Some(varve_proto::Notice::ByteLimits), Relaxed);
             let shared = shared.clone();
             driver.spawn_task(Box::pin(async move {
                 if let Some(client) = shared.upgrade().map(Client::from_shared)

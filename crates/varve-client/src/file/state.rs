@@ -72,6 +72,8 @@ pub(super) struct State {
     pub(super) flush_queue: FlushQueue,
     pub(super) losses: LossLog,
     pub(super) read_ahead: ReadAheadUnits,
+    /// The size that quotas permit while the file has this generation.
+    pub(super) allowance: (FileGeneration, u64),
     /// This client.
     holder: ClientId,
     lease: Option<ExclusiveLease>,
@@ -92,6 +94,7 @@ impl State {
         Self {
             open_lease: OpenLease::new(open_lease_expiry, cache.get_data().lease.eviction_count),
             cache,
+            allowance: Default::default(),
             page_hold: None,
             publication: PublicationState::default(),
             flush_queue: FlushQueue::default(),

@@ -50,6 +50,9 @@ impl OpenFile {
         let Some(mut state) = lock_if_writable() else { return Ok(None) };
         let offset = offset.unwrap_or_else(|| state.get_size());
         check_range(offset, data.len())?;
+        if !self.has_allowance(&state, offset + data.len() as u64) {
+            return Ok(None);
+        }
         state.order_set_id_clearing(client);
         if !state.try_reserve_space(&self.service.engine, offset..offset + data.len() as u64) {
             return Ok(None);
@@ -116,6 +119,9 @@ impl OpenFile {
             let Some(mut state) = self.lock_if_exclusive() else { return Ok(None) };
             let offset = offset.unwrap_or_else(|| state.get_size());
             check_range(offset, data.len())?;
+            if !self.has_allowance(&state, offset + data.len() as u64) {
+                return Ok(None);
+            }
             let Some(error) = state.get_lease_mut().and_then(|it| it.start_write_through()) else {
                 return Ok(None);
             };
@@ -155,6 +161,12 @@ impl OpenFile {
                         None => LeasePurpose::Append,
                     };
                     self.acquire_lease(client, &data, purpose).await?;
+                    None
+                }
+                // A shared append's reservation includes this check.
+                (AccessMode::Exclusive, _) | (AccessMode::Shared, Some(_))
+                    if !self.request_allowance(client, offset, bytes.len()).await? =>
+                {
                     None
                 }
                 (AccessMode::Exclusive, _) => {

@@ -10,7 +10,7 @@ use varve_proto::codec::append_encoded;
 use varve_proto::{
     Attributes, CatalogRequest, Change, ChangeOutput, Credentials, DataChange, DataServerStatus,
     DirectoryHandle, FileHandle, FileKind, InodeId, LinkSource, ListingId, Name, NewFile, Node,
-    Query, QueryOutput, ShardId, SnapshotEpoch,
+    Query, QueryOutput, QuotaQuery, ShardId, SnapshotEpoch,
 };
 
 use crate::{Changed, Error, OpenOptions, Request};
@@ -210,6 +210,9 @@ impl ProxyCall {
     pub fn is_change(&self) -> bool {
         match self {
             Self::Change(_) | Self::Prepare(_) | Self::Submit(_) | Self::Create { .. } => true,
+            Self::Query(Query::Quota { query, .. }) => {
+                matches!(**query, QuotaQuery::SetLimits { .. })
+            }
             Self::Open { options, .. } => options.write || options.truncate,
             Self::File { call, .. } => {
                 matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_))
@@ -311,6 +314,9 @@ fn list_query_nodes(query: &Query) -> Option<NodeList> {
         | Query::GetPermissions { node }
         | Query::GetXattr { node, .. }
         | Query::ListXattrs { node } => node,
+        Query::Quota { ref query, .. } => {
+            return (!matches!(**query, QuotaQuery::ReserveSize { .. })).then(NodeList::new);
+        }
         Query::ReadLink { file } => Node::File(file),
         // The mount leaves only the layout in the data state.
         Query::GetFileState { inode, .. } => create_regular_node(inode),

@@ -190,6 +190,7 @@ impl<'a> GrantBuilder<'a> {
                 }
                 Action::CreateDirectory(directory)
                 | Action::CreateDirectoryWithPolicy(directory, _)
+                | Action::CreateDirectoryWithFields(directory, ..)
                     if self.admit_stripe(directory.handle.inode) =>
                 {
                     self.grants.push(Stripe::from_template(directory, record.time).create_grant());

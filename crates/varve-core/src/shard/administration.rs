@@ -93,6 +93,11 @@ impl ShardStateMachine {
         self.context.database.namespace.list_queue_changes()
     }
 
+    /// Returns this shard's usage of each ID that has a limit.
+    pub fn list_limited_quotas(&self) -> Vec<(varve_proto::QuotaId, varve_proto::Quota)> {
+        crate::quota::list_limited_quotas(&self.context)
+    }
+
     /// Returns the histograms that have samples.
     pub fn get_latency_histograms(&self) -> Vec<LatencyHistogram> {
         self.context.latencies.get_histograms()

@@ -126,6 +126,7 @@ impl ClientInput {
                     let message = ShardMessage::RootSquashed;
                     context.outbox.send_to_client(connection, &message, SendPolicy::Immediate);
                 }
+                crate::quota::announce_byte_limits(context, connection);
                 context.leases.attach_client(connection, client, generation, &mut context.outbox)?
             }
             ClientMessage::RestoreLeases { targets } => {

@@ -117,6 +117,7 @@ impl Executor {
                 context.outbox.send_reserved_to_client(connection, PAGE_RESERVATION_BYTES, &reply);
             }
             Completion::Cleanup(batch) => crate::snapshot::finish_cleanup_scan(context, batch),
+            Completion::Usage(scan) => crate::quota::handle_scan_step(context, scan),
             Completion::NameFilter(filter) => context.database.namespace.finish_filter_scan(filter),
             Completion::Checkpoint => self.checkpointer.finish_checkpoint(context),
         }

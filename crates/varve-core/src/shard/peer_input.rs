@@ -103,6 +103,7 @@ impl PeerInput {
                 .directories
                 .handle_stripe_response(context, peer, WaiterId(tag), response),
             PeerMessage::Snapshot(message) => handle_snapshot_message(context, peer, message),
+            PeerMessage::Quota(message) => crate::quota::handle_message(context, peer, message),
             PeerMessage::Thaw { directory } => {
                 executor.reads.stripes.thaw_stripe(context, directory)
             }

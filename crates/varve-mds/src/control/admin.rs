@@ -1,6 +1,7 @@
 //! Answers administration requests.
 
 use anyhow::{Context, Result, ensure};
+use varve_core::ShardStateMachine;
 use varve_host::Host;
 use varve_net::{AdminRequest, AdminResponse, Connection};
 use varve_proto::ShardId;
@@ -66,11 +67,18 @@ impl Control {
     }
 
     pub(super) async fn get_report(&self) -> Result<Report> {
+        self.collect_report(Report::add_shard).await
+    }
+
+    pub(super) async fn collect_report(
+        &self,
+        add_shard: fn(&mut Report, &ShardStateMachine),
+    ) -> Result<Report> {
         'attempt: loop {
             let (shards, mut report) = self.list_shards().await?;
             for shard in shards {
                 let sum = shard.call_server(move |server| {
-                    report.add_shard(server);
+                    add_shard(&mut report, server);
                     report
                 });
                 let Ok(sum) = sum.await else { continue 'attempt };

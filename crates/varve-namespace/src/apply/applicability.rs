@@ -81,6 +81,7 @@ impl Namespace {
             Action::MoveDirectory { directory, .. } => self.require_parent_link(directory.inode),
             Action::LowerRank { directory, .. } => self.require_parent_link(*directory),
             Action::SetDirectoryAttributes { directory, .. }
+            | Action::SetDirectoryFields { directory, .. }
             | Action::FoldTimeOffsets { directory, .. }
             | Action::SetDirectoryXattrs { directory, .. } => {
                 self.require_stripe(*directory).map(drop)

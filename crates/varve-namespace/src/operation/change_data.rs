@@ -170,6 +170,17 @@ impl Planner<'_> {
             deferrals: &mut self.namespace.truncation_deferrals,
         };
         let output = update.apply_change(change)?;
+        self.growth = match (change, output) {
+            (
+                &DataChange::Truncate { size, .. } | &DataChange::TruncateUnderLease { size, .. },
+                _,
+            ) => self.namespace.plan_file_growth(id, size, false)?,
+            (DataChange::ReserveAppend { length, .. }, ChangeOutput::AppendReserved { offset }) => {
+                self.namespace.plan_file_growth(id, offset + length, true)?
+            }
+            // A commit is never refused, because its writes have returned.
+            _ => None,
+        };
         if (old_epoch < start_epoch || matches!(change, DataChange::InvalidateObjects { .. }))
             && (data.fencing.epoch > old_epoch
                 || (data.lease.sharing.is_shared() && !was_shared)

@@ -8,7 +8,7 @@ use varve_proto::{
 use super::PlanResult;
 use super::set_attributes::MODE_GROUP_EXECUTE;
 use crate::planner::{EntryState, Planner};
-use crate::{Action, Inode, InodeExtension, Times};
+use crate::{Action, Growth, Inode, InodeExtension, ReservedFields, Times};
 
 impl Planner<'_> {
     pub(super) fn plan_create(
@@ -35,14 +35,16 @@ impl Planner<'_> {
         if mode & MODE_GROUP_EXECUTE != 0 && !caller.may_set_setgid(&permissions) {
             permissions.mode &= !MODE_SETGID;
         }
-        let policy = DataPolicy::from_xattrs(&self.namespace.get_stripe(parent)?.xattrs);
+        let stripe = self.namespace.get_stripe(parent)?;
+        let (policy, project_id) =
+            (DataPolicy::from_xattrs(&stripe.xattrs), stripe.get_project_id());
         let time = self.context.time;
         self.namespace.start_epoch.get_or_insert(DataEpoch::from_time(time));
         let create_data_extension = || {
             let data = Some(file.create_data_state(policy, time)?);
             Some(Box::new(InodeExtension { data, ..Default::default() }))
         };
-        let extension = match file {
+        let mut extension = match file {
             NewFile::Fifo | NewFile::Socket => None,
             NewFile::Regular => create_data_extension(),
             NewFile::OpenRegular { layout } | NewFile::LeasedRegular { layout, .. } => {
@@ -74,12 +76,17 @@ impl Planner<'_> {
                 return Err(Errno::EPERM.into());
             }
         };
+        if project_id != 0 {
+            let fields = ReservedFields { project_id, ..Default::default() };
+            extension.get_or_insert_default().reserved = Some(fields.into());
+        }
         let (shard, kind) = (self.get_shard(), file.get_kind());
         let id = InodeId::new(self.context.id, shard);
         let node = Node::File(FileHandle { inode: id, kind });
         let size = extension.as_ref().map_or(0, |extension| extension.symlink_target.len() as u64);
         let inode =
             Inode { kind, permissions, link_count: 1, size, times: Times::new(time), extension };
+        self.growth = Growth::from_charges(None, inode.get_charge());
         let reason = inode.get_queue_reason();
         self.set_entry(parent, name, old_entry, Some(node))?;
         self.add_step(shard.into(), Action::PutInode { id, inode, is_new: true })?;

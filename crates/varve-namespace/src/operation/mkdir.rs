@@ -7,7 +7,8 @@ use varve_proto::{
 
 use super::PlanResult;
 use crate::planner::{EntryState, Planner};
-use crate::{Action, NewDirectory, PlanError};
+use crate::usage::Charge;
+use crate::{Action, Growth, NewDirectory, PlanError};
 
 /// Least difference between the ranks of a new directory and its parent, in nanoseconds.
 const RANK_GAP: i64 = 1000;
@@ -41,10 +42,14 @@ impl Planner<'_> {
             parent: parent.inode,
             parent_rank_bound: parent.initial_rank,
         };
-        let policy = DataPolicy::from_xattrs(&self.namespace.get_stripe(parent)?.xattrs);
-        let action = match policy == DataPolicy::default() {
-            true => Action::CreateDirectory(directory),
-            false => Action::CreateDirectoryWithPolicy(directory, policy),
+        let stripe = self.namespace.get_stripe(parent)?;
+        let policy = DataPolicy::from_xattrs(&stripe.xattrs);
+        let charge = Charge::from_directory(&permissions, stripe.get_project_id());
+        self.growth = Growth::from_charges(None, charge);
+        let action = match stripe.reserved.clone() {
+            Some(fields) => Action::CreateDirectoryWithFields(directory, policy, fields),
+            None if policy == DataPolicy::default() => Action::CreateDirectory(directory),
+            None => Action::CreateDirectoryWithPolicy(directory, policy),
         };
         self.add_step(shards, action)?;
         Ok(ChangeOutput::Created { node, permissions, time })

@@ -8,7 +8,8 @@ use varve_proto::{
 use super::PlanResult;
 use super::change_data::replace_write_times;
 use crate::planner::Planner;
-use crate::{Action, DirectoryChanges};
+use crate::usage::Charge;
+use crate::{Action, DirectoryChanges, Growth};
 
 pub(super) const MODE_GROUP_EXECUTE: u16 = 0o010;
 
@@ -41,7 +42,9 @@ impl Planner<'_> {
         match node {
             Node::File(file) => {
                 let mut inode = self.namespace.get_inode(*file)?.clone();
+                let old_charge = inode.get_charge();
                 inode.permissions = permissions;
+                self.growth = Growth::from_charges(old_charge, inode.get_charge());
                 inode.times.access = access_time.unwrap_or(inode.times.access);
                 inode.times.modify = modify_time.unwrap_or(inode.times.modify);
                 inode.times.change = time;
@@ -55,7 +58,11 @@ impl Planner<'_> {
                 return Ok(output);
             }
             Node::Directory(directory) => {
-                let old_stripe_count = self.namespace.get_stripe(directory)?.default_stripe_count;
+                let stripe = self.namespace.get_stripe(directory)?;
+                let old_stripe_count = stripe.default_stripe_count;
+                let get_charge = |it| Charge::from_directory(it, stripe.get_project_id());
+                self.growth =
+                    Growth::from_charges(get_charge(&old_permissions), get_charge(&permissions));
                 let changes = DirectoryChanges {
                     permissions,
                     are_permissions_changed: permissions != old_permissions,

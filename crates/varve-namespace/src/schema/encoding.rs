@@ -44,6 +44,11 @@ pub(super) enum ReservedField<'a> {
 }
 
 impl ReservedFields {
+    /// Returns `None` for the default.
+    pub(crate) fn into_stored(self) -> Option<Box<Self>> {
+        (self != Self::default()).then(|| self.into())
+    }
+
     fn list_fields(&self) -> impl Iterator<Item = ReservedField<'_>> {
         let fields = [
             (self.project_id != 0).then_some(ReservedField::ProjectId(self.project_id)),
@@ -58,6 +63,20 @@ impl ReservedFields {
             ReservedField::ProjectId(id) => self.project_id = id,
             ReservedField::Acl(acl) => self.acl = acl.into_owned().into_vec(),
         }
+    }
+}
+
+impl Serialize for ReservedFields {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Vec::from_iter(self.list_fields()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ReservedFields {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut fields = Self::default();
+        Vec::deserialize(deserializer)?.into_iter().for_each(|field| fields.set_field(field));
+        Ok(fields)
     }
 }
 

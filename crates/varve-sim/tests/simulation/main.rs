@@ -28,6 +28,7 @@ mod open_lease_terms;
 mod overload;
 mod partial_partitions;
 mod progress;
+mod quotas;
 mod races;
 mod regressions;
 mod removal_batches;

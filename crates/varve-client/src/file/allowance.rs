@@ -1,0 +1,51 @@
+//! The size up to which a file may be written without exceeding a quota.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use varve_proto::{Errno, Query, QueryOutput, QuotaQuery};
+
+use super::check_range;
+use super::open_file::OpenFile;
+use super::state::State;
+use crate::{Client, Error};
+
+impl OpenFile {
+    /// Returns whether a write that ends at `end` needs no further allowance.
+    pub(super) fn has_allowance(&self, state: &State, end: u64) -> bool {
+        let (generation, allowed_size) = state.allowance;
+        !self.service.has_byte_limits.load(Relaxed)
+            || (end <= allowed_size && generation == state.get_data().lease.generation)
+            || end <= state.get_size()
+    }
+
+    /// Obtains the allowance for a write of `length` bytes at `offset`, or at the end of the file, or
+    /// gives `EDQUOT`. Returns false after a query, during which the file's state may have changed.
+    pub(super) async fn request_allowance(
+        &self,
+        client: &Client,
+        offset: Option<u64>,
+        length: usize,
+    ) -> Result<bool, Error> {
+        let (generation, size) = {
+            let state = self.state.lock();
+            let offset = offset.unwrap_or_else(|| state.get_size());
+            check_range(offset, length)?;
+            if length == 0 || self.has_allowance(&state, offset + length as u64) {
+                return Ok(true);
+            }
+            (state.get_data().lease.generation, offset + length as u64)
+        };
+        let query = QuotaQuery::ReserveSize { inode: self.inode, generation, size }.into();
+        let query = Query::Quota { shard: self.inode.get_owner_shard(), query };
+        match Box::pin(client.query(query)).await {
+            Ok(QueryOutput::AllowedSize(size)) => {
+                let mut state = self.state.lock();
+                state.allowance = state.allowance.max((generation, size));
+            }
+            Ok(output) => return Err(Error::from_unexpected_reply(output)),
+            Err(error) if error == Errno::ESTALE => self.expire_state(),
+            Err(error) => return Err(self.convert_error(error)),
+        }
+        Ok(false)
+    }
+}

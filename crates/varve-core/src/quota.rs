@@ -1,0 +1,170 @@
+//! The enforcement of quotas. The namespace counts the usage.
+
+mod account;
+mod limits;
+mod query;
+mod recount;
+mod round;
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use varve_namespace::{Growth, UsageTable};
+use varve_proto::{MonotonicTime, QuotaKey, ShardId, ShardSet};
+use varve_txn::WaiterId;
+
+use self::account::Account;
+pub(crate) use self::account::QuotaVerdict;
+pub(crate) use self::limits::{LimitList, Limits, announce_byte_limits};
+pub(crate) use self::query::{list_limited_quotas, run_quota_query};
+use self::recount::RecountState;
+pub(crate) use self::recount::{UsageScan, handle_scan_step};
+use self::round::{LevelReport, LevelRequest, Round};
+use crate::context::Context;
+use crate::task::Task;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QuotaMessage {
+    /// A receiver whose limits have another digest answers with `Limits`.
+    LimitDigest(u64),
+    /// With the `digest` of all the sender's limits, the receiver answers if it has later ones.
+    Limits {
+        limits: LimitList,
+        digest: Option<u64>,
+    },
+    LevelRequest {
+        round_id: u64,
+        keys: Vec<LevelRequest>,
+    },
+    /// In the order of the request's keys.
+    LevelResponse {
+        round_id: u64,
+        reports: Vec<LevelReport>,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Quotas {
+    pub(crate) limits: Limits,
+    /// For the limits that a change or a peer has needed.
+    accounts: FxHashMap<QuotaKey, Account>,
+    /// The keys of the next round.
+    due_keys: BTreeSet<QuotaKey>,
+    round: Option<Round>,
+    /// They run again at the end of a round.
+    waiters: Vec<WaiterId>,
+    /// Peers that have left a round unanswered. No round waits for them until they answer one.
+    late_peers: ShardSet,
+    recount: RecountState,
+}
+
+impl Quotas {
+    /// Decides on the `growth` of a request that arrived at `arrival_time`. Unless `is_counted`,
+    /// the shard's usage will not include it before the next decision.
+    fn admit_growth(
+        &mut self,
+        usage: &UsageTable,
+        growth: &Growth,
+        is_counted: bool,
+        [arrival_time, now]: [MonotonicTime; 2],
+    ) -> QuotaVerdict {
+        let mut verdict = QuotaVerdict::Admit;
+        for (key, amount) in growth.iterate_amounts() {
+            let Some(limit) = self.limits.find_value(key) else { continue };
+            let account = self.accounts.entry(key).or_default();
+            let level = usage.get_level(key);
+            match account.judge_growth(level, amount, limit, arrival_time, now) {
+                QuotaVerdict::Admit => {}
+                QuotaVerdict::Refuse => return QuotaVerdict::Refuse,
+                QuotaVerdict::Wait => {
+                    self.due_keys.insert(key);
+                    verdict = QuotaVerdict::Wait;
+                }
+            }
+        }
+        if verdict == QuotaVerdict::Admit && !is_counted {
+            for (key, amount) in growth.iterate_amounts() {
+                self.accounts.entry(key).and_modify(|it| it.ceiling -= i128::from(amount));
+            }
+        }
+        verdict
+    }
+
+    pub(crate) fn get_next_deadline(&self) -> MonotonicTime {
+        match &self.round {
+            Some(round) => round.deadline,
+            None if self.due_keys.is_empty() => MonotonicTime::NEVER,
+            None => MonotonicTime::default(),
+        }
+    }
+}
+
+/// Decides on the `growth` of a change that times out at `deadline`, and that commits or is shipped
+/// directly after an `Admit`.
+#[inline]
+pub(crate) fn admit_change(
+    context: &mut Context,
+    growth: &Growth,
+    is_local: bool,
+    deadline: MonotonicTime,
+) -> QuotaVerdict {
+    if context.quotas.limits.is_empty() {
+        return QuotaVerdict::Admit;
+    }
+    let times = [context.compute_arrival_time(deadline), context.now.monotonic];
+    let namespace = &mut context.database.namespace;
+    let verdict = context.quotas.admit_growth(&namespace.usage, growth, is_local, times);
+    if let (QuotaVerdict::Admit, Some((inode, size))) = (verdict, growth.reservation) {
+        namespace.reserve_size(inode, size);
+    }
+    verdict
+}
+
+/// Suspends `task`, which got [`QuotaVerdict::Wait`], until a round ends or until `deadline`.
+pub(crate) fn wait_for_round(context: &mut Context, task: Task, deadline: MonotonicTime) {
+    let waiter = context.tasks.suspend_task(task, deadline);
+    context.quotas.waiters.push(waiter);
+}
+
+pub(crate) fn handle_tick(context: &mut Context) {
+    round::advance_round(context);
+    recount::advance_recount(context);
+}
+
+/// Called every few seconds.
+pub(crate) fn run_sweep(context: &mut Context) {
+    context.database.namespace.remove_expired_reservations();
+    context.quotas.recount.allow_retry();
+    limits::compare_changed_limits(context);
+}
+
+/// Called when `peer` has become reachable or unreachable.
+pub(crate) fn handle_reachability(context: &mut Context, peer: ShardId) {
+    if context.membership.is_reachable(peer) {
+        limits::send_digest(context, peer.into());
+        round::repeat_request(context, peer);
+    }
+    round::advance_round(context);
+}
+
+pub(crate) fn handle_message(context: &mut Context, peer: ShardId, message: QuotaMessage) {
+    match message {
+        QuotaMessage::LimitDigest(digest) => limits::handle_digest(context, peer, digest),
+        QuotaMessage::Limits { limits, digest } => {
+            limits::handle_limits(context, peer, limits, digest)
+        }
+        QuotaMessage::LevelRequest { round_id, keys } => {
+            round::answer_request(context, peer, round_id, &keys)
+        }
+        QuotaMessage::LevelResponse { round_id, reports } => {
+            round::handle_response(context, peer, round_id, &reports)
+        }
+    }
+}
+
+fn send_message(context: &mut Context, peers: ShardSet, message: QuotaMessage) {
+    let (peers, message) = (peers - context.id.into(), crate::PeerMessage::Quota(message));
+    context.counters.quota_message_count += peers.len() as u64;
+    context.outbox.send_to_peers(peers, &message, varve_txn::SendPolicy::Immediate);
+}

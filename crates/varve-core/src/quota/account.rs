@@ -1,0 +1,117 @@
+//! One shard's share of one limit.
+//!
+//! A shard's *level* is its usage with its reservations. It admits growth up to its *ceiling*, and
+//! the ceilings of all shards sum to at most the limit.
+
+use std::time::Duration;
+
+use varve_proto::{MonotonicTime, ShardId};
+
+/// After this many refusals in a row, a round's result also refuses the requests of the next
+/// `REFUSAL_TERM`. A job that ignores `EDQUOT` would otherwise cause a round for each call.
+const MAX_CHECKED_REFUSAL_COUNT: u32 = 64;
+const REFUSAL_TERM: Duration = Duration::from_millis(20);
+/// A longer pause between two rounds ends a row of refusals.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
+/// The budgets of all shards together take about this fraction of the remaining quota.
+const BUDGET_DIVISOR: i128 = 4;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum QuotaVerdict {
+    Admit,
+    Refuse,
+    /// Only a new round can decide.
+    Wait,
+}
+
+#[derive(Default)]
+pub(super) struct Account {
+    pub(super) ceiling: i128,
+    /// The sum of the waiting requests.
+    demand: i128,
+    /// The latest that each peer has sent, by shard index.
+    peer_levels: Vec<Option<u64>>,
+    /// The start of the latest finished round.
+    check_time: Option<MonotonicTime>,
+    /// The peers' budgets have kept that round from granting the demand.
+    pub(super) revokes_budgets: bool,
+    refusal_count: u32,
+}
+
+/// What a running round asks for.
+#[derive(Clone, Copy)]
+pub(super) struct Claim {
+    /// The ceiling that the waiting requests need.
+    min_ceiling: i128,
+    pub(super) ceiling: i128,
+    /// The peers' budgets and claims, as far as they have answered.
+    pub(super) peer_claim_sum: i128,
+}
+
+impl Account {
+    pub(super) fn has_peer_level(&self, peer: ShardId) -> bool {
+        self.peer_levels.get(peer.to_index()).is_some_and(Option::is_some)
+    }
+
+    pub(super) fn set_peer_level(&mut self, peer: ShardId, level: u64) {
+        self.peer_levels.resize(self.peer_levels.len().max(peer.to_index() + 1), None);
+        self.peer_levels[peer.to_index()] = Some(level);
+    }
+
+    /// Returns the highest level that the peers' levels leave to this shard.
+    fn compute_max_level(&self, limit: u64) -> i128 {
+        let levels = self.peer_levels.iter().flatten().map(|level| i128::from(*level));
+        i128::from(limit) - levels.sum::<i128>()
+    }
+
+    /// A refusal needs a round that began after `arrival_time`, because a peer's level may have fallen.
+    #[inline]
+    pub(super) fn judge_growth(
+        &mut self,
+        level: i128,
+        amount: u64,
+        limit: u64,
+        arrival_time: MonotonicTime,
+        now: MonotonicTime,
+    ) -> QuotaVerdict {
+        let new_level = level + i128::from(amount);
+        if new_level <= self.ceiling {
+            self.refusal_count = 0;
+            return QuotaVerdict::Admit;
+        }
+        let is_repeated = self.refusal_count >= MAX_CHECKED_REFUSAL_COUNT;
+        let is_current = |time| time >= arrival_time || (is_repeated && now < time + REFUSAL_TERM);
+        if self.check_time.is_some_and(is_current) && new_level > self.compute_max_level(limit) {
+            self.refusal_count = self.refusal_count.saturating_add(1);
+            return QuotaVerdict::Refuse;
+        }
+        self.demand += i128::from(amount);
+        QuotaVerdict::Wait
+    }
+
+    /// Admits nothing until the round ends, so that small requests cannot starve a large one.
+    pub(super) fn start_round(&mut self, level: i128, limit: u64, shard_count: usize) -> Claim {
+        let min_ceiling = level + std::mem::take(&mut self.demand);
+        let remainder = (self.compute_max_level(limit) - min_ceiling).max(0);
+        self.ceiling = 0;
+        let ceiling = min_ceiling + remainder / (BUDGET_DIVISOR * shard_count as i128);
+        Claim { min_ceiling, ceiling, peer_claim_sum: 0 }
+    }
+
+    pub(super) fn finish_round(&mut self, claim: Claim, limit: u64, start_time: MonotonicTime) {
+        self.ceiling = claim.ceiling.min(self.compute_max_level(limit) - claim.peer_claim_sum);
+        self.revokes_budgets = self.ceiling < claim.min_ceiling && claim.peer_claim_sum > 0;
+        if self.check_time.replace(start_time).is_some_and(|it| start_time - it > REFUSAL_PAUSE) {
+            self.refusal_count = 0;
+        }
+    }
+
+    /// The waiting requests are about to be judged again.
+    pub(super) fn clear_demand(&mut self) {
+        self.demand = 0;
+    }
+
+    pub(super) fn handle_new_limit(&mut self) {
+        (self.ceiling, self.refusal_count) = (0, 0);
+    }
+}

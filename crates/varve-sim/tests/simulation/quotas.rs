@@ -1,0 +1,358 @@
+//! Usage, project IDs and limits.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use varve_client::{Client, Error, OpenOptions};
+use varve_proto::{
+    AttributeChanges, Credentials, Errno, LayoutRequest, MetadataServerId, Node, QuotaId, ShardId,
+};
+use varve_sim::{Cluster, ClusterConfig, Fault};
+
+use crate::support::*;
+
+const PROJECT: QuotaId = QuotaId::Project(7);
+const MIB: u64 = 1 << 20;
+
+/// `/project` is striped over four servers, and `/project/N` is on server N. They are 5 inodes.
+fn start_with_project(replica_count: usize, seed: u64) -> Cluster {
+    let config =
+        ClusterConfig { replica_count, data_server_count: 2, ..ClusterConfig::new(4, seed) };
+    let mut cluster = Cluster::start_cluster(config);
+    cluster.wait_until_replicated();
+    let node = Node::Directory(cluster.create_directory("/project", &[0, 1, 2, 3]));
+    cluster.run_task(0, async move |client| client.set_project_of(node, 7).await.unwrap());
+    (0..4).for_each(|index| _ = cluster.create_directory(&format!("/project/{index}"), &[index]));
+    cluster
+}
+
+fn set_limits(cluster: &mut Cluster, id: QuotaId, bytes: Option<u64>, inodes: Option<u64>) {
+    cluster.run_task(0, async move |client| client.set_quota(id, bytes, inodes).await.unwrap());
+}
+
+/// Returns the bytes and the inodes.
+fn read_usage(cluster: &mut Cluster, id: QuotaId) -> (u64, u64) {
+    let usage = cluster.run_task(1, async move |client| client.get_quota(id).await.unwrap()).usage;
+    (usage.bytes as u64, usage.inode_count as u64)
+}
+
+fn try_create(cluster: &mut Cluster, path: &'static str) -> Result<(), Error> {
+    cluster.run_task(1, async move |client| client.create(path, 0o644).await.map(drop))
+}
+
+/// Creates files whose paths start with `prefix` until the first `EDQUOT`, and returns their count.
+async fn create_until_refused(client: &Client, prefix: String) -> u64 {
+    for count in 0.. {
+        if let Err(error) = client.create(format!("{prefix}-{count}"), 0o644).await {
+            assert_eq!(error, Errno::EDQUOT);
+            return count;
+        }
+    }
+    unreachable!()
+}
+
+fn fill_directory(cluster: &mut Cluster, prefix: &str) -> u64 {
+    let prefix = prefix.to_owned();
+    cluster.run_task(0, async |client| create_until_refused(&client, prefix).await)
+}
+
+#[test]
+fn usage_follows_each_kind_of_change_and_survives_a_power_loss() {
+    let mut cluster = start_with_project(1, 1);
+    cluster.create_directory("/other", &[1, 2]);
+    cluster.run_task(0, async |client| {
+        let file = client.create_and_open("/project/0/file", 0o644).await.unwrap();
+        file.write_at(100_000, b"bytes").await.unwrap();
+        file.close().await.unwrap();
+        client.symlink("target", "/project/1/link").await.unwrap();
+        client.link("/project/0/file", "/other/name").await.unwrap();
+        client.unlink("/project/0/file").await.unwrap();
+        client.rename("/project/1/link", "/other/link").await.unwrap();
+        client.mkdir("/project/2/wide", 0o755, LayoutRequest::StripeCount(3)).await.unwrap();
+        client.rmdir("/project/3").await.unwrap();
+        let changes = AttributeChanges { uid: Some(5), gid: Some(6), ..Default::default() };
+        for path in ["/other/name", "/project/2/wide"] {
+            client.set_attributes_of(client.stat(path).await.unwrap().node, changes).await.unwrap();
+        }
+    });
+    for has_checkpoint in [false, false, true] {
+        assert_eq!(read_usage(&mut cluster, PROJECT), (100_011, 7));
+        assert_eq!(read_usage(&mut cluster, QuotaId::User(5)), (100_005, 2));
+        assert_eq!(read_usage(&mut cluster, QuotaId::Group(6)), (100_005, 2));
+        assert_eq!(read_usage(&mut cluster, QuotaId::Project(0)), (0, 2));
+        for shard in cluster.get_all_shards().iter() {
+            has_checkpoint.then(|| cluster.write_checkpoint(shard));
+            cluster.apply_fault(Fault::CutPower(shard.to_unreplicated_server()));
+        }
+        cluster.finish_scenario();
+    }
+    cluster.run_task(0, async |client| client.unlink("/other/name").await.unwrap());
+    assert_eq!(read_usage(&mut cluster, PROJECT), (6, 6));
+}
+
+#[test]
+fn concurrent_creates_on_all_shards_stop_exactly_at_the_limit() {
+    for (seed, limit) in (1..).zip([6, 40, 300, 5000]) {
+        let mut cluster = start_with_project(1, seed);
+        set_limits(&mut cluster, PROJECT, None, Some(limit));
+        let tasks = [0, 1].map(|client_index| {
+            cluster.spawn_task(client_index, async move |client| {
+                let create_prefix = |index| format!("/project/{client_index}-{index}");
+                let creators = (0..16).map(|it| create_until_refused(&client, create_prefix(it)));
+                join_all(creators).await.into_iter().sum::<u64>()
+            })
+        });
+        assert_eq!(tasks.iter().map(|task| cluster.finish_task(task)).sum::<u64>(), limit - 5);
+        assert_eq!(read_usage(&mut cluster, PROJECT), (0, limit));
+        cluster.finish_scenario();
+    }
+}
+
+#[test]
+fn concurrent_mkdirs_exceed_the_limit_by_at_most_those_in_progress() {
+    let mut cluster = start_with_project(1, 1);
+    set_limits(&mut cluster, PROJECT, None, Some(500));
+    cluster.run_task(0, async |client| {
+        let make_directories = async |caller_index| {
+            for index in 0.. {
+                let path = format!("/project/{caller_index}-{index}");
+                if let Err(error) = client.mkdir(path, 0o755, LayoutRequest::StripeCount(2)).await {
+                    return assert_eq!(error, Errno::EDQUOT);
+                }
+            }
+        };
+        join_all((0..16).map(make_directories)).await
+    });
+    let (_, inode_count) = read_usage(&mut cluster, PROJECT);
+    assert!((500..=516).contains(&inode_count), "{inode_count}");
+}
+
+#[test]
+fn only_one_of_concurrent_truncations_gets_the_remainder() {
+    for seed in 1..20 {
+        let mut cluster = start_with_project(1, seed);
+        let files =
+            [0, 1, 2, 3].map(|index| cluster.create_file(&format!("/project/{index}/file")));
+        set_limits(&mut cluster, PROJECT, Some(100 * MIB), None);
+        let results = cluster.run_task(0, async move |client| {
+            join_all(files.map(|file| client.truncate_file(file, 60 * MIB))).await
+        });
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        assert_eq!(errors, [Errno::EDQUOT; 3]);
+        assert_eq!(read_usage(&mut cluster, PROJECT).0, 60 * MIB);
+    }
+}
+
+#[test]
+fn removal_on_one_shard_makes_room_on_another_at_once() {
+    let mut cluster = start_with_project(1, 1);
+    set_limits(&mut cluster, PROJECT, None, Some(100));
+    // Shard 2 keeps an unused budget.
+    try_create(&mut cluster, "/project/2/first").unwrap();
+    assert_eq!(fill_directory(&mut cluster, "/project/0/file"), 94);
+    assert_eq!(try_create(&mut cluster, "/project/2/second"), Err(Errno::EDQUOT.into()));
+    cluster.run_task(0, async |client| client.unlink("/project/0/file-0").await.unwrap());
+    assert_eq!(fill_directory(&mut cluster, "/project/2/file"), 1);
+
+    // Neither a name nor an inode outside the project needs its quota.
+    cluster.create_file("/outside");
+    cluster.run_task(0, async |client| {
+        client.rename("/outside", "/project/1/moved").await.unwrap();
+        client.link("/project/2/first", "/project/3/link").await.unwrap();
+    });
+    assert_eq!(try_create(&mut cluster, "/project/2/first"), Err(Errno::EEXIST.into()));
+    set_limits(&mut cluster, PROJECT, None, Some(110));
+    assert_eq!(fill_directory(&mut cluster, "/project/3/file"), 10);
+    set_limits(&mut cluster, PROJECT, None, Some(0));
+    try_create(&mut cluster, "/project/2/second").unwrap();
+}
+
+#[test]
+fn write_that_exceeds_the_limit_is_refused_and_all_earlier_ones_are_stored() {
+    // The writers use one file or one each, and append or not.
+    for (paths, is_append) in [
+        (["/project/0/a", "/project/1/b"], false),
+        (["/project/0/a", "/project/0/a"], true),
+        (["/project/0/a", "/project/0/a"], false),
+    ] {
+        let mut cluster = start_with_project(1, 1);
+        paths.into_iter().for_each(|path| _ = try_create(&mut cluster, path));
+        set_limits(&mut cluster, PROJECT, Some(8 * MIB), None);
+        let tasks = [0, 1].map(|index| {
+            cluster.spawn_task(index, async move |client| {
+                let file = client.open(paths[index], OpenOptions::WRITE).await.unwrap();
+                let (block, mut byte_count) = ([1; 16_384], 0);
+                loop {
+                    let result = match is_append {
+                        true => file.append(&block).await.map(drop),
+                        false => file.write_at(byte_count, &block).await,
+                    };
+                    if let Err(error) = result {
+                        assert_eq!(error, Errno::EDQUOT);
+                        file.close().await.unwrap();
+                        return byte_count;
+                    }
+                    byte_count += block.len() as u64;
+                }
+            })
+        });
+        let [first, second] = tasks.map(|task| cluster.finish_task(&task));
+        let size =
+            if paths[0] == paths[1] && !is_append { first.max(second) } else { first + second };
+        assert_eq!(read_usage(&mut cluster, PROJECT).0, size);
+        assert!((8 * MIB - MIB / 4..=8 * MIB).contains(&size), "{paths:?}: {size}");
+        cluster.finish_scenario();
+    }
+}
+
+#[test]
+fn limit_applies_to_a_file_that_is_already_open_or_unlinked() {
+    let mut cluster = start_with_project(1, 1);
+    let file = cluster.run_task(1, async |client| {
+        let file = client.create_and_open("/project/0/file", 0o644).await.unwrap();
+        file.write_at(0, &[1; 1000]).await.unwrap();
+        Rc::new(file)
+    });
+    set_limits(&mut cluster, PROJECT, Some(2000), None);
+    cluster.run_task(1, async move |client| {
+        assert_eq!(file.write_at(2000, b"x").await, Err(Errno::EDQUOT.into()));
+        file.write_at(1999, b"x").await.unwrap();
+        client.set_quota(PROJECT, Some(10), None).await.unwrap();
+        file.write_at(0, b"overwrite").await.unwrap();
+        file.truncate(1500).await.unwrap();
+        assert_eq!(file.truncate(1501).await, Err(Errno::EDQUOT.into()));
+        client.unlink("/project/0/file").await.unwrap();
+        assert_eq!(file.append(b"x").await, Err(Errno::EDQUOT.into()));
+        assert_eq!(file.read_at(0, 2000).await.unwrap().len(), 1500);
+    });
+    assert_eq!(read_usage(&mut cluster, PROJECT), (0, 5));
+}
+
+#[test]
+fn chown_needs_the_quota_of_the_new_owner_only() {
+    let mut cluster = start_with_project(1, 1);
+    let file = cluster.create_file("/project/0/file");
+    cluster.run_task(0, async move |client| client.truncate_file(file, 100).await.unwrap());
+    set_limits(&mut cluster, PROJECT, Some(1), Some(1));
+    set_limits(&mut cluster, QuotaId::User(5), Some(99), None);
+    set_limits(&mut cluster, QuotaId::Group(6), None, Some(1));
+    cluster.run_task(0, async move |client| {
+        let change_owner = async |node, uid, gid| {
+            let changes = AttributeChanges { uid, gid, ..Default::default() };
+            client.set_attributes_of(node, changes).await.map(drop)
+        };
+        let directory = client.stat("/project").await.unwrap().node;
+        assert_eq!(change_owner(Node::File(file), Some(5), None).await, Err(Errno::EDQUOT.into()));
+        assert_eq!(change_owner(Node::File(file), Some(4), Some(6)).await, Ok(()));
+        assert_eq!(change_owner(directory, Some(5), Some(6)).await, Err(Errno::EDQUOT.into()));
+        assert_eq!(change_owner(directory, Some(5), None).await, Ok(()));
+    });
+}
+
+#[test]
+fn only_administrators_set_limits_and_projects_or_see_other_users() {
+    let mut cluster = start_with_project(1, 1);
+    cluster.run_task(0, async |client| {
+        let user = client.with_credentials(Credentials::new(5, 6, vec![8]));
+        let node = Node::File(user.create("/file", 0o644).await.unwrap().handle);
+        for id in [QuotaId::User(5), QuotaId::Group(6)] {
+            assert_eq!(user.get_quota(id).await.unwrap().usage.inode_count, 1);
+        }
+        for id in [QuotaId::Group(8), PROJECT] {
+            user.get_quota(id).await.unwrap();
+        }
+        for id in [QuotaId::User(0), QuotaId::Group(5)] {
+            assert_eq!(user.get_quota(id).await, Err(Errno::EPERM.into()));
+        }
+        assert_eq!(user.list_quotas().await, Err(Errno::EPERM.into()));
+        assert_eq!(user.set_quota(QuotaId::User(5), Some(1), None).await, Err(Errno::EPERM.into()));
+        assert_eq!(user.set_project_of(node, 7).await, Err(Errno::EPERM.into()));
+        assert_eq!(user.get_project_of(node).await, Ok(0));
+        assert_eq!(client.list_quotas().await.unwrap().len(), 6);
+    });
+}
+
+#[test]
+fn dead_server_stops_no_other_shard_and_learns_the_limits_that_it_missed() {
+    for fault in [Fault::KillServer, Fault::PauseServer] {
+        let (mut cluster, server) = (start_with_project(1, 1), MetadataServerId(0));
+        set_limits(&mut cluster, PROJECT, None, Some(100));
+        try_create(&mut cluster, "/project/0/file").unwrap();
+        try_create(&mut cluster, "/project/2/file").unwrap();
+        // Client 0 caches the path, whose entry may be on the dead server.
+        let directory =
+            cluster.run_task(0, async |it| it.resolve_directory("/project/2").await.unwrap());
+        cluster.apply_fault(fault(server));
+        let mut create_count = 0;
+        let mut fill_project = |cluster: &mut Cluster| loop {
+            let start_time = cluster.get_time();
+            let name = create_name(&create_count.to_string());
+            let result = cluster.run_change(build_create(directory, name));
+            assert!(cluster.get_time() - start_time < SECOND * 3 / 2);
+            match result {
+                Ok(()) => create_count += 1,
+                Err(error) => break (error.to_errno(), create_count),
+            }
+        };
+        assert_eq!(fill_project(&mut cluster), (Errno::EDQUOT, 93));
+        set_limits(&mut cluster, PROJECT, None, Some(120));
+        assert_eq!(fill_project(&mut cluster), (Errno::EDQUOT, 113));
+
+        cluster.apply_fault(Fault::ResumeServer(server));
+        cluster.finish_scenario();
+        cluster.run_task(0, async |client| client.unlink("/project/2/file").await.unwrap());
+        assert_eq!(fill_directory(&mut cluster, "/project/0/later"), 1);
+    }
+}
+
+#[test]
+fn limits_survive_a_restart_with_and_without_a_checkpoint() {
+    let mut cluster = start_with_project(1, 1);
+    for limit in [10, 20] {
+        set_limits(&mut cluster, PROJECT, None, Some(limit));
+        for shard in cluster.get_all_shards().iter() {
+            (limit == 20).then(|| cluster.write_checkpoint(shard));
+            cluster.apply_fault(Fault::CutPower(shard.to_unreplicated_server()));
+        }
+        cluster.finish_scenario();
+        assert_eq!(fill_directory(&mut cluster, &format!("/project/{limit}")), limit / 2);
+    }
+}
+
+#[test]
+fn failover_during_concurrent_creates_keeps_the_limit() {
+    for seed in 1..=8 {
+        let mut cluster = start_with_project(3, seed);
+        set_limits(&mut cluster, PROJECT, None, Some(3000));
+        let task = cluster.spawn_task(0, async |client| {
+            join_all((0..8).map(|it| create_until_refused(&client, format!("/project/{it}")))).await
+        });
+        cluster.run_for(Duration::from_millis(60 * seed));
+        assert!(!task.is_finished());
+        cluster.apply_fault(Fault::KillServer(MetadataServerId(seed as u8 % 4)));
+        let create_count: u64 = cluster.finish_task(&task).into_iter().sum();
+        // The dead leader's unreported budget is at most a sixteenth of the limit.
+        assert!((2995..3000 + 3000 / 16).contains(&create_count), "{create_count}");
+        assert_eq!(read_usage(&mut cluster, PROJECT).1, create_count + 5);
+        assert_eq!(try_create(&mut cluster, "/project/last"), Err(Errno::EDQUOT.into()));
+        cluster.finish_scenario();
+    }
+}
+
+#[test]
+fn shards_send_no_message_while_idle_or_below_their_ceilings() {
+    let mut cluster = start_with_project(1, 1);
+    set_limits(&mut cluster, PROJECT, Some(1 << 40), Some(1_000_000));
+    try_create(&mut cluster, "/project/0/first").unwrap();
+    cluster.run_for(20 * SECOND);
+    let count_messages = |cluster: &Cluster| {
+        let count = |index| cluster.get_status(ShardId(index)).counters.quota_message_count;
+        (0..4).map(count).sum::<u64>()
+    };
+    let message_count = count_messages(&cluster);
+    assert!(message_count > 0);
+    (0..100).for_each(|index| _ = cluster.create_file(&format!("/project/0/{index}")));
+    cluster.run_for(60 * SECOND);
+    assert_eq!(count_messages(&cluster), message_count);
+}
