@@ -182,6 +182,10 @@ impl<'a> Planner<'a> {
         self.context.id.coordinator
     }
 
+    pub(crate) fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
     /// Notes that the result depends on a local inode or stripe.
     pub(crate) fn add_read(&mut self, inode: InodeId) {
         self.locks.insert(get_inode_lock(inode), LockMode::Read);

@@ -30,14 +30,20 @@ impl<'a> Planner<'a> {
                 let shard = self.get_shard();
                 let node = self.read_entry(source_parent, source_name)?.0.node;
                 let node = node.ok_or(Errno::ENOENT)?;
+                // A step, because a shard keeps locked only the keys that the record names.
+                let check = Action::create_entry_check(*source_parent, source_name, Some(node));
                 let file = match node {
                     Node::File(file) if file.inode.get_owner_shard() == shard => file,
-                    _ => return Ok(ChangeOutput::SourceFound { node }),
+                    _ => {
+                        // Other shards may check the preconditions, while the entry must not change.
+                        if self.has_steps() {
+                            self.add_step(shard.into(), check)?;
+                        }
+                        return Ok(ChangeOutput::SourceFound { node });
+                    }
                 };
                 let entry =
                     check_target(self.read_target((source_parent, source_name), node, target)?)?;
-                // A step, because a restarted shard locks only the keys that the record names.
-                let check = Action::create_entry_check(*source_parent, source_name, Some(node));
                 self.add_step(shard.into(), check)?;
                 self.add_link_steps(file, target, entry)
             }

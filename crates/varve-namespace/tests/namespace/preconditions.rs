@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use varve_namespace::{Action, OpenFileLeases, PlanError};
 use varve_proto::{
-    AttributeFilter, Change, ClientId, Errno, LayoutProposal, NewFile, Node, Preconditions,
-    RenameMode, Timestamp,
+    AttributeFilter, Change, ClientId, Errno, FileHandle, FileKind, InodeId, LayoutProposal,
+    LinkSource, NewFile, Node, Preconditions, RenameMode, ShardId, Timestamp,
 };
 
 use crate::shard::{Shard, create_name};
@@ -105,4 +105,34 @@ fn removal_is_refused_while_buffered_writes_may_end_the_match() {
         assert_eq!(remove_match(&mut shard, filter), Err(Errno::EBUSY.into()), "{filter:?}");
     }
     assert_eq!(remove_match(&mut shard, AttributeFilter { uid: Some(0), ..any }), Ok(()));
+}
+
+#[test]
+fn link_locks_its_source_entry_while_another_shard_checks_the_filter() {
+    let mut shard = Shard::new();
+    let (directory, name) = (shard.root, create_name("a"));
+    let inode = InodeId::new(shard.get_next_id(), ShardId(1));
+    let new = Some(Node::File(FileHandle { inode, kind: FileKind::Regular }));
+    let action = Action::SetEntry {
+        directory,
+        name: name.clone(),
+        old: None,
+        new,
+        is_owner_required: false,
+    };
+    shard.find_entry(directory, &name);
+    shard.namespace.apply_action(&action, shard.get_next_id(), Timestamp(0));
+    let preconditions =
+        Preconditions { filter: Some(AttributeFilter::default()), ..Default::default() };
+    let plan = shard.plan_change(&Change::Link {
+        source: LinkSource::Entry(directory, name),
+        parent: directory,
+        name: create_name("b"),
+        replaces_file: false,
+        preconditions: Some(preconditions.into()),
+    });
+    assert!(
+        plan.steps.iter().any(|step| matches!(step.action, Action::SetEntry { .. })),
+        "{plan:?}"
+    );
 }
