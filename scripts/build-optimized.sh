@@ -33,7 +33,7 @@ run_workloads() {
     done
     "$varve" bench climate --duration 5 --mount "$mount"
     tar --create crates | tar --extract --directory "$mount"
-    diff --recursive crates "$mount/crates"
+    diff --recursive --no-dereference crates "$mount/crates"
     ls -lR "$mount/crates"
     for block_bytes in 4K 1M; do
         dd if=/dev/urandom of="$mount/file" bs="$block_bytes" count=256M iflag=count_bytes conv=fsync status=none
