@@ -25,6 +25,8 @@ pub(crate) struct DataRedundancy {
     pub moving_file_count: u64,
     pub repaired_file_count: u64,
     pub repair_copied_bytes: u64,
+    /// The size of the file contents that only snapshots have, counted once however many copies they have.
+    pub snapshot_content_bytes: u64,
     /// Shards that are down, or have not checked all their files since a data server changed.
     pub unscanned_shard_count: usize,
     #[serde(skip)]
@@ -101,6 +103,7 @@ impl DataRedundancy {
             moving_file_count: sum.moving_file_count,
             repaired_file_count: sum.repaired_file_count,
             repair_copied_bytes: sum.copied_bytes,
+            snapshot_content_bytes: sum.snapshot_bytes,
             unscanned_shard_count: if servers.is_empty() {
                 0
             } else {
@@ -152,6 +155,10 @@ impl DataRedundancy {
                 "File contents are kept in {copy_count} copies, but the usable data servers span \
                  only {domain_count} of {copy_count} failure domains.\n"
             );
+        }
+        if self.snapshot_content_bytes > 0 {
+            let bytes = BinaryBytes(self.snapshot_content_bytes);
+            text += &format!("Snapshots hold {bytes} of removed or changed file contents.\n");
         }
         if !self.is_settled()
             && (copy_count > 1 || self.degraded_file_count + self.moving_file_count > 0)

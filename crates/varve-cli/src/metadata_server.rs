@@ -12,10 +12,10 @@ use tokio::task::JoinHandle;
 use tokio_util::task::LocalPoolHandle;
 use varve_client::{Client, ClientOptions, Connector};
 use varve_core::{scan_files, scan_queue};
-use varve_maintenance::{ShardAccess, run_reclaim_worker, run_repair_worker};
+use varve_maintenance::{ShardAccess, run_reclaim_worker, run_repair_worker, run_seal_worker};
 use varve_proto::{
-    ClientId, DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId,
-    QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+    ClientId, DataRepairStatus, DataServerId, DataSettings, EpochFilter, FilePage, HoldClock,
+    InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
 };
 
 use varve_host::HostError;
@@ -80,6 +80,9 @@ impl Workers {
                     Err(error) = run_reclaim_worker(&client, &shard) => {
                         tracing::error!(%error, "the reclaim worker stopped");
                     }
+                    Err(error) = run_seal_worker(&client, &shard) => {
+                        tracing::error!(%error, "the seal worker stopped");
+                    }
                 }
             }),
         )
@@ -136,6 +139,14 @@ impl ShardAccess for LedShard {
 
     async fn list_queue_changes(&self) -> io::Result<Vec<(InodeId, Option<QueueReason>)>> {
         self.0.call_server(|shard| shard.list_queue_changes()).await.map_err(convert_call_error)
+    }
+
+    async fn list_unsealed_files(&self) -> io::Result<Vec<InodeId>> {
+        self.0.call_server(|shard| shard.list_unsealed_files()).await.map_err(convert_call_error)
+    }
+
+    async fn read_retention(&self) -> io::Result<EpochFilter> {
+        self.0.call_server(|shard| shard.read_retention()).await.map_err(convert_call_error)
     }
 
     async fn reclaim_files(

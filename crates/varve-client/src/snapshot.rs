@@ -3,13 +3,19 @@
 mod backend;
 mod file;
 
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
 use varve_proto::codec::encode_value;
 use varve_proto::{
-    CatalogRequest, Errno, Query, QueryOutput, Snapshot, SnapshotEpoch, SnapshotName,
+    CatalogRequest, Errno, Query, QueryOutput, ShardSet, Snapshot, SnapshotEpoch, SnapshotName,
 };
 
 pub(crate) use self::backend::create_snapshot_client;
 use crate::{Client, Error};
+
+const CONTACT_INTERVAL: Duration = Duration::from_millis(500);
 
 fn extract_snapshots(output: QueryOutput) -> Result<Vec<Snapshot>, Error> {
     match output {
@@ -34,8 +40,29 @@ impl Client {
             result.map_err(Error::into_outcome_unknown)
         };
         send_request(CatalogRequest::Create { id, name: name.clone() }).await?;
-        let mut snapshots = extract_snapshots(send_request(CatalogRequest::Await { id }).await?)?;
+        let mut snapshots = tokio::select! {
+            biased;
+            output = send_request(CatalogRequest::Await { id }) => extract_snapshots(output?)?,
+            never = self.contact_shards() => match never {},
+        };
         snapshots.pop().ok_or_else(|| Error::from_unexpected_reply(snapshots))
+    }
+
+    /// A shard that hears from no client waits ten times as long for a dead writer.
+    async fn contact_shards(&self) -> Infallible {
+        let Ok(service) = self.get_data_service() else { return std::future::pending().await };
+        loop {
+            service.engine.sleep(CONTACT_INTERVAL).await;
+            let deadline = service.engine.get_time() + CONTACT_INTERVAL;
+            let contact_shard = |shard| {
+                let holder = service.engine.get_config().holder;
+                self.query_until(
+                    Query::RenewOpenLeases { shard, holder, inodes: Vec::new() },
+                    deadline,
+                )
+            };
+            join_all(ShardSet::from_count(self.get_shard_count()).iter().map(contact_shard)).await;
+        }
     }
 
     /// Returns the complete snapshots, oldest first, and then the pending ones.

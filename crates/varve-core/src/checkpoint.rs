@@ -153,6 +153,10 @@ impl Checkpoint {
         }
         append_encoded(&LogRecord::Usage(namespace.usage.export_record()), &mut records);
         context.quotas.limits.export_record(&mut records);
+        let files = namespace.file_writers.export_files();
+        if !files.is_empty() {
+            append_encoded(&LogRecord::FileWriters(files), &mut records);
+        }
         let discards = context.discarded_ranges.export_records(namespace);
         for record in context.snapshots.export_records(namespace) {
             append_encoded(&record, &mut records);

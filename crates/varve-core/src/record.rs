@@ -139,4 +139,6 @@ pub enum LogRecord {
     Usage(varve_namespace::UsageRecord),
     /// Limits of quotas, each of which replaces an earlier version.
     QuotaLimits(crate::quota::LimitList),
+    /// Only in a checkpoint: the files that have writers, each with the first epoch that they delay.
+    FileWriters(Vec<(varve_proto::InodeId, SnapshotEpoch)>),
 }

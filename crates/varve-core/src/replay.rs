@@ -220,6 +220,10 @@ impl Replay {
             LogRecord::Usage(record) => database.namespace.usage.load_record(record),
             LogRecord::QuotaLimits(limits) => _ = self.context.quotas.limits.merge_entries(limits),
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
+            LogRecord::FileWriters(files) => {
+                let writers = &mut database.namespace.file_writers;
+                files.into_iter().for_each(|(id, epoch)| writers.insert_file(id, epoch))
+            }
             LogRecord::DataSettings(settings) => database.namespace.data_settings = *settings,
             LogRecord::LostLocks { may_be_held } => {
                 discarded_ranges.has_logged_lost_locks = may_be_held

@@ -191,7 +191,7 @@ impl Checker<'_> {
             let Self { client, down_servers, options, .. } = *self;
             let checker =
                 CopyChecker { client, down_servers, compares_bytes: options.compares_bytes };
-            let files = page.files.into_iter().filter(|(_, state)| state.link_count > 0);
+            let files = page.files.into_iter().filter(|(_, state)| !state.is_temporary());
             let checks = files.map(|(inode, state)| async move {
                 (inode, checker.check_file(inode, state.data.unwrap_or_default()).await)
             });

@@ -53,7 +53,13 @@ pub async fn run_reclaim_worker(
             never = repeat_deletions(client, engine, std::mem::take(&mut remaining_files)) => match never {},
         }
         settings = fetch_settings(engine, &settings).await;
-        entries.retain(|(_, reason)| *reason != QueueReason::RemovedCopy);
+        let is_retained = shard.read_retention().await;
+        entries.retain(|(_, reason)| match *reason {
+            QueueReason::Retained { first_epoch, end_epoch, .. } => {
+                is_retained.as_ref().is_ok_and(|is_retained| !is_retained(first_epoch..end_epoch))
+            }
+            reason => reason != QueueReason::RemovedCopy,
+        });
         let batch_count = entries.len().div_ceil(BATCH_FILE_COUNT).max(1) as u32;
         let interval = BATCH_INTERVAL.min(service.get_open_lease_term() / 2 / batch_count);
         for entries in entries.chunks(BATCH_FILE_COUNT) {

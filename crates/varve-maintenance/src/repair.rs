@@ -122,6 +122,7 @@ impl Worker<'_> {
             copied_bytes,
             scanned_server_digest: scan.server_digest,
             max_copy_count: scan.max_copy_count,
+            snapshot_bytes: queue.snapshot_bytes,
         }
     }
 

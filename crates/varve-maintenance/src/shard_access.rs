@@ -3,8 +3,8 @@
 use std::io;
 
 use varve_proto::{
-    ClientId, DataRepairStatus, DataServerId, DataSettings, FilePage, HoldClock, InodeId,
-    QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+    ClientId, DataRepairStatus, DataServerId, DataSettings, EpochFilter, FilePage, HoldClock,
+    InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
 };
 
 /// What a worker needs from the shard that it runs beside. A call gives `NotConnected` before
@@ -31,6 +31,10 @@ pub trait ShardAccess {
     fn list_queue_changes(
         &self,
     ) -> impl Future<Output = io::Result<Vec<(InodeId, Option<QueueReason>)>>>;
+    /// Returns the files that had a writer at a cut, and whose contents are not fixed yet.
+    fn list_unsealed_files(&self) -> impl Future<Output = io::Result<Vec<InodeId>>>;
+    /// Returns a test for whether one of some epochs has a snapshot now, or may get one.
+    fn read_retention(&self) -> impl Future<Output = io::Result<EpochFilter>>;
     fn publish_status(&self, status: DataRepairStatus);
     /// Makes the shard refuse layouts that `settings` do not allow, before any later call.
     fn publish_settings(&self, settings: DataSettings);

@@ -212,6 +212,11 @@ fn register_data_repair(registry: &mut Registry, status: &DataRepairStatus) {
     for (name, help, value) in [
         ("degraded_files", "Files that lack a copy of their contents", status.degraded_file_count),
         ("moving_files", "Files with a copy that is to be moved", status.moving_file_count),
+        (
+            "snapshot_content_bytes",
+            "Size of the contents that only snapshots have",
+            status.snapshot_bytes,
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

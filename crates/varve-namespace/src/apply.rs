@@ -104,10 +104,13 @@ impl Namespace {
                 self.set_entry(directory.inode, name, *old, *new, id, time)
             }
             Action::PutInode { id, inode, is_new } => {
-                self.counts.file_count += u64::from(*is_new);
                 let old_inode =
                     (!is_new).then(|| self.cache.get_value(InodeKey(*id)).ok()?).flatten();
                 self.usage.replace_file(*id, old_inode.and_then(Inode::get_charge), Some(inode));
+                self.counts.file_count += u64::from(*is_new && inode.link_count > 0);
+                if let data @ Some(_) = inode.get_data() {
+                    self.file_writers.update_file(*id, data);
+                }
                 self.cache.put_value(InodeKey(*id), Some(inode.clone()), !is_new);
             }
             Action::AddLink { file } => {
@@ -192,6 +195,7 @@ impl Namespace {
             Action::RemoveInode { id } => {
                 self.usage.replace_file(*id, None, None);
                 self.remove_file_locks(*id, |_| true);
+                self.file_writers.update_file(*id, None);
                 self.cache.put_value(InodeKey(*id), None, true);
                 self.cache.put_value(QueueKey(*id), None, true);
             }
@@ -285,11 +289,13 @@ impl Namespace {
     }
 
     fn drop_link(&mut self, file: FileHandle, time: Timestamp) {
+        let epoch = self.get_snapshot_epoch();
         let inode = self.cache.get_value_mut(InodeKey(file.inode));
         let old_charge = inode.get_charge();
         inode.change_link_count(-1, time);
         if inode.link_count == 0 {
             self.usage.replace_file(file.inode, old_charge, Some(inode));
+            inode.get_data_mut().into_iter().for_each(|data| data.snapshots.unlink_epoch = epoch);
             self.counts.file_count -= 1;
             match inode.get_queue_reason() {
                 None => self.cache.put_value(InodeKey(file.inode), None, true),

@@ -6,6 +6,8 @@ mod apply;
 mod cache;
 mod file_locks;
 mod file_usage;
+mod file_writers;
+mod frozen_contents;
 mod history;
 mod hold;
 mod key;

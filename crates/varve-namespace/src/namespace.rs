@@ -11,6 +11,7 @@ use varve_proto::{
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
 use crate::file_locks::{FileLockTable, LockWaits};
 use crate::file_usage::FileUsage;
+use crate::file_writers::FileWriters;
 use crate::name_filter::NameFilters;
 use crate::time_fold::TimeFolds;
 use crate::truncation_deferral::TruncationDeferrals;
@@ -67,6 +68,7 @@ pub struct Namespace {
     /// The fewest failure domains of a new stripe that has two copies in one of them, or 0 if
     /// one has a copy on a draining server. The repair worker resets it.
     pub min_domain_count: Option<usize>,
+    pub file_writers: FileWriters,
     /// Those that the repair worker cannot use.
     pub down_data_servers: Vec<DataServerId>,
     pub(crate) lock_waits: LockWaits,
@@ -89,6 +91,7 @@ impl Namespace {
             file_locks: FileLockTable::default(),
             truncation_deferrals: TruncationDeferrals::default(),
             min_domain_count: None,
+            file_writers: FileWriters::default(),
             down_data_servers: Vec::new(),
             lock_waits: LockWaits::default(),
             time_folds: TimeFolds::default(),

@@ -8,6 +8,7 @@ mod create;
 mod exchange;
 mod link;
 mod mkdir;
+mod preserve_contents;
 mod remove;
 mod rename;
 mod set_attributes;

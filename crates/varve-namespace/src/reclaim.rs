@@ -2,7 +2,8 @@
 
 use varve_proto::{DataState, FileHandle, FileKind, InlineContents, InodeId, ReclaimStep, Sharing};
 
-use crate::{Action, Namespace, ReadError};
+use crate::frozen_contents::SnapshotFile;
+use crate::{Action, Inode, Namespace, ReadError};
 
 /// All parts are `None` for a file that must stay as it is.
 #[derive(Default)]
@@ -22,10 +23,17 @@ impl Namespace {
     ) -> Result<ReclaimPlan, ReadError> {
         let mut inode = self.get_inode(FileHandle { inode: id, kind: FileKind::Regular })?.clone();
         let old_reason = inode.get_queue_reason();
-        let Some(data) = inode.extension.as_mut().and_then(|extension| extension.data.as_mut())
-        else {
-            return Ok(ReclaimPlan::default());
+        let create_plan = |inode: Inode, closed_data| {
+            let reason = inode.get_queue_reason();
+            ReclaimPlan {
+                queue_action: (reason != old_reason)
+                    .then_some(Action::SetQueueEntry { id, reason }),
+                action: Some(Action::PutInode { id, inode, is_new: false }),
+                closed_data,
+            }
         };
+        let Some(mut data) = inode.get_data().cloned() else { return Ok(ReclaimPlan::default()) };
+        let (retention, current_epoch) = (self.get_retention(), self.get_snapshot_epoch());
         let removal =
             ReclaimPlan { action: Some(Action::RemoveInode { id }), ..Default::default() };
         Ok(match (step, data.is_reclaiming) {
@@ -35,6 +43,14 @@ impl Namespace {
             }
             (ReclaimStep::Finish, false) => ReclaimPlan::default(),
             _ if inode.link_count > 0 || self.holds.is_file_held(id) => ReclaimPlan::default(),
+            _ if SnapshotFile { inode: &inode, data: &mut data, retention, current_epoch }
+                .retain_file(id) =>
+            {
+                match inode.extension.get_or_insert_default().data.replace(data.clone()) {
+                    Some(old_data) if old_data == data => ReclaimPlan::default(),
+                    _ => create_plan(inode, None),
+                }
+            }
             _ if data.layout.is_empty() && data.removed_copies.is_empty() => removal,
             // A move that did not commit has kept its lease, or has been fenced by a new epoch.
             _ if data.is_inline()
@@ -46,14 +62,8 @@ impl Namespace {
             _ => {
                 data.is_reclaiming = true;
                 data.contents = InlineContents::default();
-                let closed_data = Some(data.clone());
-                let reason = inode.get_queue_reason();
-                ReclaimPlan {
-                    queue_action: (reason != old_reason)
-                        .then_some(Action::SetQueueEntry { id, reason }),
-                    action: Some(Action::PutInode { id, inode, is_new: false }),
-                    closed_data,
-                }
+                inode.extension.get_or_insert_default().data = Some(data.clone());
+                create_plan(inode, Some(data))
             }
         })
     }

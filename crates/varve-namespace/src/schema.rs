@@ -14,6 +14,7 @@ use varve_proto::{
 use self::encoding::{StoredPermissions, deserialize_extension, serialize_extension};
 pub use self::versioned::{Versioned, decode_stored_value};
 use crate::Xattrs;
+use crate::frozen_contents::find_retained_reason;
 
 /// A stripe keeps up to this many entries inside its own value. Most directories are that small,
 /// and for them a lookup or a listing is one point read.
@@ -89,6 +90,10 @@ impl Inode {
         self.extension.as_ref()?.data.as_ref()
     }
 
+    pub(crate) fn get_data_mut(&mut self) -> Option<&mut DataState> {
+        self.extension.as_mut()?.data.as_mut()
+    }
+
     /// Returns whether inline contents, if any, fit the size and the sharing mode.
     pub fn has_valid_contents(&self) -> bool {
         self.get_data().filter(|data| data.is_inline()).is_none_or(|data| {
@@ -104,7 +109,7 @@ impl Inode {
             Some(QueueReason::MissingCopy) if !data.is_reclaiming => {
                 Some(QueueReason::UnlinkedMissingCopy)
             }
-            _ => Some(QueueReason::Unlinked),
+            _ => find_retained_reason(data).or(Some(QueueReason::Unlinked)),
         }
     }
 

@@ -216,9 +216,7 @@ impl<'a, D: Disk> LockedObject<'a, D> {
             change.units = self.truncate_unit(size)?;
         }
         let removes_file = is_linked && size == 0;
-        if removes_file {
-            change.deferred_operations.push(FileOperation::Remove);
-        } else if size < self.row.length || size < file_length.unwrap_or(0) {
+        if removes_file || size < self.row.length || size < file_length.unwrap_or(0) {
             change.deferred_operations.push(FileOperation::Shrink { length: size });
         }
         let history = match self.row.history {

@@ -58,6 +58,10 @@ impl FileOperation {
                 disk.write_range(&disk.open_or_create_object(id)?, *offset, data)
             }
             Self::Shrink { length } => match disk.open_object(id)? {
+                // A clone owns the file now.
+                Some(file) if *length == 0 && disk.get_usage(&file)?.is_linked => {
+                    disk.remove_object(id)
+                }
                 Some(file) if disk.get_length(&file)? > *length => disk.set_length(&file, *length),
                 _ => Ok(()),
             },

@@ -195,6 +195,10 @@ impl SimulatedDisk {
             .expect("the file exists");
     }
 
+    pub fn get_used_space(&self) -> Space {
+        self.state.lock().get_used_space()
+    }
+
     pub fn list_files(&self) -> BTreeSet<ObjectId> {
         self.state.lock().files.keys().copied().collect()
     }

@@ -353,6 +353,9 @@ pub enum ChangeOutput {
     /// The shard has no space for a commit's contents, and has raised the epoch. The sender writes
     /// them to the data servers.
     ContentsRefused,
+    /// A truncation was refused, because snapshots use bytes beyond its size. The sender keeps its
+    /// exclusive lease, clones the objects, and repeats it.
+    ContentsFrozen,
 }
 
 /// The final result of a change. It is stored, and a retry receives it again.

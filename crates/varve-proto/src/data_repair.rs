@@ -22,6 +22,8 @@ pub struct DataRepairStatus {
     pub scanned_server_digest: u32,
     /// The highest copy count that a file had of its own in that scan, with one such file.
     pub max_copy_count: Option<(u8, InodeId)>,
+    /// The sizes of the clones and the removed files that only snapshots use.
+    pub snapshot_bytes: u64,
 }
 
 impl DataRepairStatus {
@@ -30,8 +32,12 @@ impl DataRepairStatus {
         self.moving_file_count += other.moving_file_count;
         self.repaired_file_count += other.repaired_file_count;
         self.copied_bytes += other.copied_bytes;
+        self.snapshot_bytes += other.snapshot_bytes;
     }
 }
+
+/// Selects ranges of snapshot epochs.
+pub type EpochFilter = Box<dyn Fn(std::ops::Range<crate::SnapshotEpoch>) -> bool + Send>;
 
 /// The clock of a shard's open leases.
 #[derive(Debug, Clone, Copy, Default)]

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClientId, CopyVersions, DataCopy, DataEpoch, DataLayout, DataStripe, FileGeneration,
-    InlineContents, InodeId, ObjectReference, QueueReason, RemovedCopy, Timestamp, Truncation,
-    WriteSummary, get_size_after_truncations,
+    InlineContents, InodeId, ObjectReference, QueueReason, RemovedCopy, SnapshotState, Timestamp,
+    Truncation, WriteSummary, get_size_after_truncations,
 };
 
 /// Truncations that an inode keeps.
@@ -61,6 +61,7 @@ pub struct DataState {
     pub contents: InlineContents,
     pub lease: WriteLease,
     pub fencing: Fencing,
+    pub snapshots: SnapshotState,
 }
 
 /// Who may write a file, and what those writers have reserved.

@@ -6,8 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributeChanges, ClientId, CopyChange, CopyId, CopyVersions, DataEpoch, DataServerId,
-    DataState, FileGeneration, InlineContents, InodeId, LayoutProposal, LockRequest, Timestamp,
+    AttributeChanges, ClientId, CloneMethod, CopyChange, CopyId, CopyVersions, DataEpoch,
+    DataServerId, DataState, FileGeneration, InlineContents, InodeId, LayoutProposal, LockRequest,
+    SnapshotEpoch, Timestamp,
 };
 
 /// How long a `Query::SetSubscriptions` lasts, in its shard's serving time.
@@ -177,6 +178,16 @@ pub enum DataChange {
     /// Gives up the range before `end` that a refused write has reserved, and raises a barrier. If a
     /// later range would then follow a hole, it renews the reservation instead, and gives `EBUSY`.
     CancelReservation { holder: ClientId, sequence: u64, end: u64, is_append: bool },
+    /// Fixes the contents that the latest snapshot gets, and raises the file's [`crate::WriterFence`].
+    /// Gives `EBUSY` while an append below the frozen size is pending, or while an exclusive lease
+    /// from before the cut lasts, unless that has `unresponsive_generation`.
+    SealContents { unresponsive_generation: Option<FileGeneration> },
+    /// Gives the file a [`crate::PendingClone`], whose open lease `holder` then has. If no snapshot
+    /// needs one, it clears the frozen size instead. Gives `EBUSY` until a write-shared file is sealed.
+    BeginClone { holder: ClientId, method: CloneMethod },
+    /// States that the pending `clone` has the file's first `size` bytes, at `versions`. For a copy,
+    /// this clears the frozen size and raises the epoch.
+    FinishClone { clone: InodeId, size: u64, versions: CopyVersions },
 }
 
 /// What a client is about to do with a file that has a writer.
@@ -243,11 +254,20 @@ pub enum QueueReason {
     RemovedCopy,
     /// Both `Unlinked` and `MissingCopy`. Such a file may stay open for long.
     UnlinkedMissingCopy,
+    /// It is to be reclaimed once no snapshot has an epoch in `first_epoch..end_epoch`. The flags add
+    /// `Comparison` and `RemovedCopy`, which a dead server can delay for long.
+    Retained {
+        first_epoch: SnapshotEpoch,
+        end_epoch: SnapshotEpoch,
+        byte_count: u64,
+        may_differ: bool,
+        has_removed_copy: bool,
+    },
 }
 
 impl QueueReason {
     pub fn is_unlinked(self) -> bool {
-        matches!(self, Self::Unlinked | Self::UnlinkedMissingCopy)
+        matches!(self, Self::Unlinked | Self::UnlinkedMissingCopy | Self::Retained { .. })
     }
 
     pub fn is_degraded(self) -> bool {

@@ -163,6 +163,10 @@ impl Cluster {
         &self.servers[id.to_index()].host.disk
     }
 
+    pub fn get_data_disk(&self, id: varve_proto::DataServerId) -> &varve_objects::SimulatedDisk {
+        &self.data_servers[id.to_index()].disk
+    }
+
     /// Returns the previous disk. The server must have no process.
     pub fn replace_disk(&mut self, id: MetadataServerId, disk: Disk) -> Disk {
         assert!(self.get_host(id).is_none(), "server {id} is running");

@@ -7,6 +7,7 @@ mod inline;
 mod mirror;
 mod outages;
 mod repair_worker;
+mod snapshots;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use varve_check::coherence::FileOperation;
 use varve_client::{Client, ClientOptions};
 use varve_core::Settings;
 use varve_maintenance::run_reclaim_worker;
-use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES};
+use varve_proto::{DataServerId, Errno, InodeRole, QueueReason, STRIPE_UNIT_BYTES};
 
 use self::caller::{Caller, WINDOW_BYTES, Workload};
 use self::history::History;
@@ -26,6 +27,8 @@ use self::inline::{draw_full_shard, draw_inline_limit};
 pub use self::mirror::FIRST_MIRROR_SEED;
 use self::mirror::{Mirroring, draw_mirroring};
 pub use self::repair_worker::SimulatedShardAccess;
+pub use self::snapshots::FIRST_SNAPSHOT_SEED;
+use self::snapshots::Snapshots;
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
 use crate::config::ClusterConfig;
 use crate::data_server::DataFault;
@@ -59,6 +62,7 @@ struct FileRun {
     history: Rc<History>,
     slots: Vec<Slot>,
     shards: Vec<Rc<SimulatedShardAccess>>,
+    snapshots: Option<(Rc<Snapshots>, Task<()>)>,
 }
 
 /// Runs `seed` of the file workload, and panics on any violation.
@@ -71,9 +75,12 @@ pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
     assert!(run.read_files() == contents, "a power loss has changed closed files");
     if run.mirroring.is_some() {
         run.lose_disk_after_repair();
+        run.check_snapshots(false);
         assert!(run.read_files() == contents, "the loss of a disk has changed closed files");
         run.wait_for_repair();
     }
+    run.remove_files();
+    run.check_snapshots(true);
     let operation_count = run.history.check_calls();
     run.check_reclamation();
     RunReport {
@@ -108,7 +115,9 @@ impl FileRun {
         let mut config = ClusterConfig { is_tracing, ..draw_config(&mut random) };
         let mut is_mirrored = seed >= FIRST_MIRROR_SEED;
         if seed >= FIRST_INLINE_SEED {
-            config.inline_file_bytes = draw_inline_limit(&mut random);
+            if seed < FIRST_SNAPSHOT_SEED || random.bool() {
+                config.inline_file_bytes = draw_inline_limit(&mut random);
+            }
             is_mirrored = random.bool();
         }
         if is_mirrored {
@@ -119,6 +128,10 @@ impl FileRun {
             println!("{config:#?}\n{workload:?}");
         }
         let client_count = config.get_client_count() - 1;
+        if seed >= FIRST_SNAPSHOT_SEED {
+            config.client_options.push(ClientOptions::default());
+        }
+        let worker_client = config.get_client_count() - 1;
         let max_delay = (config.disk_latency + config.network_latency) * 8;
         let mut cluster = Cluster::start_cluster(config);
         cluster.environment.scheduler.stragglers =
@@ -127,7 +140,7 @@ impl FileRun {
             cluster.get_all_shards().iter().map(|id| Rc::new(SimulatedShardAccess::new(id))),
         );
         for shard in shards.clone() {
-            cluster.spawn_task(client_count, async move |client| {
+            cluster.spawn_task(worker_client, async move |client| {
                 let Err(error) = run_reclaim_worker(&client, &*shard).await;
                 panic!("the reclaim worker stopped: {error}");
             });
@@ -138,7 +151,12 @@ impl FileRun {
         let mirroring = is_mirrored.then(|| {
             Mirroring::start_workers(random.fork(), shards.clone(), &mut cluster, &mut injector)
         });
+        let snapshots = (seed >= FIRST_SNAPSHOT_SEED).then(|| {
+            let records = (workload.clone(), history.clone());
+            Snapshots::start_task(random.fork(), &shards, &mut cluster, records)
+        });
         let mut run = Self {
+            snapshots,
             random,
             cluster,
             injector,
@@ -258,6 +276,25 @@ impl FileRun {
         self.wait_until("all files were closed", are_callers_idle);
         // A close that timed out continues in the background.
         self.run_for(OPEN_LEASE_TERM);
+        self.snapshots.iter().for_each(|(snapshots, _)| snapshots.stop_task());
+        self.wait_until("the last snapshot was complete", |run| {
+            run.snapshots.iter().all(|(_, task)| task.is_finished())
+        });
+        if self.snapshots.is_some() {
+            // An abandoned link counts as damaged once its source has changed.
+            self.run_for(OPEN_LEASE_TERM);
+            self.wait_until("all unfinished clones were reclaimed", |run| {
+                let files = run.shards.iter().flat_map(|shard| shard.files.borrow().clone());
+                let mut states = files.filter_map(|(_, state)| state.data);
+                states.all(|it| *it.get_role() != InodeRole::UnfinishedClone || it.is_reclaiming)
+            });
+        }
+    }
+
+    fn check_snapshots(&mut self, deletes_snapshots: bool) {
+        let Some((snapshots, _)) = &self.snapshots else { return };
+        let task = snapshots.start_check(&mut self.cluster, deletes_snapshots);
+        self.wait_until("all snapshots were read", |_| task.is_finished());
     }
 
     /// Returns the results of reading all files through a new client.
@@ -316,7 +353,7 @@ impl FileRun {
         ));
     }
 
-    fn check_reclamation(&mut self) {
+    fn remove_files(&mut self) {
         trace!(self.cluster.environment.scheduler, "phase: all files are removed");
         for server in &self.cluster.data_servers {
             let status = server.get_status(self.cluster.get_time()).expect("the server is running");
@@ -331,6 +368,15 @@ impl FileRun {
             }
         });
         self.run_for(OPEN_LEASE_TERM);
+        if self.snapshots.is_some() {
+            self.wait_until("only snapshots kept files", |run| {
+                let mut entries = run.shards.iter().flat_map(|shard| shard.queue.borrow().clone());
+                entries.all(|(_, reason)| matches!(reason, QueueReason::Retained { .. }))
+            });
+        }
+    }
+
+    fn check_reclamation(&mut self) {
         self.wait_until("all files were reclaimed", |run| {
             run.shards.iter().all(|shard| shard.queue.borrow().is_empty())
         });
@@ -348,14 +394,19 @@ impl FileRun {
     }
 }
 
+/// Returns the offsets and lengths of the ranges that calls write to, in a file of `size`.
+fn list_final_reads(size: u64) -> impl Iterator<Item = (u64, u64)> {
+    let centers = (0..size).step_by(STRIPE_UNIT_BYTES as usize).chain([size]);
+    centers.map(|center| (center.saturating_sub(2 * WINDOW_BYTES), 8 * WINDOW_BYTES))
+}
+
 /// Reads the size, and the ranges that calls write to.
 async fn read_file(caller: &mut Caller, client: &Client) -> Option<Vec<FileOperation>> {
     let result = caller.make_call(client, FileOperation::GetSize { size: 0 }).await?;
     let FileOperation::GetSize { size } = result else { unreachable!("a call keeps its kind") };
     let mut results = vec![result];
-    for center in (0..size).step_by(STRIPE_UNIT_BYTES as usize).chain([size]) {
-        let offset = center.saturating_sub(2 * WINDOW_BYTES);
-        let read = FileOperation::Read { offset, length: 8 * WINDOW_BYTES, data: Vec::new() };
+    for (offset, length) in list_final_reads(size) {
+        let read = FileOperation::Read { offset, length, data: Vec::new() };
         results.push(caller.make_call(client, read).await?);
     }
     Some(results)

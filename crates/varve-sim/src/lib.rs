@@ -42,7 +42,10 @@ pub use data_server::DataFault;
 pub use description::decode_all;
 pub use disk::{Disk, DiskSpace, MemoryStore};
 pub use fault::Fault;
-pub use files::{FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, SimulatedShardAccess};
+pub use files::{
+    FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED,
+    SimulatedShardAccess,
+};
 pub use overload::{LoadShape, Scenario, Window};
 pub use probe::Probe;
 pub use run::{

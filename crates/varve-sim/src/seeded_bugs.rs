@@ -8,7 +8,7 @@ use std::process::{Command, Output};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
-use varve_sim::{FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED};
+use varve_sim::{FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED};
 
 /// Characters of a failure's cause that the report shows.
 const CAUSE_LENGTH: usize = 90;
@@ -78,6 +78,10 @@ fn load_bugs() -> Result<Vec<SeededBug>> {
     let inline_bugs = toml::from_str::<Table>(include_str!("../seeded-inline-bugs.toml"))?.bug;
     bugs.extend(
         inline_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_INLINE_SEED, ..bug }),
+    );
+    let content_bugs = toml::from_str::<Table>(include_str!("../seeded-clone-bugs.toml"))?.bug;
+    bugs.extend(
+        content_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_SNAPSHOT_SEED, ..bug }),
     );
     bugs.extend(toml::from_str::<Table>(include_str!("../seeded-client-bugs.toml"))?.bug);
     let overload_bugs = toml::from_str::<Table>(include_str!("../seeded-overload-bugs.toml"))?.bug;

@@ -30,7 +30,7 @@ const COMPARISON_DELAYS: [Duration; 3] =
 const MAX_CONCURRENT_UNIT_COUNT: usize = 4;
 
 /// One stripe of a file, in one data epoch. A *copy index* is a position in the stripe's list.
-pub struct StripeAccess<'a>(StripeCopies<'a>);
+pub struct StripeAccess<'a>(pub(super) StripeCopies<'a>);
 
 impl<'a> StripeAccess<'a> {
     pub fn new(

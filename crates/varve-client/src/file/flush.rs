@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use varve_proto::{
-    ChangeOutput, CopyVersions, DataChange, DataEpoch, DataState, Errno, InlineContents,
-    MonotonicTime, Sharing, Timestamp, WriteSummary,
+    ChangeOutput, CloneMethod, CopyVersions, DataChange, DataEpoch, DataState, Errno,
+    InlineContents, MonotonicTime, Sharing, Timestamp, WriteSummary,
 };
 
 use super::open_file::OpenFile;
@@ -263,8 +263,8 @@ impl<'a> Batch<'a> {
         }
     }
 
-    /// Tells the owner shard of the lease's first overwrite or hole, which may start an epoch. Returns
-    /// false if `buffer` has neither.
+    /// Tells the owner shard of the lease's first overwrite or hole, which may start an epoch, and
+    /// clones the frozen bytes that `buffer` changes. Returns false if nothing was to be done.
     async fn prepare_epoch(
         &self,
         buffer: &WriteBuffer,
@@ -272,6 +272,10 @@ impl<'a> Batch<'a> {
         committed_size: u64,
     ) -> Result<bool, Error> {
         let file = self.file;
+        if buffer.starts_below(data.get_frozen_size()) && !self.may_have_released {
+            file.clone_contents(&self.writer, CloneMethod::Copy, MonotonicTime::NEVER).await?;
+            return Ok(true);
+        }
         let (holder, generation) = (file.service.holder, data.lease.generation);
         let permissions =
             file.state.lock().get_lease().map(|it| (it.permits_overwrites, it.permits_holes));

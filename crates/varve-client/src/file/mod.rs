@@ -24,6 +24,7 @@ mod recall;
 mod service;
 pub(crate) mod set_id_bits;
 mod shared_write;
+pub(crate) mod snapshot_reader;
 mod state;
 mod subscription;
 mod truncate;

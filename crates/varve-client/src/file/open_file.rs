@@ -7,11 +7,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
-    ChangeOutput, DataChange, DataEpoch, DataState, Errno, FileGeneration, FileIntent, FileState,
-    InodeId, MonotonicTime, Sharing, WriteSummary,
+    ChangeOutput, CloneMethod, DataChange, DataEpoch, DataState, Errno, FileGeneration, FileIntent,
+    FileState, InodeId, MonotonicTime, Sharing, WriteSummary,
 };
 
 use super::lock::LockOwners;
+use super::protocol::cloning::clone_contents;
 use super::protocol::owner_shard::OwnerShard;
 use super::protocol::sharing::use_file;
 use super::service::DataService;
@@ -94,7 +95,7 @@ impl OpenFile {
         let file_state = reply.map_err(|error| self.convert_error(error))?;
         let data = file_state.data.clone().filter(|data| !data.is_reclaiming);
         let data = data.ok_or_else(|| self.mark_reclaimed())?;
-        if start.is_rolled_back(&file_state) {
+        if start.is_rolled_back(&file_state) || data.is_retained() {
             return Err(self.mark_stale());
         }
         self.state.lock().merge_file_state(file_state, start);
@@ -279,6 +280,20 @@ impl OpenFile {
             // The owner shard has refused `layout`, because it knows other settings.
             engine.sleep(SETTINGS_POLL_INTERVAL).await;
             super::protocol::placement::fetch_statuses(engine).await;
+        }
+    }
+
+    /// Lets the file's frozen bytes be changed, or with [`CloneMethod::Link`] be truncated to 0.
+    pub(super) async fn clone_contents(
+        &self,
+        client: &Client,
+        method: CloneMethod,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        match clone_contents(self.get_owner_shard(client), method, deadline).await {
+            // The state shows why the file is stale.
+            Err(error) if error != Errno::ESTALE && error != Errno::ENOENT => Err(error),
+            _ => self.refresh_state(client).await.map(drop),
         }
     }
 

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use varve_proto::{
-    ChangeOutput, DataChange, DataCopy, DataState, Errno, FileHold, MonotonicTime, ObjectRange,
-    Sharing, WriteSummary,
+    ChangeOutput, CloneMethod, DataChange, DataCopy, DataState, Errno, FileHold, MonotonicTime,
+    ObjectRange, Sharing, WriteSummary,
 };
 
 use super::open_file::{LeasePurpose, OpenFile};
@@ -90,10 +90,26 @@ impl<'a> SharedWrite<'a> {
                     _ => write.regain_sharing().await?,
                 };
             }
-            if write.reserve_range(&data, offset).await? && write.try_write(&data, offset).await? {
+            if offset < data.get_frozen_size() {
+                write.clone_contents(&data).await?;
+            } else if write.reserve_range(&data, offset).await?
+                && write.try_write(&data, offset).await?
+            {
                 return Ok(());
             }
             data = write.regain_sharing().await?;
+        }
+    }
+
+    /// Clones the frozen bytes. It waits for space if an earlier attempt may have been applied.
+    async fn clone_contents(&mut self, data: &DataState) -> Result<(), Error> {
+        self.release_reservation(data).await?;
+        match self.file.clone_contents(self.client, CloneMethod::Copy, self.deadline).await {
+            Err(error) if error == Errno::ENOSPC && !self.unit_writes.is_empty() => {
+                self.file.service.engine.sleep(SPACE_RETRY_DELAY).await;
+                self.file.get_owner_shard(self.client).check_deadline(self.deadline)
+            }
+            result => result,
         }
     }
 
@@ -292,14 +308,20 @@ impl<'a> SharedWrite<'a> {
     /// Gives up the unwritten part of the reserved range, which the next append would otherwise leave
     /// as a hole. A barrier without pending appends frees all ranges beyond the size.
     async fn cancel_reservation(&mut self, data: &DataState) -> Result<(), Error> {
+        if self.release_reservation(data).await? { self.run_barrier().await } else { Ok(()) }
+    }
+
+    /// Ends the pending reservation, for which readers and snapshots wait. Returns false without one.
+    async fn release_reservation(&mut self, data: &DataState) -> Result<bool, Error> {
         let sequence = self.abandonment.append_sequence;
-        if sequence == 0 {
-            return Ok(());
+        if sequence > 0 {
+            let writes = WriteSummary::default();
+            self.file
+                .commit_shared(self.client, data.fencing.epoch, &writes, sequence, true)
+                .await?;
+            self.abandonment.append_sequence = 0;
         }
-        let writes = WriteSummary::default();
-        self.file.commit_shared(self.client, data.fencing.epoch, &writes, sequence, true).await?;
-        self.abandonment.append_sequence = 0;
-        self.run_barrier().await
+        Ok(sequence > 0)
     }
 
     /// Adds each unit that all copies have to `writes`. Returns false if that must be repeated.

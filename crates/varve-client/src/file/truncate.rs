@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use varve_proto::{
-    ChangeOutput, DATA_BLOCK_BYTES, DataChange, DataCopy, Errno, FileGeneration, FileIntent,
-    STRIPE_UNIT_BYTES, Sharing, Timestamp,
+    ChangeOutput, CloneMethod, DATA_BLOCK_BYTES, DataChange, DataCopy, Errno, FileGeneration,
+    FileIntent, STRIPE_UNIT_BYTES, Sharing, Timestamp,
 };
 
 use super::check_range;
@@ -19,6 +19,8 @@ use crate::{Client, Error};
 
 /// The delay after the owner shard has deferred a truncation.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Any write or change of the lease invalidates a linked clone. After this many, the objects are copied.
+const MAX_LINK_ATTEMPT_COUNT: u32 = 4;
 
 /// Orders this client's later writes behind a truncation of unknown outcome.
 struct TruncationFence<'a> {
@@ -67,8 +69,14 @@ impl OpenFile {
         let start_time = self.get_time();
         let mut write_tolerance = Duration::ZERO;
         let mut starvation_guard = StarvationGuard::for_truncation();
+        let mut link_attempts = 0..if size == 0 { MAX_LINK_ATTEMPT_COUNT } else { 0 };
         let output = loop {
             match self.attempt_truncation(client, size, write_tolerance).await {
+                Ok(ChangeOutput::ContentsFrozen) => {
+                    let method =
+                        link_attempts.next().map_or(CloneMethod::Copy, |_| CloneMethod::Link);
+                    self.clone_contents(client, method, deadline).await?;
+                }
                 // The state is outdated, or another client has the exclusive lease.
                 Err(error) if error == Errno::ESTALE => {
                     // Continuous shared writes would refuse every attempt without a tolerance.
@@ -252,7 +260,9 @@ impl OpenFile {
         let lease_generation = match result {
             Ok(ChangeOutput::Leased { generation }) => Some(generation),
             // These refusals follow the check of the lease, and leave it.
-            Err(Error::Errno(Errno::EAGAIN | Errno::EBUSY)) => lease_generation,
+            Ok(ChangeOutput::ContentsFrozen) | Err(Error::Errno(Errno::EAGAIN | Errno::EBUSY)) => {
+                lease_generation
+            }
             _ => None,
         };
         if let Some(generation) = lease_generation {

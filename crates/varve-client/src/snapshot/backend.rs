@@ -173,9 +173,14 @@ impl Backend for SnapshotBackend {
         if options.write || options.truncate {
             return Err(Errno::EROFS.into());
         }
-        SnapshotFile::open_file(client, self.get_live_client(client), file, options)
-            .await
-            .map(File::new)
+        SnapshotFile::open_file(
+            client,
+            (self.get_live_client(client), self.snapshot),
+            file,
+            options,
+        )
+        .await
+        .map(File::new)
     }
 
     async fn create_open_file(

@@ -2,8 +2,9 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use varve_proto::{ContentState, Errno, FileHandle, FileKind, Sharing};
+use varve_proto::{ContentState, Errno, FileHandle, FileKind, SnapshotEpoch};
 
+use crate::file::snapshot_reader::SnapshotReader;
 use crate::file_backend::FileBackend;
 use crate::{Client, Error, OpenOptions};
 
@@ -12,14 +13,15 @@ pub(super) struct SnapshotFile {
     size: u64,
     /// The bytes from here to `size` are 0.
     inline_bytes: Bytes,
+    /// `None` for a file that is empty or inline.
+    objects: Option<SnapshotReader>,
 }
 
 impl SnapshotFile {
-    /// `client` reads the snapshot. Only inline contents are preserved, so any other file that has
-    /// contents or a writer gives `EOPNOTSUPP`.
+    /// `client` reads `snapshot`.
     pub(super) async fn open_file(
         client: &Client,
-        _live_client: Client,
+        (live_client, snapshot): (Client, SnapshotEpoch),
         handle: FileHandle,
         options: OpenOptions,
     ) -> Result<Self, Error> {
@@ -28,10 +30,10 @@ impl SnapshotFile {
         }
         let state = client.get_file_state(handle.inode, options.get_access()).await?;
         let data = state.data.unwrap_or_default();
-        if data.uses_objects(state.size) || data.lease.sharing != Sharing::None {
-            return Err(Errno::EOPNOTSUPP.into());
-        }
-        Ok(Self { handle, size: state.size, inline_bytes: data.contents.bytes })
+        let objects = (data.uses_objects(state.size))
+            .then(|| SnapshotReader::new(live_client, handle.inode, snapshot, state.size))
+            .transpose()?;
+        Ok(Self { handle, size: state.size, inline_bytes: data.contents.bytes, objects })
     }
 }
 
@@ -46,7 +48,11 @@ impl FileBackend for SnapshotFile {
     }
 
     async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
-        let mut bytes = vec![0; self.size.saturating_sub(offset).min(length as u64) as usize];
+        let length = self.size.saturating_sub(offset).min(length as u64);
+        if let Some(objects) = self.objects.as_ref().filter(|_| length > 0) {
+            return objects.read_range(offset..offset + length).await;
+        }
+        let mut bytes = vec![0; length as usize];
         let stored = self.inline_bytes.get(offset as usize..).unwrap_or_default();
         let stored_count = stored.len().min(bytes.len());
         bytes[..stored_count].copy_from_slice(&stored[..stored_count]);

@@ -2,8 +2,9 @@
 
 use varve_namespace::Action;
 use varve_proto::{
-    DataRepairStatus, DataServerId, DataSettings, HoldClock, InodeId, LogPosition, QueueReason,
-    ReclaimBatch, ReclaimStep, SessionId, ShardCounters, ShardId, ShardSet, ShardStatus,
+    DataRepairStatus, DataServerId, DataSettings, EpochFilter, HoldClock, InodeId, LogPosition,
+    QueueReason, ReclaimBatch, ReclaimStep, SessionId, ShardCounters, ShardId, ShardSet,
+    ShardStatus,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Effects, EngineRecord, Outcome, SettledRange};
@@ -197,6 +198,18 @@ impl ShardStateMachine {
     /// the last call.
     pub fn take_min_domain_count(&mut self) -> Option<usize> {
         self.context.database.namespace.min_domain_count.take()
+    }
+
+    /// Returns the files that had a writer at a cut, and whose contents are not fixed yet.
+    pub fn list_unsealed_files(&mut self) -> Vec<InodeId> {
+        let namespace = &mut self.context.database.namespace;
+        namespace.file_writers.list_unsealed_files(namespace.get_snapshot_epoch())
+    }
+
+    /// Returns a test for whether one of some epochs has a snapshot now, or may get one.
+    pub fn read_retention(&self) -> EpochFilter {
+        let retention = self.context.database.namespace.get_retention().clone();
+        Box::new(move |epochs| retention.includes_any(epochs))
     }
 
     /// The caller deletes no object before the log is durable.

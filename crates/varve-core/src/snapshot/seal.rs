@@ -13,5 +13,5 @@ pub(super) fn is_ready_to_seal(context: &mut Context, epoch: SnapshotEpoch) -> b
     if has_prepared {
         record_mark("seal_waited_for_transaction");
     }
-    !has_prepared
+    !has_prepared && !context.database.namespace.file_writers.has_unsealed_file(epoch.get_next())
 }

@@ -45,11 +45,18 @@ impl SnapshotView<'_> {
 
     /// Returns a file as the snapshot shows it. Every read of an inode for a client goes through here.
     pub fn read_inode(&self, id: InodeId) -> io::Result<Option<Inode>> {
-        let key = StoreKey::Inode(id).encode();
-        let Some(bytes) = self.get_value(&key)? else { return Ok(None) };
-        let inode: Inode =
-            decode_stored_value(&bytes).map_err(|it| create_decode_error(&key, it))?;
-        Ok(Some(inode).filter(|inode| inode.link_count > 0))
+        let read_inode = |store: &dyn StoreReader, id| {
+            let key = StoreKey::Inode(id).encode();
+            let inode = store.get_value(&key)?.map(|bytes| decode_stored_value::<Inode>(&bytes));
+            inode.transpose().map_err(|it| create_decode_error(&key, it))
+        };
+        let mut inode = read_inode(self, id)?.filter(|inode| inode.link_count > 0);
+        if let Some(inode) = &mut inode {
+            inode.add_late_writes(id, self.reader.snapshot, |id| {
+                read_inode(self.reader.store, id)
+            })?;
+        }
+        Ok(inode)
     }
 
     fn get_overlay(&self) -> Overlay<'_> {

@@ -13,7 +13,7 @@ use varve_client::internal::{
 };
 use varve_proto::{
     CopyChange, CopyId, CopyVersions, DataChange, DataError, DataServerStatus, DataState, Errno,
-    InodeId, QueueReason, RemovedCopy, Sharing,
+    InodeId, InodeRole, QueueReason, RemovedCopy, Sharing,
 };
 
 use super::Worker;
@@ -146,12 +146,16 @@ impl<'a> FileRepair<'a> {
         let servers = &*self.worker.get_servers();
         let state = self.owner_shard.get_state().await?;
         let data = get_data(&state)?;
+        // A rewrite of its blocks could change the file to whose objects it is linked.
+        if *data.get_role() == InodeRole::UnfinishedClone {
+            return Err(Errno::EBUSY.into());
+        }
         self.used_copies = list_object_ids(data);
         if self.starvation_guard.record_attempt(self.owner_shard, data).await {
             self.interrupted_step_count += 1;
         }
         // A file without links is not queued for a move, but may stay open for long.
-        if state.link_count == 0 && self.scope == Scope::Reconfigure {
+        if state.is_temporary() && self.scope == Scope::Reconfigure {
             self.scope = Scope::Synchronize;
         }
         if let Some(copy_count) = find_new_default_count(data, servers) {

@@ -24,6 +24,7 @@ pub(super) struct QueueCounts {
     pub(super) moving_file_count: u64,
     /// Files that await a comparison, or the deletion of a removed copy.
     other_file_count: u64,
+    pub(super) snapshot_bytes: u64,
 }
 
 impl QueueCounts {
@@ -65,6 +66,10 @@ pub(super) async fn count_queue(
                 }
                 QueueReason::ExtraCopy => counts.moving_file_count += 1,
                 QueueReason::Comparison | QueueReason::RemovedCopy => counts.other_file_count += 1,
+                QueueReason::Retained { byte_count, may_differ, has_removed_copy, .. } => {
+                    counts.snapshot_bytes += byte_count;
+                    counts.other_file_count += u64::from(may_differ || has_removed_copy);
+                }
                 QueueReason::Unlinked | QueueReason::Truncation | QueueReason::WriteShared => {}
             }
         }
@@ -102,7 +107,7 @@ pub(super) async fn run_repairs(worker: &Worker<'_>, shard: &impl ShardAccess) -
     let mut delay = COUNT_PERIOD;
     loop {
         let (servers, counts) = (worker.get_servers(), worker.counts.lock().queue);
-        if counts != QueueCounts::default()
+        if (counts.has_transfers() || counts.other_file_count > 0)
             && let Err(error) = run_pass(worker, shard).await
         {
             worker.pause_after_error(&error).await;
@@ -130,6 +135,9 @@ async fn run_pass(worker: &Worker<'_>, shard: &impl ShardAccess) -> io::Result<(
             | QueueReason::ExtraCopy
             | QueueReason::Comparison => true,
             QueueReason::RemovedCopy => can_delete,
+            QueueReason::Retained { may_differ, has_removed_copy, .. } => {
+                *may_differ || (*has_removed_copy && can_delete)
+            }
             QueueReason::Unlinked | QueueReason::Truncation | QueueReason::WriteShared => false,
         };
         futures::stream::iter(entries.into_iter().filter(is_due)).map(Ok)

@@ -26,7 +26,7 @@ struct Balance<'a> {
 fn list_linked_files(
     files: Vec<(InodeId, FileState)>,
 ) -> impl Iterator<Item = (InodeId, u64, DataState)> {
-    let files = files.into_iter().filter(|(_, state)| state.link_count > 0);
+    let files = files.into_iter().filter(|(_, state)| !state.is_temporary());
     files.filter_map(|(inode, state)| Some((inode, state.size, state.data?)))
 }
 

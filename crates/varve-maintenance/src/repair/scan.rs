@@ -12,7 +12,7 @@ use varve_client::Error;
 use varve_client::internal::list_object_ids;
 use varve_proto::{
     CopyId, DataCopy, DataEpoch, DataServerId, DataState, DiskVersion, FileState, InodeId,
-    ObjectId, ObjectSummary, QueueReason, Sharing,
+    InodeRole, ObjectId, ObjectSummary, QueueReason, Sharing,
 };
 
 use super::file_repair::{FileRepair, Scope, find_new_default_count};
@@ -172,7 +172,11 @@ impl Scan<'_> {
         let Self { worker, .. } = *self;
         let servers = &*worker.get_servers();
         let files = files.into_iter().filter_map(|(inode, state)| Some((inode, state.data?)));
-        let files = Vec::from_iter(files.filter(|(_, data)| !data.is_reclaiming));
+        // A clone is queued when it is finished.
+        let is_checked = |data: &DataState| {
+            !data.is_reclaiming && *data.get_role() != InodeRole::UnfinishedClone
+        };
+        let files = Vec::from_iter(files.filter(|(_, data)| is_checked(data)));
         let inspections = list_expected_objects(&files, servers).into_iter();
         let inspections =
             inspections.map(|(server, objects)| find_outdated_files(worker, server, objects));

@@ -101,7 +101,9 @@ impl Namespace {
         let now = self.holds.get_time();
         let is_foreign =
             data.lease.sharing != Sharing::None && data.lease.sharing != Sharing::Exclusive(client);
-        if is_foreign && intent != FileIntent::Stat {
+        // The recall for a snapshot must not make the file write-shared.
+        let is_sealed = data.get_unsealed_epoch().is_none_or(|it| it >= self.get_snapshot_epoch());
+        if is_foreign && intent != FileIntent::Stat && (is_sealed || intent == FileIntent::Write) {
             self.file_usage.record_use(id, client, intent, now);
         }
         let can_end_writing = match data.lease.sharing {
@@ -138,7 +140,12 @@ impl Planner<'_> {
         {
             return Err(Errno::ESTALE.into());
         }
-        let mut inode = self.namespace.get_inode(file)?.clone();
+        let inode = self.namespace.get_inode(file).cloned();
+        if matches!(inode, Err(ReadError::Errno(Errno::ENOENT))) {
+            // Only the loss of its key leaves such a file there.
+            self.namespace.file_writers.update_file(id, None);
+        }
+        let mut inode = inode?;
         let extension = inode.extension.get_or_insert_default();
         let mut data = match (extension.data.take(), change) {
             (Some(data), _) if data.is_reclaiming => return Err(Errno::ENOENT.into()),
@@ -151,6 +158,8 @@ impl Planner<'_> {
         let (old_epoch, was_shared) = (data.fencing.epoch, data.lease.sharing.is_shared());
         let time_epoch = DataEpoch::from_time(self.context.time);
         let start_epoch = *self.namespace.start_epoch.get_or_insert(time_epoch);
+        self.namespace.holds.remove_expired_appends(id, &mut data.lease.pending_appends);
+        let output = self.preserve_contents((&inode, &mut data), change)?;
         // A barrier would make the file's other stripes wait for a server that is down.
         let is_up = |(_, copy): (usize, &DataCopy)| {
             !self.namespace.down_data_servers.contains(&copy.server)
@@ -169,7 +178,8 @@ impl Planner<'_> {
             usage: &mut self.namespace.file_usage,
             deferrals: &mut self.namespace.truncation_deferrals,
         };
-        let output = update.apply_change(change)?;
+        let mut output = output.map_or_else(|| update.apply_change(change), Ok)?;
+        self.update_frozen_contents((&inode, &mut data), change, &mut output)?;
         self.growth = match (change, output) {
             (
                 &DataChange::Truncate { size, .. } | &DataChange::TruncateUnderLease { size, .. },
@@ -239,7 +249,6 @@ struct FileUpdate<'a> {
 
 impl FileUpdate<'_> {
     fn apply_change(&mut self, change: &DataChange) -> Result<ChangeOutput, Errno> {
-        self.open_leases.remove_expired_appends(self.id, &mut self.data.lease.pending_appends);
         match *change {
             DataChange::Initialize { ref layout } if !layout.is_valid() => {
                 return Err(Errno::EINVAL);
@@ -401,7 +410,11 @@ impl FileUpdate<'_> {
             DataChange::CancelReservation { holder, sequence, end, is_append } => {
                 self.cancel_reservation(holder, sequence, end, is_append)?
             }
-            DataChange::SetLock { .. } | DataChange::SetAttributes { .. } => {
+            DataChange::SetLock { .. }
+            | DataChange::SetAttributes { .. }
+            | DataChange::SealContents { .. }
+            | DataChange::BeginClone { .. }
+            | DataChange::FinishClone { .. } => {
                 unreachable!("{change:?} has its own planner")
             }
             DataChange::ChangeCopies { epoch, ref changes } => {

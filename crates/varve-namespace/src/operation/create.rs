@@ -40,9 +40,11 @@ impl Planner<'_> {
             (DataPolicy::from_xattrs(&stripe.xattrs), stripe.get_project_id());
         let time = self.context.time;
         self.namespace.start_epoch.get_or_insert(DataEpoch::from_time(time));
+        let snapshot_epoch = self.namespace.get_snapshot_epoch();
         let create_data_extension = || {
-            let data = Some(file.create_data_state(policy, time)?);
-            Some(Box::new(InodeExtension { data, ..Default::default() }))
+            let mut data = file.create_data_state(policy, time)?;
+            data.snapshots.epoch = snapshot_epoch;
+            Some(Box::new(InodeExtension { data: Some(data), ..Default::default() }))
         };
         let mut extension = match file {
             NewFile::Fifo | NewFile::Socket => None,

@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use varve_proto::{
     Barrier, ClientId, CopyId, CopyVersions, DataCopy, DataEpoch, DataPolicy, DataServerId,
-    DataState, DataStripe, FileGeneration, InlineContents, LayoutSegment, PendingAppend,
-    RemovedCopy, Sharing, Timestamp, Truncation,
+    DataState, DataStripe, FileGeneration, FrozenContents, InlineContents, LayoutSegment,
+    PendingAppend, RemovedCopy, Sharing, SnapshotEpoch, Timestamp, Truncation,
 };
 
 /// Stripes as they are created: all copies are in sync, and on servers that hold a primary.
@@ -125,4 +125,7 @@ define_fields! {
     FirstEpoch(DataEpoch) = fencing.first_epoch,
     SkippedEpochs(Vec<std::ops::Range<DataEpoch>>) = fencing.skipped_epochs,
     CommittedTime(Timestamp) = lease.committed_time,
+    SnapshotEpoch(SnapshotEpoch) = snapshots.epoch,
+    UnlinkEpoch(SnapshotEpoch) = snapshots.unlink_epoch,
+    Frozen(Option<Box<FrozenContents>>) = snapshots.frozen,
 }

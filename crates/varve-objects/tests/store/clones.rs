@@ -74,6 +74,22 @@ fn clone_keeps_its_bytes_after_a_crash_at_any_step_and_a_rewrite_of_its_source()
 }
 
 #[test]
+fn replay_of_a_second_truncation_spares_the_linked_clone() {
+    for seed in 0..20 {
+        let (mut server, contents) = start_server(seed);
+        server.store.write_checkpoint();
+        send_clone(&server, CloneMethod::Link).unwrap().unwrap();
+        let mut source = create_truncated_source();
+        server.write_bytes(&source, 0, b"new").unwrap();
+        source.epoch = source.epoch.get_next();
+        source.truncations = vec![Truncation { epoch: source.epoch, size: 0 }];
+        assert!(server.read_object(&source).is_empty());
+        server.restart_server(true);
+        assert!(server.read_object(&create_target()) == contents, "seed {seed}");
+    }
+}
+
+#[test]
 fn joining_copy_that_missed_the_truncation_does_not_write_to_its_clone() {
     let (server, contents) = start_server(1);
     send_clone(&server, CloneMethod::Link).unwrap().unwrap();

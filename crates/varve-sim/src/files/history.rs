@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use varve_check::coherence::{FileCall, FileOperation, check_file_history};
 use varve_client::{Cause, Error};
@@ -9,6 +10,8 @@ use varve_proto::{Errno, InodeId, Timestamp};
 use varve_txn::coverage::record_mark;
 
 use crate::config::ClusterConfig;
+
+const SNAPSHOT_NODE: usize = usize::MAX - 1;
 
 /// An open file. A client's machine is a new node after each restart.
 #[derive(Debug, Clone, Copy)]
@@ -130,6 +133,31 @@ impl History {
                 assert!(is_expected, "a write of {handle:?} has returned without its space");
             }
             Err(error) => self.check_error(handle.node, handle.has_timeout, &error),
+        }
+    }
+
+    /// Adds the `results` that a snapshot has of `inode`, as calls that lasted for all of `period`.
+    pub(super) fn add_snapshot_reads(
+        &self,
+        inode: InodeId,
+        period: Range<u64>,
+        results: &[FileOperation],
+    ) {
+        let mut calls = self.calls.borrow_mut();
+        let calls = calls.entry(inode).or_default();
+        for operation in results {
+            if self.is_tracing {
+                let description = describe_operation(operation);
+                println!("call {} of inode {inode} in {period:?}: {description}", calls.len());
+            }
+            calls.push(FileCall {
+                node: SNAPSHOT_NODE,
+                handle: period.start,
+                start_time: period.start,
+                end_time: period.end,
+                operation: operation.clone(),
+                is_successful: true,
+            });
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use varve_maintenance::{CopyChecker, CopyReport, run_repair_worker};
 use varve_proto::{
-    DataServerId, DataServerMode, DataSettings, DataState, InodeId, QueueReason, Sharing,
+    DataServerId, DataServerMode, DataSettings, DataState, Errno, InodeId, QueueReason, Sharing,
     compute_server_digest,
 };
 use varve_txn::coverage::record_mark;
@@ -138,7 +138,7 @@ impl Mirroring {
 
     fn list_linked_files(&self) -> Vec<(InodeId, DataState)> {
         let files = self.shards.iter().flat_map(|shard| shard.files.borrow().clone());
-        let files = files.filter(|(_, state)| state.link_count > 0);
+        let files = files.filter(|(_, state)| !state.is_temporary());
         files.filter_map(|(inode, state)| Some((inode, state.data?))).collect()
     }
 
@@ -256,7 +256,12 @@ impl Mirroring {
             let status = shard.status.get();
             status.scanned_server_digest == digest
                 && status.degraded_file_count + status.moving_file_count == 0
-                && shard.queue.borrow().is_empty()
+                && shard.queue.borrow().iter().all(|(_, reason)| {
+                    matches!(
+                        reason,
+                        QueueReason::Retained { may_differ: false, has_removed_copy: false, .. }
+                    )
+                })
         };
         statuses.iter().all(|status| status.damaged_object_count == 0)
             && self.shards.iter().all(is_idle)
@@ -273,8 +278,15 @@ impl Mirroring {
                 down_servers: &BTreeSet::new(),
                 compares_bytes: true,
             };
-            for (inode, _) in files {
-                let data = client.get_file_state(inode, 0).await.unwrap().data.unwrap();
+            for (inode, known_data) in files {
+                let data = match client.get_file_state(inode, 0).await {
+                    // Its last snapshot has been deleted.
+                    Err(error) if error == Errno::ENOENT && known_data.is_retained() => continue,
+                    result => result.unwrap().data.unwrap(),
+                };
+                if data.is_reclaiming && known_data.is_retained() {
+                    continue;
+                }
                 let mut servers = data.layout.list_copies().map(|(_, copy)| copy.server);
                 assert!(
                     !servers.any(|it| settings.is_draining(it)),

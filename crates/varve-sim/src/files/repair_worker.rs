@@ -7,8 +7,8 @@ use futures::channel::oneshot;
 use varve_core::{ShardStateMachine, scan_files, scan_queue};
 use varve_maintenance::ShardAccess;
 use varve_proto::{
-    ClientId, DataRepairStatus, DataServerId, DataSettings, FilePage, FileState, HoldClock,
-    InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+    ClientId, DataRepairStatus, DataServerId, DataSettings, EpochFilter, FilePage, FileState,
+    HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
 };
 
 use crate::cluster::Cluster;
@@ -118,6 +118,14 @@ impl ShardAccess for SimulatedShardAccess {
 
     async fn list_queue_changes(&self) -> io::Result<Vec<(InodeId, Option<QueueReason>)>> {
         Ok(self.call_shard(|shard| shard.list_queue_changes()).await)
+    }
+
+    async fn list_unsealed_files(&self) -> io::Result<Vec<InodeId>> {
+        Ok(self.call_shard(|shard| shard.list_unsealed_files()).await)
+    }
+
+    async fn read_retention(&self) -> io::Result<EpochFilter> {
+        Ok(self.call_shard(|shard| shard.read_retention()).await)
     }
 
     /// Repeats the step until its result is durable, because a restart may undo it.

@@ -37,6 +37,7 @@ mod replication;
 mod requests;
 mod seeds;
 mod shared_files;
+mod snapshot_contents;
 mod snapshots;
 mod storage;
 mod store_repair;

@@ -161,6 +161,14 @@ impl ShardAccess for SingleFileShard {
         Ok(None)
     }
 
+    async fn list_unsealed_files(&self) -> io::Result<Vec<InodeId>> {
+        Ok(Vec::new())
+    }
+
+    async fn read_retention(&self) -> io::Result<varve_proto::EpochFilter> {
+        Ok(Box::new(|_| false))
+    }
+
     fn scan_files(&self, _: InodeId, _: usize) -> io::Result<FilePage> {
         Ok(FilePage::default())
     }

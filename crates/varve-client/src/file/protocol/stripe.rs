@@ -10,14 +10,16 @@ use futures::stream::FuturesUnordered;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use varve_proto::{
-    CopyId, DataState, Errno, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES, Sharing, Timestamp,
-    WriteId, WriteSummary, list_unit_indexes,
+    CopyId, CopyVersions, DataState, DiskVersion, Errno, MonotonicTime, ObjectRange,
+    STRIPE_UNIT_BYTES, Sharing, Timestamp, WriteId, WriteSummary, list_unit_indexes,
 };
 
 use super::copies::{replace_failed_copy, revert_unfinished_writes};
 use super::owner_shard::{OwnerShard, get_data};
 use crate::Error;
-use crate::data_engine::{CopyError, CopyFailure, ObjectWrite, SpaceReservation, StripeAccess};
+use crate::data_engine::{
+    CloneTarget, CopyError, CopyFailure, ObjectWrite, SpaceReservation, StripeAccess,
+};
 
 /// How often an operation that waits for an unresponsive server rereads the inode.
 const RECHECK_PERIOD: Duration = Duration::from_millis(500);
@@ -131,6 +133,29 @@ impl<'a> StripeIo<'a> {
         };
         let is_applied = !stripe.get_summary().copy_versions.is_empty();
         self.handle_write_result(&stripe, result, std::slice::from_ref(write), is_applied).await
+    }
+
+    /// Clones a stripe for `target`, and returns the versions of that inode's copies.
+    pub(crate) async fn clone_stripe(
+        self,
+        stripe_index: usize,
+        target: CloneTarget<'_>,
+    ) -> Result<Option<CopyVersions>, Error> {
+        let stripe = self.open_stripe(stripe_index);
+        let clone = stripe.clone_copies(target);
+        let Some(result) = self.run_operation(stripe_index, clone).await else { return Ok(None) };
+        let is_lost = matches!(result, Err(CopyError { failure: CopyFailure::Lost(_), .. }));
+        match self.handle_result(result).await {
+            // A lost stripe must not prevent a truncation. No disk has this version, so it stays lost.
+            Err(Error::Rejected(_)) if is_lost => {
+                let version = DiskVersion { position: u64::MAX, incarnation: 0 };
+                let mut versions = CopyVersions::default();
+                let copies = &self.data.layout.stripes[stripe_index].copies;
+                copies.iter().for_each(|copy| versions.raise_version(copy.get_id(), version));
+                Ok(Some(versions))
+            }
+            result => result,
+        }
     }
 
     /// Applies the epoch and its truncations on all copies, and returns the writes that they hold.

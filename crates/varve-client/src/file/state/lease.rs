@@ -114,7 +114,9 @@ impl ExclusiveLease {
         range: Range<u64>,
         inline_end: u64,
     ) -> bool {
-        if self.requires_write_through || self.is_writing_through() {
+        // No grant covers the clone that a change of frozen bytes needs.
+        let is_frozen = range.start < data.get_frozen_size();
+        if self.requires_write_through || self.is_writing_through() || is_frozen {
             return false;
         } else if inline_end == 0 || self.get_active_bytes() > 0 {
             return self.active.reservation.try_extend(engine, data, range);

@@ -1,0 +1,229 @@
+//! Which bytes of a file its snapshots use, and for how long its inode must stay for them.
+
+use std::io;
+use std::ops::Range;
+
+use varve_proto::{
+    DataState, FileKind, FrozenContents, InlineContents, InodeId, InodeRole, LateState,
+    MODE_SETGID, MODE_SETUID, Permissions, QueueReason, Sharing, SnapshotEpoch, Timestamp,
+    WriterFence,
+};
+use varve_txn::coverage::record_mark;
+
+use crate::{Inode, InodeExtension, Retention, Times};
+
+/// A file's inode and its data state, which the inode lacks meanwhile.
+pub(crate) struct SnapshotFile<'a> {
+    pub inode: &'a Inode,
+    pub data: &'a mut DataState,
+    pub retention: &'a Retention,
+    pub current_epoch: SnapshotEpoch,
+}
+
+impl SnapshotFile<'_> {
+    pub(crate) fn get_frozen(&mut self) -> &mut FrozenContents {
+        self.data.snapshots.frozen.get_or_insert_default()
+    }
+
+    /// Omits the snapshots that follow the file's removal.
+    fn limit_epochs(&self, epochs: Range<SnapshotEpoch>) -> Range<SnapshotEpoch> {
+        match self.inode.link_count {
+            0 => epochs.start..epochs.end.min(self.data.snapshots.unlink_epoch),
+            _ => epochs,
+        }
+    }
+
+    /// Returns the epochs of the snapshots that use the frozen bytes, if there are any.
+    pub(crate) fn find_frozen_epochs(&self) -> Option<Range<SnapshotEpoch>> {
+        let frozen = self.data.snapshots.frozen.as_ref().filter(|frozen| frozen.size > 0)?;
+        let epochs = self.limit_epochs(frozen.first_epoch..self.data.snapshots.epoch);
+        self.retention.includes_any(epochs.clone()).then_some(epochs)
+    }
+
+    /// Returns the epochs of the snapshots whose contents are not frozen yet, if there are any.
+    pub(crate) fn find_open_epochs(&self) -> Option<Range<SnapshotEpoch>> {
+        let epochs = self.limit_epochs(self.data.snapshots.epoch..self.current_epoch);
+        self.retention.includes_any(epochs.clone()).then_some(epochs)
+    }
+
+    /// Returns whether a snapshot waits for the writes that the lease's holder may have buffered.
+    pub(crate) fn awaits_holder(&self) -> bool {
+        matches!(self.data.lease.sharing, Sharing::Exclusive(_))
+            && self.find_open_epochs().is_some()
+    }
+
+    /// Gives the present contents to all snapshots so far. Returns an inode to create as `new_id`.
+    pub(crate) fn freeze_contents(&mut self, new_id: InodeId) -> Option<Inode> {
+        let (epochs, &Inode { size, times, permissions, .. }) =
+            (self.find_open_epochs(), self.inode);
+        self.data.snapshots.epoch = self.data.snapshots.epoch.max(self.current_epoch);
+        let has_late_writes = std::mem::take(&mut self.get_frozen().has_late_writes);
+        let epochs = epochs?;
+        if self.data.uses_objects(size) && size > self.data.get_frozen_size() {
+            record_mark("contents_frozen");
+            let is_shared = self.data.lease.sharing.is_shared();
+            let frozen = self.get_frozen();
+            if std::mem::replace(&mut frozen.size, size) == 0 {
+                frozen.first_epoch = epochs.start;
+            }
+            if is_shared {
+                frozen.fence = WriterFence::Required;
+            }
+        }
+        if !has_late_writes {
+            return None;
+        }
+        record_mark("late_writes_joined_snapshot");
+        let inline_clone = self.data.is_inline().then(|| {
+            let mut data = DataState::new(times.change);
+            data.contents = self.data.contents.clone();
+            retain_clone(&mut data, epochs.clone(), size);
+            create_clone(data, size, times.change)
+        });
+        self.get_frozen().late_states.push(LateState {
+            epochs,
+            size,
+            modify_time: times.modify,
+            mode: permissions.mode,
+            inline_clone: inline_clone.is_some().then_some(new_id),
+        });
+        inline_clone
+    }
+
+    /// Permits changes of all bytes. Readers of a snapshot learn that from the new epoch.
+    pub(crate) fn thaw_contents(&mut self) {
+        self.clear_frozen_size();
+        self.data.fencing.epoch = self.data.fencing.epoch.get_next();
+    }
+
+    fn clear_frozen_size(&mut self) {
+        let frozen = self.get_frozen();
+        (frozen.size, frozen.first_epoch, frozen.pending_clone) = Default::default();
+    }
+
+    /// Forgets what only deleted snapshots have used, and a fence that has taken effect.
+    pub(crate) fn remove_obsolete_state(&mut self) {
+        let (retention, sharing) = (self.retention, self.data.lease.sharing);
+        // Without a writer, the next overwrite raises the epoch anyway.
+        if sharing == Sharing::None && self.find_frozen_epochs().is_none() {
+            self.clear_frozen_size();
+        }
+        let confirmed_epoch = self.data.fencing.confirmed_epoch;
+        let frozen = self.get_frozen();
+        frozen.late_states.retain(|state| retention.includes_any(state.epochs.clone()));
+        frozen.clones.retain(|(epochs, _)| retention.includes_any(epochs.clone()));
+        match frozen.fence {
+            WriterFence::Required if sharing.is_shared() => {}
+            WriterFence::Raised(epoch) if epoch > confirmed_epoch => {}
+            _ => frozen.fence = WriterFence::Confirmed,
+        }
+        self.data.snapshots.frozen.take_if(|frozen| **frozen == FrozenContents::default());
+    }
+
+    /// Reduces a file that has neither links nor open leases to what its snapshots use. Returns false
+    /// if they use nothing.
+    pub(crate) fn retain_file(&mut self, id: InodeId) -> bool {
+        let is_retained = self.data.is_retained();
+        let old_size = if is_retained { self.data.get_frozen_size() } else { self.inode.size };
+        if self.find_open_epochs().is_some() {
+            if self.data.get_unsealed_epoch().is_some() {
+                return true;
+            }
+            let inline_clone = self.freeze_contents(id);
+            assert!(inline_clone.is_none(), "file {id} is sealed, but has late writes");
+        }
+        self.remove_obsolete_state();
+        // The inode is also where readers find the clones and the late states.
+        let frozen = self.data.snapshots.frozen.iter();
+        let listed_epochs = frozen.flat_map(|frozen| {
+            let late_epochs = frozen.late_states.iter().map(|state| state.epochs.clone());
+            late_epochs.chain(frozen.clones.iter().map(|(epochs, _)| epochs.clone()))
+        });
+        let listed_epochs = listed_epochs.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        let frozen_epochs = self.find_frozen_epochs();
+        let Some(epochs) = frozen_epochs.clone().or(listed_epochs) else { return false };
+        if frozen_epochs.is_none() {
+            self.clear_frozen_size();
+            self.data.contents = InlineContents::default();
+        }
+        let size = self.data.get_frozen_size();
+        let has_unused_bytes = size < old_size && !self.data.copy_versions.is_empty();
+        match self.data.lease.sharing {
+            Sharing::Exclusive(_) => self.data.abort_lease(size),
+            Sharing::None if has_unused_bytes => self.data.truncate_objects(size),
+            _ => {}
+        }
+        record_mark("unlinked_file_retained");
+        self.get_frozen().role = InodeRole::Retained(epochs);
+        true
+    }
+}
+
+/// Returns an inode that no entry leads to, and that nobody but root may read.
+pub(crate) fn create_clone(data: DataState, size: u64, time: Timestamp) -> Inode {
+    Inode {
+        kind: FileKind::Regular,
+        permissions: Permissions { mode: 0, uid: 0, gid: 0 },
+        link_count: 0,
+        size,
+        times: Times::new(time),
+        extension: Some(Box::new(InodeExtension { data: Some(data), ..Default::default() })),
+    }
+}
+
+/// Makes the `size` bytes of the clone with `data` those of the snapshots of `epochs`.
+pub(crate) fn retain_clone(data: &mut DataState, epochs: Range<SnapshotEpoch>, size: u64) {
+    (data.snapshots.epoch, data.snapshots.unlink_epoch) = (epochs.end, epochs.end);
+    let (first_epoch, role) = (epochs.start, InodeRole::Retained(epochs));
+    data.snapshots.frozen =
+        Some(FrozenContents { size, first_epoch, role, ..Default::default() }.into());
+}
+
+/// Returns the queue reason of a file that only snapshots use, and that lacks no copy.
+pub(crate) fn find_retained_reason(data: &DataState) -> Option<QueueReason> {
+    let InodeRole::Retained(epochs) = data.get_role() else { return None };
+    match data.get_queue_reason() {
+        _ if data.is_reclaiming => None,
+        None | Some(QueueReason::Comparison | QueueReason::RemovedCopy) => {
+            Some(QueueReason::Retained {
+                first_epoch: epochs.start,
+                end_epoch: epochs.end,
+                byte_count: data.get_frozen_size(),
+                may_differ: data.may_differ,
+                has_removed_copy: !data.removed_copies.is_empty(),
+            })
+        }
+        reason => reason,
+    }
+}
+
+impl Inode {
+    /// Adds to this version of the inode `id`, from the cut of `snapshot`, the writes that were buffered
+    /// then. `read_inode` reads a later version of an inode.
+    pub fn add_late_writes(
+        &mut self,
+        id: InodeId,
+        snapshot: SnapshotEpoch,
+        read_inode: impl Fn(InodeId) -> io::Result<Option<Self>>,
+    ) -> io::Result<()> {
+        let data = self.extension.as_mut().and_then(|extension| extension.data.as_mut());
+        let Some(data) = data.filter(|data| data.get_unsealed_epoch().is_some()) else {
+            return Ok(());
+        };
+        let read_data = |id| io::Result::Ok(read_inode(id)?.and_then(|it| it.extension?.data));
+        let frozen = read_data(id)?.and_then(|data| data.snapshots.frozen).unwrap_or_default();
+        let Some(state) = frozen.late_states.iter().find(|it| it.epochs.contains(&snapshot)) else {
+            return Ok(());
+        };
+        data.contents = match state.inline_clone {
+            None => InlineContents::default(),
+            Some(clone) => read_data(clone)?.map(|data| data.contents).ok_or_else(|| {
+                io::Error::other(format!("the clone {clone} of inode {id} is missing"))
+            })?,
+        };
+        (self.size, self.times.modify) = (state.size, state.modify_time);
+        self.times.change = self.times.change.max(state.modify_time);
+        self.permissions.mode &= state.mode | !(MODE_SETUID | MODE_SETGID);
+        Ok(())
+    }
+}

@@ -1,0 +1,311 @@
+//! What a `DataChange` does for the snapshots of its file: freezing, fencing and cloning.
+
+use varve_proto::{
+    Barrier, ChangeOutput, ClientId, CloneMethod, CopyVersions, DataChange, DataState, Errno,
+    FileGeneration, FileHandle, FileKind, InodeId, InodeRole, PendingClone, Sharing, WriterFence,
+};
+use varve_txn::coverage::record_mark;
+
+use super::PlanResult;
+use crate::frozen_contents::{SnapshotFile, create_clone, retain_clone};
+use crate::planner::{PlanError, Planner};
+use crate::{Action, Inode, ReadError};
+
+/// The inode that a `DataChange` is applied to, and its data state.
+type FileParts<'a> = (&'a Inode, &'a mut DataState);
+
+impl Planner<'_> {
+    fn view_file<'a>(&'a self, (inode, data): FileParts<'a>) -> SnapshotFile<'a> {
+        let (retention, current_epoch) =
+            (self.namespace.get_retention(), self.namespace.get_snapshot_epoch());
+        SnapshotFile { inode, data, retention, current_epoch }
+    }
+
+    /// A transaction creates at most one inode.
+    fn get_clone_id(&self) -> InodeId {
+        InodeId::new(self.context.id, self.get_shard())
+    }
+
+    fn is_unaffected_by_snapshots(&self, data: &DataState) -> bool {
+        data.snapshots.frozen.is_none()
+            && data.snapshots.epoch >= self.namespace.get_snapshot_epoch()
+    }
+
+    /// Precedes `change`. Returns its output if nothing remains to be done for it.
+    pub(super) fn preserve_contents(
+        &mut self,
+        (inode, data): FileParts,
+        change: &DataChange,
+    ) -> PlanResult<Option<ChangeOutput>> {
+        let is_own_change = matches!(
+            change,
+            DataChange::SealContents { .. }
+                | DataChange::BeginClone { .. }
+                | DataChange::FinishClone { .. }
+        );
+        if !is_own_change && self.is_unaffected_by_snapshots(data) {
+            return Ok(None);
+        }
+        check_role(data, change)?;
+        if !self.view_file((inode, data)).awaits_holder() {
+            self.freeze_contents((inode, data))?;
+        }
+        match *change {
+            DataChange::Truncate { holder, generation, size, .. }
+            | DataChange::TruncateUnderLease { holder, generation, size } => {
+                return self.prepare_truncation((inode, data), (holder, generation), size);
+            }
+            DataChange::SealContents { unresponsive_generation } => {
+                self.seal_contents((inode, data), unresponsive_generation)?
+            }
+            DataChange::BeginClone { holder, method } => {
+                self.begin_clone((inode, data), holder, method)?
+            }
+            DataChange::FinishClone { clone, size, ref versions } => {
+                self.finish_clone((inode, data), clone, size, versions)?
+            }
+            _ => return Ok(None),
+        }
+        Ok(Some(ChangeOutput::Done))
+    }
+
+    /// Follows `change`, which has had `output`.
+    pub(super) fn update_frozen_contents(
+        &mut self,
+        (inode, data): FileParts,
+        change: &DataChange,
+        output: &mut ChangeOutput,
+    ) -> PlanResult<()> {
+        if self.is_unaffected_by_snapshots(data) {
+            return Ok(());
+        }
+        let mut file = self.view_file((inode, data));
+        if file.find_open_epochs().is_some() {
+            file.get_frozen().has_late_writes |=
+                matches!(change, DataChange::CommitExclusive { writes: Some(_), .. });
+        }
+        if !file.awaits_holder() {
+            self.freeze_contents((inode, data))?;
+        }
+        self.view_file((inode, data)).remove_obsolete_state();
+        if let ChangeOutput::Leased { generation } = output
+            && data.get_frozen_size() > 0
+        {
+            // The holder then reads the frozen size, and buffers no write that may lack space.
+            data.lease.generation = data.lease.generation.get_next();
+            *generation = data.lease.generation;
+        }
+        Ok(())
+    }
+
+    fn freeze_contents(&mut self, file: FileParts) -> PlanResult<()> {
+        let id = self.get_clone_id();
+        let inline_clone = self.view_file(file).freeze_contents(id);
+        inline_clone.map_or(Ok(()), |inode| self.add_clone(id, inode))
+    }
+
+    fn add_clone(&mut self, id: InodeId, inode: Inode) -> PlanResult<()> {
+        let (shard, reason) = (self.get_shard().into(), inode.get_queue_reason());
+        self.add_step(shard, Action::PutInode { id, inode, is_new: true })?;
+        self.add_step(shard, Action::SetQueueEntry { id, reason })
+    }
+
+    fn seal_contents(
+        &mut self,
+        (inode, data): FileParts,
+        unresponsive_generation: Option<FileGeneration>,
+    ) -> PlanResult<()> {
+        let old_size = data.get_frozen_size();
+        if self.view_file((inode, data)).awaits_holder() {
+            if unresponsive_generation != Some(data.lease.generation) {
+                return Err(Errno::EBUSY.into());
+            }
+            record_mark("snapshot_passed_unresponsive_holder");
+            self.freeze_contents((inode, data))?;
+            if data.get_frozen_size() == old_size {
+                return Ok(());
+            }
+            // The lease stays. Its holder sends its batch again, once it has read the frozen size.
+            data.fencing.epoch = data.fencing.epoch.get_next();
+            data.may_differ |= data.layout.is_mirrored();
+        } else if data.get_writer_fence() != WriterFence::Required {
+            return Ok(());
+        } else if data.lease.pending_appends.iter().any(|append| append.start < old_size) {
+            record_mark("snapshot_waited_for_append");
+            return Err(Errno::EBUSY.into());
+        } else {
+            data.raise_barrier(Barrier::KeepsWriteTimes);
+        }
+        let epoch = data.fencing.epoch;
+        self.view_file((inode, data)).get_frozen().fence = WriterFence::Raised(epoch);
+        Ok(())
+    }
+
+    fn prepare_truncation(
+        &mut self,
+        (inode, data): FileParts,
+        (holder, generation): (ClientId, FileGeneration),
+        size: u64,
+    ) -> PlanResult<Option<ChangeOutput>> {
+        let is_current = generation == data.lease.generation;
+        match data.lease.sharing {
+            // The holder has flushed its writes, and reads the inode before its next one.
+            Sharing::Exclusive(writer) if writer == holder && is_current => {
+                self.freeze_contents((inode, data))?
+            }
+            Sharing::Exclusive(_) => return Err(Errno::ESTALE.into()),
+            _ => {}
+        }
+        if size >= data.get_frozen_size() {
+            return Ok(None);
+        } else if !is_current {
+            return Err(Errno::ESTALE.into());
+        } else if self.view_file((inode, data)).find_frozen_epochs().is_none() {
+            self.view_file((inode, data)).thaw_contents();
+            return Ok(None);
+        }
+        match self.find_pending_clone((inode, data), CloneMethod::Link)? {
+            Some((pending, clone)) if pending.is_linked && size == 0 => {
+                record_mark("linked_clone_adopted");
+                self.adopt_clone((inode, data), pending.inode, clone)?;
+                Ok(None)
+            }
+            _ => Ok(Some(ChangeOutput::ContentsFrozen)),
+        }
+    }
+
+    /// Returns the file's pending clone, if it has `method` and can still be finished.
+    fn find_pending_clone(
+        &mut self,
+        (inode, data): FileParts,
+        method: CloneMethod,
+    ) -> PlanResult<Option<(PendingClone, Inode)>> {
+        let digest = data.compute_clone_digest(inode.size, method);
+        let Some(pending) = data.get_pending_clone().filter(|it| it.source_digest == digest) else {
+            return Ok(None);
+        };
+        self.add_read(pending.inode);
+        match self.namespace.get_inode(FileHandle { inode: pending.inode, kind: FileKind::Regular })
+        {
+            Ok(clone) if clone.get_data().is_some_and(|data| !data.is_reclaiming) => {
+                Ok(Some((pending, clone.clone())))
+            }
+            Ok(_) | Err(ReadError::Errno(_)) => Ok(None),
+            Err(ReadError::Miss(key)) => Err(PlanError::Miss(key)),
+        }
+    }
+
+    fn begin_clone(
+        &mut self,
+        (inode, data): FileParts,
+        holder: ClientId,
+        mut method: CloneMethod,
+    ) -> PlanResult<()> {
+        let sharing = data.lease.sharing;
+        let mut file = self.view_file((inode, data));
+        if file.data.get_frozen_size() == 0 {
+            return Ok(());
+        } else if file.find_frozen_epochs().is_none() {
+            file.thaw_contents();
+            return Ok(());
+        } else if sharing.is_shared() && data.get_writer_fence() != WriterFence::Confirmed {
+            return Err(Errno::EBUSY.into());
+        }
+        // Another client's write or a comparison would change the linked files.
+        if data.may_differ || ![Sharing::None, Sharing::Exclusive(holder)].contains(&sharing) {
+            method = CloneMethod::Copy;
+        }
+        let id = match self.find_pending_clone((inode, data), method)? {
+            Some((pending, _)) => pending.inode,
+            None => {
+                let (id, time) = (self.get_clone_id(), self.context.time);
+                let mut clone = DataState { layout: data.layout.clone(), ..DataState::new(time) };
+                clone
+                    .layout
+                    .stripes
+                    .iter_mut()
+                    .for_each(|it| it.copies.retain(|it| !it.is_joining));
+                clone.snapshots.frozen.get_or_insert_default().role = InodeRole::UnfinishedClone;
+                self.add_clone(id, create_clone(clone, inode.size, time))?;
+                let source_digest = data.compute_clone_digest(inode.size, method);
+                self.view_file((inode, data)).get_frozen().pending_clone =
+                    Some(PendingClone { inode: id, method, source_digest, is_linked: false });
+                id
+            }
+        };
+        self.namespace.holds.renew_open_leases(holder, &[id]);
+        Ok(())
+    }
+
+    fn finish_clone(
+        &mut self,
+        (inode, data): FileParts,
+        id: InodeId,
+        size: u64,
+        versions: &CopyVersions,
+    ) -> PlanResult<()> {
+        let method =
+            data.get_pending_clone().filter(|it| it.inode == id).ok_or(Errno::ESTALE)?.method;
+        let (pending, mut clone) =
+            self.find_pending_clone((inode, data), method)?.ok_or(Errno::ESTALE)?;
+        if size < data.get_frozen_size()
+            || self.view_file((inode, data)).find_frozen_epochs().is_none()
+        {
+            return Err(Errno::ESTALE.into());
+        }
+        clone.size = size;
+        let clone_data = get_data_mut(&mut clone);
+        clone_data.commit_versions(versions);
+        if method == CloneMethod::Link {
+            self.view_file((inode, data)).get_frozen().pending_clone =
+                Some(PendingClone { is_linked: true, ..pending });
+            return self.replace_inode(FileHandle { inode: id, kind: clone.kind }, clone);
+        }
+        record_mark("copied_clone_adopted");
+        // Appends may have extended the last unit while its copies were cloned.
+        clone_data.truncate_objects(size);
+        self.adopt_clone((inode, data), id, clone)
+    }
+
+    /// Hands the snapshots of the frozen bytes over to `clone`.
+    fn adopt_clone(&mut self, file: FileParts, id: InodeId, mut clone: Inode) -> PlanResult<()> {
+        let (mut file, size) = (self.view_file(file), clone.size);
+        let epochs = file.find_frozen_epochs().expect("the caller has found a snapshot");
+        let data = get_data_mut(&mut clone);
+        retain_clone(data, epochs.clone(), size);
+        file.get_frozen().clones.push((epochs, id));
+        file.thaw_contents();
+        // The repair worker then compares the copies, and checks what its scans have omitted.
+        data.may_differ = data.layout.is_mirrored();
+        let (layout, settings) = (&data.layout, &self.namespace.data_settings);
+        if layout.list_copies().any(|(_, copy)| settings.is_draining(copy.server))
+            || settings.copy_count.get_value().is_some_and(|it| it > layout.default_copy_count)
+        {
+            // This starts another scan.
+            self.namespace.min_domain_count = Some(0);
+        }
+        self.replace_inode(FileHandle { inode: id, kind: clone.kind }, clone)
+    }
+}
+
+fn get_data_mut(clone: &mut Inode) -> &mut DataState {
+    clone.get_data_mut().expect("a clone has a data state")
+}
+
+/// Refuses changes of a clone whose layout is still that of its source, and of retained contents.
+fn check_role(data: &DataState, change: &DataChange) -> Result<(), Errno> {
+    use DataChange::*;
+    match (data.get_role(), change) {
+        (InodeRole::UnfinishedClone, _) => Err(Errno::EBUSY),
+        (
+            InodeRole::Retained(_),
+            AcquireLease { .. }
+            | AcquirePageLease { .. }
+            | Truncate { .. }
+            | ReserveAppend { .. }
+            | ReserveWrite { .. }
+            | BeginClone { .. },
+        ) => Err(Errno::ESTALE),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,150 @@
+//! What a file's inode records for the snapshots that have its contents. `docs/snapshots.md` describes
+//! the protocol.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::encode_value;
+use crate::{
+    CloneMethod, DataEpoch, DataState, FileState, InodeId, Sharing, SnapshotEpoch, Timestamp,
+};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotState {
+    /// The snapshots from this epoch on have the present contents, or will get those at the end of the
+    /// exclusive lease.
+    pub epoch: SnapshotEpoch,
+    /// If the file has no links, no snapshot from this epoch on has it.
+    pub unlink_epoch: SnapshotEpoch,
+    /// `None` stands for the default.
+    pub frozen: Option<Box<FrozenContents>>,
+}
+
+/// The contents of the snapshots before [`SnapshotState::epoch`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FrozenContents {
+    /// The snapshots from `first_epoch` on use the objects' bytes below this offset. A client clones
+    /// the objects before it changes one.
+    pub size: u64,
+    pub first_epoch: SnapshotEpoch,
+    pub fence: WriterFence,
+    /// The holder of the exclusive lease has committed writes since a cut.
+    pub has_late_writes: bool,
+    pub late_states: Vec<LateState>,
+    /// The inodes that have taken over frozen bytes, each for the snapshots of some epochs.
+    pub clones: Vec<(Range<SnapshotEpoch>, InodeId)>,
+    pub pending_clone: Option<PendingClone>,
+    pub role: InodeRole,
+}
+
+/// Whether a writer can still use a data epoch in which [`FrozenContents::size`] was lower.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WriterFence {
+    /// None can.
+    #[default]
+    Confirmed,
+    /// The file is write-shared, and the epoch has not been raised yet.
+    Required,
+    /// None can once this epoch is confirmed.
+    Raised(DataEpoch),
+}
+
+/// The file at the end of an exclusive lease, for the snapshots that were cut during that lease.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LateState {
+    pub epochs: Range<SnapshotEpoch>,
+    pub size: u64,
+    pub modify_time: Timestamp,
+    /// The writes may have cleared its setuid and setgid bits.
+    pub mode: u16,
+    /// The inode with the inline contents, if there were any.
+    pub inline_clone: Option<InodeId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PendingClone {
+    pub inode: InodeId,
+    pub method: CloneMethod,
+    /// From [`DataState::compute_clone_digest`], when the clone was begun.
+    pub source_digest: u64,
+    /// It is linked to all objects, and takes effect with the next truncation to 0.
+    pub is_linked: bool,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum InodeRole {
+    #[default]
+    File,
+    /// It is reclaimed like any file without links, once no client renews its open lease.
+    UnfinishedClone,
+    /// A clone or an unlinked file, which only the snapshots of these epochs use.
+    Retained(Range<SnapshotEpoch>),
+}
+
+impl FileState {
+    /// Returns whether neither an entry nor a snapshot keeps the file.
+    pub fn is_temporary(&self) -> bool {
+        self.link_count == 0 && !self.data.as_ref().is_some_and(DataState::is_retained)
+    }
+}
+
+impl DataState {
+    /// See [`FrozenContents::size`].
+    #[inline]
+    pub fn get_frozen_size(&self) -> u64 {
+        self.snapshots.frozen.as_ref().map_or(0, |frozen| frozen.size)
+    }
+
+    pub fn get_pending_clone(&self) -> Option<PendingClone> {
+        self.snapshots.frozen.as_ref()?.pending_clone
+    }
+
+    pub fn get_writer_fence(&self) -> WriterFence {
+        self.snapshots.frozen.as_ref().map_or(WriterFence::Confirmed, |frozen| frozen.fence)
+    }
+
+    pub fn get_role(&self) -> &InodeRole {
+        self.snapshots.frozen.as_ref().map_or(&InodeRole::File, |frozen| &frozen.role)
+    }
+
+    pub fn is_retained(&self) -> bool {
+        matches!(self.get_role(), InodeRole::Retained(_)) && !self.is_reclaiming
+    }
+
+    /// Returns the first epoch whose snapshot would have to wait for this file's writers.
+    #[inline]
+    pub fn get_unsealed_epoch(&self) -> Option<SnapshotEpoch> {
+        match self.snapshots.frozen.as_deref() {
+            _ if self.is_reclaiming => None,
+            Some(frozen) if frozen.fence != WriterFence::Confirmed => Some(SnapshotEpoch(0)),
+            Some(frozen) if frozen.has_late_writes => Some(self.snapshots.epoch),
+            _ => (self.lease.sharing != Sharing::None).then_some(self.snapshots.epoch),
+        }
+    }
+
+    /// Returns the inode whose objects have the `size` bytes of the file `inode` in `snapshot`.
+    /// Returns `None` only if that snapshot has been deleted.
+    pub fn find_snapshot_objects(
+        &self,
+        inode: InodeId,
+        snapshot: SnapshotEpoch,
+        size: u64,
+    ) -> Option<InodeId> {
+        if snapshot >= self.snapshots.epoch {
+            return (!self.is_retained()).then_some(inode);
+        }
+        let frozen = self.snapshots.frozen.as_ref()?;
+        let clone = frozen.clones.iter().find(|(epochs, _)| epochs.contains(&snapshot));
+        let is_frozen = snapshot >= frozen.first_epoch && size <= frozen.size;
+        clone.map(|(_, clone)| *clone).or(is_frozen.then_some(inode))
+    }
+
+    /// Returns a hash of what must stay the same while a file of `size` is cloned with `method`.
+    pub fn compute_clone_digest(&self, size: u64, method: CloneMethod) -> u64 {
+        let contents =
+            (self.compute_content_digest(size), self.lease.generation, self.fencing.epoch);
+        let state = (&self.layout, (method == CloneMethod::Link).then_some(contents));
+        xxhash_rust::xxh3::xxh3_64(&encode_value(&state))
+    }
+}

@@ -1,0 +1,180 @@
+//! The contents of files in snapshots.
+
+use std::rc::Rc;
+
+use varve_client::{Error, File, OpenOptions};
+use varve_maintenance::{run_reclaim_worker, run_seal_worker};
+use varve_proto::{DataServerId, Errno, Space};
+use varve_sim::{Cluster, DataFault, FIRST_SNAPSHOT_SEED, Fault, SimulatedShardAccess};
+
+use crate::file_support::*;
+use crate::support::{MILLISECOND, SECOND};
+
+const SERVER: DataServerId = DataServerId(0);
+static OLD_BYTES: [u8; 300_000] = [1; 300_000];
+
+#[test]
+fn quick_snapshot_seeds_pass() {
+    let marks = [
+        "copied_clone_adopted",
+        "late_writes_joined_snapshot",
+        "linked_clone_adopted",
+        "snapshot_passed_unresponsive_holder",
+        "snapshot_read_again",
+        "unlinked_file_retained",
+    ];
+    check_seeds(FIRST_SNAPSHOT_SEED, 200, &marks);
+}
+
+/// One data server, and the workers on client 2.
+struct Fixture {
+    cluster: Cluster,
+    shards: Vec<Rc<SimulatedShardAccess>>,
+    /// `/file` on client 0, which has synced `OLD_BYTES` and keeps its exclusive lease.
+    file: Rc<File>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut config = create_config(1, 1, 1);
+        config.settings.open_lease_term = OPEN_LEASE_TERM;
+        config.settings.checkpoint_interval = SECOND;
+        config.client_options.resize(3, Default::default());
+        let mut cluster = Cluster::start_cluster(config);
+        let ids = cluster.get_all_shards();
+        let shards = Vec::from_iter(ids.iter().map(|id| Rc::new(SimulatedShardAccess::new(id))));
+        for shard in shards.clone() {
+            cluster.spawn_task(2, async move |client| {
+                futures::join!(
+                    run_seal_worker(&client, &*shard),
+                    run_reclaim_worker(&client, &*shard)
+                )
+            });
+        }
+        let file = cluster.run_task(0, async |client| {
+            let file = client.create_and_open("/file", 0o666).await.unwrap();
+            file.write_at(0, &OLD_BYTES).await.unwrap();
+            file.sync().await.unwrap();
+            Rc::new(file)
+        });
+        Self { cluster, shards, file }
+    }
+
+    fn wait_until(&mut self, is_done: impl Fn(&Cluster) -> bool) {
+        let deadline = self.cluster.get_time() + 10 * OPEN_LEASE_TERM;
+        while !is_done(&self.cluster) {
+            assert!(self.cluster.get_time() < deadline, "timed out");
+            self.shards.iter().for_each(|shard| shard.serve_calls(&mut self.cluster));
+            self.cluster.spawn_task(2, async |_| ());
+            self.cluster.run_for(10 * MILLISECOND);
+        }
+    }
+
+    fn create_snapshot(&mut self, name: &'static str) {
+        let task = self.cluster.spawn_task(1, async move |client| {
+            client.create_snapshot(&name.parse().unwrap()).await.unwrap()
+        });
+        self.wait_until(|_| task.is_finished());
+    }
+
+    fn delete_snapshot(&mut self, name: &'static str) {
+        self.cluster.run_task(1, async move |client| {
+            client.delete_snapshot(&name.parse().unwrap()).await.unwrap()
+        });
+    }
+
+    /// Reads `/file` in the snapshot `name`, or without one in the live namespace.
+    fn read_file(&mut self, name: Option<&'static str>) -> Vec<u8> {
+        self.cluster.run_task(1, async move |mut client| {
+            if let Some(name) = name {
+                client = client.open_snapshot(&name.parse().unwrap()).await.unwrap();
+            }
+            let file = client.open("/file", OpenOptions::READ).await.unwrap();
+            file.read_at(0, 2 * OLD_BYTES.len()).await.unwrap().into()
+        })
+    }
+
+    fn write_file(&mut self, offset: usize, bytes: &'static [u8]) -> Result<(), Error> {
+        let file = self.file.clone();
+        self.cluster.run_task(0, async move |_| file.write_at(offset as u64, bytes).await)
+    }
+
+    fn truncate_file(&mut self, size: u64) -> Result<(), Error> {
+        let file = self.file.clone();
+        self.cluster.run_task(0, async move |_| file.truncate(size).await)
+    }
+}
+
+fn count_objects(cluster: &Cluster) -> usize {
+    cluster.get_data_disk(SERVER).list_files().len()
+}
+
+#[test]
+fn snapshot_has_a_buffered_append_and_later_appends_need_no_clone() {
+    let mut fixture = Fixture::new();
+    fixture.write_file(OLD_BYTES.len(), b"early").unwrap();
+    fixture.create_snapshot("first");
+    fixture.write_file(OLD_BYTES.len() + 5, b"late").unwrap();
+    assert!(fixture.read_file(None) == [&OLD_BYTES[..], b"earlylate"].concat());
+    assert!(fixture.read_file(Some("first")) == [&OLD_BYTES[..], b"early"].concat());
+    assert_eq!(count_objects(&fixture.cluster), 1);
+}
+
+#[test]
+fn change_whose_clone_lacks_space_is_refused_but_a_truncation_to_0_needs_none() {
+    let mut fixture = Fixture::new();
+    fixture.create_snapshot("first");
+    let free = Space { bytes: 100_000, object_count: 100 };
+    // Each repetition takes the space that client 0 has returned from its grant.
+    for _ in 0..3 {
+        fixture.cluster.apply_fault(Fault::DataServer(SERVER, DataFault::SetFreeSpace(Some(free))));
+        fixture.cluster.run_for(3 * SECOND);
+    }
+    assert_eq!(fixture.write_file(0, b"new").unwrap_err(), Errno::ENOSPC);
+    assert_eq!(fixture.truncate_file(1).unwrap_err(), Errno::ENOSPC);
+    assert!(fixture.read_file(None) == OLD_BYTES);
+    fixture.truncate_file(0).unwrap();
+    fixture.write_file(0, b"new").unwrap();
+    assert_eq!(fixture.read_file(None), b"new");
+    assert!(fixture.read_file(Some("first")) == OLD_BYTES);
+}
+
+#[test]
+fn paused_writer_keeps_its_buffered_overwrite_out_of_the_snapshot() {
+    let mut fixture = Fixture::new();
+    fixture.write_file(0, b"new").unwrap();
+    fixture.cluster.apply_fault(Fault::PauseClient(0));
+    fixture.create_snapshot("first");
+    fixture.cluster.apply_fault(Fault::ResumeClient(0));
+    let file = fixture.file.clone();
+    fixture.cluster.run_task(0, async move |_| file.sync().await.unwrap());
+    assert!(fixture.read_file(None) == [b"new", &OLD_BYTES[3..]].concat());
+    assert!(fixture.read_file(Some("first")) == OLD_BYTES);
+}
+
+#[test]
+fn each_deletion_frees_the_objects_that_only_its_snapshot_had() {
+    let mut fixture = Fixture::new();
+    fixture.create_snapshot("first");
+    fixture.write_file(0, b"two").unwrap();
+    fixture.create_snapshot("second");
+    let file = std::mem::replace(&mut fixture.file, {
+        let create_file =
+            async |client: varve_client::Client| client.create_and_open("/other", 0o666).await;
+        fixture.cluster.run_task(0, create_file).unwrap().into()
+    });
+    fixture.cluster.run_task(0, async move |client| {
+        Rc::into_inner(file).unwrap().close().await.unwrap();
+        client.unlink("/file").await.unwrap();
+    });
+    let end_time = fixture.cluster.get_time() + 4 * OPEN_LEASE_TERM;
+    fixture.wait_until(|cluster| cluster.get_time() > end_time);
+    assert_eq!(count_objects(&fixture.cluster), 2);
+    assert!(fixture.read_file(Some("second")) == [b"two", &OLD_BYTES[3..]].concat());
+    fixture.delete_snapshot("second");
+    let read_bytes = |cluster: &Cluster| cluster.get_data_disk(SERVER).get_used_space().bytes;
+    fixture.wait_until(|cluster| read_bytes(cluster) < 2 * OLD_BYTES.len() as u64);
+    assert!(fixture.read_file(Some("first")) == OLD_BYTES);
+    fixture.delete_snapshot("first");
+    fixture.wait_until(|cluster| count_objects(cluster) == 0);
+}
