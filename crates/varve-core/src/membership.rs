@@ -44,6 +44,13 @@ pub struct ShardReport {
     usage: Usage,
 }
 
+impl ShardReport {
+    /// Returns the clients' requests per second.
+    pub fn get_request_rate(&self) -> u64 {
+        self.usage.request_rate
+    }
+}
+
 /// The result of a server's failure detection.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Reachability {

@@ -66,6 +66,8 @@ pub enum Job {
     WriteCopyProgress { store: StoreId, value: Option<Vec<u8>> },
     /// Execute `read`, and report [`JobResult::Scrubbed`].
     Scrub { store: StoreId, read: ScrubRead },
+    /// Report [`JobResult::StoreMeasured`].
+    MeasureStore(StoreId),
     /// Free the space of deleted keys, and report [`JobResult::Compacted`].
     CompactStore(StoreId),
     /// Do not compact a damaged store, because each attempt would fail.
@@ -169,6 +171,8 @@ pub enum JobResult {
         store: StoreId,
         cause: String,
     },
+    /// With the bytes of its files.
+    StoreMeasured(StoreId, u64),
     Compacted,
     /// With the location of the saved copy, or the cause of the failure.
     RejectedCopySaved(ShardId, Result<String, String>),

@@ -35,6 +35,7 @@ mod storage_monitor;
 mod store;
 mod store_set;
 mod suspension;
+mod usage_meter;
 
 pub use client_router::RelayMessage;
 pub use config::{Conditions, HostConfig, HostSettings};

@@ -17,6 +17,7 @@ use crate::space::{SpaceReclaimer, limit_archived_log, measure_shard_space};
 use crate::store::Store;
 use crate::store_set::StoreSet;
 use crate::suspension::Suspensions;
+use crate::usage_meter::UsageMeter;
 use crate::{HostSettings, Leadership, TransferMessage};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,6 +28,7 @@ pub(crate) struct StorageMonitor {
     pub(crate) scrubber: Scrubber,
     pub(crate) reclaimer: SpaceReclaimer,
     pub(crate) suspensions: Suspensions,
+    pub(crate) usage_meter: UsageMeter,
     next_check_time: MonotonicTime,
     /// The log's last batch with records at the latest check.
     unconfirmed_position: Option<LogPosition>,
@@ -44,6 +46,7 @@ impl StorageMonitor {
             scrubber: Scrubber::new(now + settings.min_scrub_pause),
             reclaimer: SpaceReclaimer::default(),
             suspensions: Suspensions::default(),
+            usage_meter: UsageMeter::default(),
             next_check_time: now,
             unconfirmed_position: None,
             disk_space: None,
@@ -81,6 +84,8 @@ impl StorageMonitor {
             context.logs.physical.confirm_last_batch();
         }
         self.suspensions.stop_failed_leaders(context);
+        self.usage_meter
+            .start_due_measurements(stores.iterate_stores().map(Store::get_id), context);
         self.publish_report(stores, context);
         self.update_shard_spaces(shards, context);
         limit_archived_log(context);
@@ -128,6 +133,9 @@ impl StorageMonitor {
             {
                 report.verification_results.insert(group, (id, !store.health.lacks_keys()));
             }
+            report
+                .usages
+                .extend(self.usage_meter.find_usage(store.get_id().shard).map(|it| (group, it)));
             if store.is_stalled(context) {
                 report.stalled_groups.insert(group);
             }

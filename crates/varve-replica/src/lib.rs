@@ -30,6 +30,7 @@ mod settings;
 mod storage;
 mod surplus;
 mod takeover;
+mod usage;
 mod watermark;
 
 pub use admin::*;
@@ -43,3 +44,4 @@ pub use recovery::RecoverySource;
 pub use replicator::{Replicator, decode_stored_map};
 pub use settings::*;
 pub use storage::{StorageReport, StorageReports, StoreCondition};
+pub use usage::{GroupUsage, USAGE_SAMPLE_INTERVAL};

@@ -14,6 +14,7 @@ use self::distribution::Distribution;
 use self::verification::{is_verification_complete, plan_verification};
 use crate::environment::Environment;
 use crate::map::MapChange;
+use crate::usage::GroupWeights;
 use crate::watermark::needs_watermark;
 use crate::{ClusterMap, GroupEntry, GroupId, ServerState};
 
@@ -23,8 +24,11 @@ pub(crate) struct Placement {
     changes: Vec<MapChange>,
     /// The map's sequence number at that time, if this server is the map proposer.
     planned_sequence: Option<u64>,
-    /// The map's sequence number and the candidates for which the search last found no move.
-    balanced_state: Option<(u64, Vec<MetadataServerId>)>,
+    /// The map's sequence number, the candidates and the weights for which the search last found no move.
+    balanced_state: Option<(u64, Vec<MetadataServerId>, GroupWeights)>,
+    weights: GroupWeights,
+    /// The search waits for the usage of some group. Without it, it might undo earlier moves.
+    lacks_usage: bool,
 }
 
 impl Placement {
@@ -34,23 +38,33 @@ impl Placement {
 
     /// Returns whether this server may be about to change the targets or voters of `map`.
     pub(crate) fn is_planning(&self, map: &ClusterMap) -> bool {
-        !self.changes.is_empty() || self.planned_sequence.is_some_and(|it| it != map.sequence)
+        !self.changes.is_empty()
+            || self.lacks_usage
+            || self.planned_sequence.is_some_and(|it| it != map.sequence)
     }
 
     pub(crate) fn plan_changes(&mut self, environment: &Environment) {
         let map = &*environment.map;
         self.changes.clear();
         self.planned_sequence = None;
+        self.lacks_usage = false;
         if map.sequence == 0 || environment.health.get_map_proposer() != Some(environment.server) {
             return;
         }
         self.planned_sequence = Some(map.sequence);
-        let mut plan = Plan::new(map, environment);
+        let usages: Option<Vec<_>> =
+            map.iterate_groups().map(|(group, _)| environment.storage.find_usage(group)).collect();
+        if let Some(usages) = &usages {
+            self.weights.update_weights(usages);
+        }
+        let mut plan = Plan::new(map, self.weights.clone(), environment);
         for index in 0..map.groups.len() {
             plan.update_targets(index, |plan| Some(plan.repair_targets(index)));
         }
-        let state = Some((map.sequence, plan.candidates.clone()));
-        if plan.is_settled() && self.balanced_state != state {
+        let state = Some((map.sequence, plan.candidates.clone(), self.weights.clone()));
+        let is_settled = plan.is_settled();
+        self.lacks_usage = is_settled && usages.is_none();
+        if is_settled && !self.lacks_usage && self.balanced_state != state {
             let has_moved = plan.reorder_targets() || plan.replace_targets();
             self.balanced_state = state.filter(|_| !has_moved);
         }
@@ -75,12 +89,12 @@ impl Placement {
 /// Gives each group of the first map its followers. No copy exists yet, so all moves are free.
 pub(crate) fn place_first_followers(map: &mut ClusterMap) {
     let servers = Vec::from_iter(map.iterate_active_servers());
-    let mut distribution = Distribution::new(map);
+    let mut distribution = Distribution::new(map, GroupWeights::default());
     let mut has_changed = true;
     while std::mem::take(&mut has_changed) {
         for index in 0..map.groups.len() {
             let targets = &map.groups[index].targets;
-            distribution.remove_targets(targets);
+            distribution.remove_targets(index, targets);
             let better_targets = if targets.len() < map.replica_count {
                 let candidates = servers.iter().filter(|server| !targets.contains(server));
                 candidates.map(|&server| [targets, &[server][..]].concat()).min_by_key(|longer| {
@@ -94,7 +108,7 @@ pub(crate) fn place_first_followers(map: &mut ClusterMap) {
                 map.groups[index].targets = targets;
                 has_changed = true;
             }
-            distribution.add_targets(&map.groups[index].targets);
+            distribution.add_targets(index, &map.groups[index].targets);
         }
     }
 }
@@ -121,7 +135,7 @@ struct Plan<'a> {
 }
 
 impl<'a> Plan<'a> {
-    fn new(map: &'a ClusterMap, environment: &'a Environment) -> Self {
+    fn new(map: &'a ClusterMap, weights: GroupWeights, environment: &'a Environment) -> Self {
         let candidates = map.iterate_active_servers().filter(|&server| {
             environment.health.is_stable(server, environment.now)
                 && !environment.storage.is_full(server)
@@ -131,7 +145,7 @@ impl<'a> Plan<'a> {
             environment,
             candidates: candidates.collect(),
             targets: map.groups.iter().map(|entry| entry.targets.clone()).collect(),
-            distribution: Distribution::new(map),
+            distribution: Distribution::new(map, weights),
         }
     }
 
@@ -141,9 +155,9 @@ impl<'a> Plan<'a> {
         index: usize,
         choose: impl FnOnce(&Self) -> Option<Vec<MetadataServerId>>,
     ) -> bool {
-        self.distribution.remove_targets(&self.targets[index]);
+        self.distribution.remove_targets(index, &self.targets[index]);
         let has_chosen = choose(self).map(|targets| self.targets[index] = targets).is_some();
-        self.distribution.add_targets(&self.targets[index]);
+        self.distribution.add_targets(index, &self.targets[index]);
         has_chosen
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use varve_proto::MetadataServerId;
 
-use crate::GroupId;
+use crate::{GroupId, GroupUsage};
 
 /// Ordered from the best leader to the worst. A store's condition does not affect its log, so the
 /// replica stays a member.
@@ -44,6 +44,8 @@ pub struct StorageReport {
     /// For each store, the ID of the latest [`crate::ReplicationRequest::VerifyStore`] that has
     /// ended, and whether all keys were readable.
     pub verification_results: BTreeMap<GroupId, (u64, bool)>,
+    /// For each store, once it has been measured.
+    pub usages: BTreeMap<GroupId, GroupUsage>,
 }
 
 impl StorageReport {
@@ -55,15 +57,28 @@ impl StorageReport {
 
 /// The latest report of each server, including this one.
 #[derive(Default)]
-pub struct StorageReports(BTreeMap<MetadataServerId, StorageReport>);
+pub struct StorageReports {
+    reports: BTreeMap<MetadataServerId, StorageReport>,
+    /// The latest that any report has had.
+    usages: BTreeMap<GroupId, GroupUsage>,
+}
 
 impl StorageReports {
     pub(crate) fn set_report(&mut self, server: MetadataServerId, report: StorageReport) {
-        self.0.insert(server, report);
+        for (&group, &usage) in &report.usages {
+            if self.find_usage(group).is_none_or(|known| known.sample_count < usage.sample_count) {
+                self.usages.insert(group, usage);
+            }
+        }
+        self.reports.insert(server, report);
     }
 
     pub fn find_report(&self, server: MetadataServerId) -> Option<&StorageReport> {
-        self.0.get(&server)
+        self.reports.get(&server)
+    }
+
+    pub fn find_usage(&self, group: GroupId) -> Option<GroupUsage> {
+        self.usages.get(&group).copied()
     }
 
     pub fn is_full(&self, server: MetadataServerId) -> bool {

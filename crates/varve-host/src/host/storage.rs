@@ -248,6 +248,14 @@ impl Host {
             }
             JobResult::ScanFailed { store, cause } => stores.record_damage(store, &cause, context),
             JobResult::RejectedCopySaved(shard, result) => self.finish_rejected_copy(shard, result),
+            JobResult::StoreMeasured(store, bytes) => {
+                storage_monitor.usage_meter.finish_measurement(
+                    store.shard,
+                    bytes,
+                    &self.shards,
+                    context,
+                );
+            }
             JobResult::Compacted => storage_monitor.reclaimer.finish_compaction(context.now),
             JobResult::CompactionFailed { suspects } => {
                 storage_monitor.scrubber.start_urgent_pass(suspects, context.now);

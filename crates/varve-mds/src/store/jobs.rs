@@ -235,6 +235,10 @@ impl Worker {
         }
     }
 
+    pub(super) fn measure_store(&self, store: &Store) {
+        self.report_result(JobResult::StoreMeasured(store.id, store.get_file_bytes()));
+    }
+
     pub(super) fn compact_store(&self, store: &Store) {
         if let Err(error) = store.compact_tables() {
             tracing::warn!(%error, "cannot compact {}", store.id);

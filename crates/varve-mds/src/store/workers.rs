@@ -197,6 +197,10 @@ impl StoreWorkers {
             Job::Archive(id, job) => {
                 self.archive.submit_task(move |worker| worker.run_archive_job(id, job));
             }
+            Job::MeasureStore(store) => {
+                let store = self.open_store(store);
+                self.pages.submit_task(move |worker| worker.measure_store(&store));
+            }
             Job::CompactStore(store) => {
                 let store = self.open_store(store);
                 self.compactions.submit_task(move |worker| worker.compact_store(&store));

@@ -1,62 +1,85 @@
 //! How the groups' targets are spread over servers and failure domains, and the moves that improve it.
 //!
-//! Each part of a [`Cost`] counts pairs. A move is made only if it lowers the cost of one group
-//! against all others, so it lowers the count of pairs in the whole cluster, and moves never cycle.
+//! Each part of a [`Cost`] counts pairs, some by the product of their weights. A move is made only if
+//! it lowers the cost of one group against all others, so it lowers that sum in the whole cluster, and
+//! moves never cycle while the weights stay.
 
 use varve_proto::MetadataServerId;
 
 use crate::ClusterMap;
+use crate::usage::GroupWeights;
+
+/// A group's leader counts as this many followers.
+const LEADER_LOAD_FACTOR: usize = 3;
+
+/// Returns each of `targets` with its share of a group's load.
+fn iterate_loads(targets: &[MetadataServerId]) -> impl Iterator<Item = (usize, usize)> {
+    let loads = [LEADER_LOAD_FACTOR].into_iter().chain(std::iter::repeat(1));
+    targets.iter().map(|server| server.to_index()).zip(loads)
+}
 
 /// What one list of targets shares with itself and with the other groups, most important first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Cost {
     /// Pairs of its targets that are in one failure domain.
     pub(super) domain_pair_count: usize,
-    /// Other groups with the same leader.
-    leader_count: usize,
+    /// The weight of the other groups with the same leader.
+    leader_weight: usize,
     /// Other groups with the same leader and the same successor, which is the second target.
     successor_count: usize,
-    /// Other groups' replicas on its targets.
-    replica_count: usize,
+    /// The load of the other groups' replicas on its targets. A server that leads more gets fewer.
+    replica_load: usize,
 }
 
 pub(super) struct Distribution {
     /// Per server.
     domain_indexes: Vec<usize>,
-    leader_counts: Vec<usize>,
-    replica_counts: Vec<usize>,
+    leader_weights: Vec<usize>,
+    replica_loads: Vec<usize>,
     /// Per leader, and then per successor.
     successor_counts: Vec<Vec<usize>>,
+    weights: GroupWeights,
 }
 
 impl Distribution {
-    pub(super) fn new(map: &ClusterMap) -> Self {
+    pub(super) fn new(map: &ClusterMap, weights: GroupWeights) -> Self {
         let counts = vec![0; map.servers.len()];
         let servers = map.iterate_servers();
         let mut distribution = Self {
             domain_indexes: servers.map(|(server, _)| map.get_domain_index(server)).collect(),
             successor_counts: vec![counts.clone(); counts.len()],
-            leader_counts: counts.clone(),
-            replica_counts: counts,
+            leader_weights: counts.clone(),
+            replica_loads: counts,
+            weights,
         };
-        map.groups.iter().for_each(|entry| distribution.add_targets(&entry.targets));
+        for (index, entry) in map.groups.iter().enumerate() {
+            distribution.add_targets(index, &entry.targets);
+        }
         distribution
     }
 
-    pub(super) fn add_targets(&mut self, targets: &[MetadataServerId]) {
-        self.update_counts(targets, |count| *count += 1);
+    pub(super) fn add_targets(&mut self, index: usize, targets: &[MetadataServerId]) {
+        self.update_sums(index, targets, |sum, value| *sum += value);
     }
 
-    pub(super) fn remove_targets(&mut self, targets: &[MetadataServerId]) {
-        self.update_counts(targets, |count| *count -= 1);
+    pub(super) fn remove_targets(&mut self, index: usize, targets: &[MetadataServerId]) {
+        self.update_sums(index, targets, |sum, value| *sum -= value);
     }
 
-    fn update_counts(&mut self, targets: &[MetadataServerId], update: impl Fn(&mut usize)) {
-        update(&mut self.leader_counts[targets[0].to_index()]);
+    fn update_sums(
+        &mut self,
+        index: usize,
+        targets: &[MetadataServerId],
+        update: impl Fn(&mut usize, usize),
+    ) {
+        let weight = self.weights.get_weight(index);
+        update(&mut self.leader_weights[targets[0].to_index()], weight);
         if let [leader, successor, ..] = targets {
-            update(&mut self.successor_counts[leader.to_index()][successor.to_index()]);
+            update(&mut self.successor_counts[leader.to_index()][successor.to_index()], 1);
         }
-        targets.iter().for_each(|server| update(&mut self.replica_counts[server.to_index()]));
+        for (server_index, load) in iterate_loads(targets) {
+            update(&mut self.replica_loads[server_index], load * weight);
+        }
     }
 
     /// The group's own targets must have been removed.
@@ -67,10 +90,12 @@ impl Distribution {
             |(index, domain)| domains.clone().take(index).filter(|other| *other == domain).count();
         Cost {
             domain_pair_count: domains.clone().enumerate().map(count_pairs).sum(),
-            leader_count: self.leader_counts[leader_index],
+            leader_weight: self.leader_weights[leader_index],
             successor_count: (targets.get(1))
                 .map_or(0, |successor| self.successor_counts[leader_index][successor.to_index()]),
-            replica_count: targets.iter().map(|it| self.replica_counts[it.to_index()]).sum(),
+            replica_load: iterate_loads(targets)
+                .map(|(index, load)| load * self.replica_loads[index])
+                .sum(),
         }
     }
 

@@ -1,12 +1,13 @@
 //! A simulated cluster that advances in fixed steps. Group G is formatted on server G.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use varve_proto::MetadataServerId;
 use varve_replica::{
-    Batch, ClusterMap, Config, GroupId, Member, RecoverySource, ReplicaRole, ReplicaStatus,
-    ReplicationRequest, Replicator, Settings, StorageReport,
+    Batch, ClusterMap, Config, GroupId, GroupUsage, Member, RecoverySource, ReplicaRole,
+    ReplicaStatus, ReplicationRequest, Replicator, Settings, StorageReport,
 };
 
 use crate::disk::{Disk, State, Store};
@@ -47,6 +48,8 @@ pub(crate) struct Cluster {
     /// As in the cluster file.
     pub(crate) replica_count: usize,
     pub(crate) failure_domains: Vec<Option<String>>,
+    /// A group without an entry is empty and idle.
+    pub(crate) usages: BTreeMap<GroupId, GroupUsage>,
     first_leaders: Vec<MetadataServerId>,
 }
 
@@ -79,6 +82,7 @@ impl Cluster {
             settings: Settings::default(),
             replica_count,
             failure_domains: Vec::new(),
+            usages: BTreeMap::new(),
             first_leaders: Vec::new(),
         };
         (0..server_count).for_each(|_| cluster.add_server());
@@ -213,18 +217,26 @@ impl Cluster {
         for index in 0..server_count {
             self.servers[index].run_step(server_count, &mut self.world);
             self.read_copy_sources(index);
-            self.report_verifications(index);
+            self.report_storage(index);
         }
     }
 
     /// These stores have no bad blocks, so each verification succeeds at once.
-    fn report_verifications(&mut self, index: usize) {
+    fn report_storage(&mut self, index: usize) {
         let Some(process) = &mut self.servers[index].process else { return };
         let map = process.replicator.get_map().clone();
         let versions =
             map.iterate_groups().filter_map(|(group, it)| Some(group).zip(it.pending_verification));
-        let report = StorageReport { verified_versions: versions.collect(), ..Default::default() };
-        if !report.verified_versions.is_empty() {
+        let mut report =
+            StorageReport { verified_versions: versions.collect(), ..Default::default() };
+        let reports = process.replicator.get_storage_reports();
+        let usages = map
+            .iterate_groups()
+            .map(|(it, _)| (it, self.usages.get(&it).copied().unwrap_or_default()));
+        report
+            .usages
+            .extend(usages.filter(|(group, usage)| reports.find_usage(*group) != Some(*usage)));
+        if report != StorageReport::default() {
             for (server, _) in map.iterate_servers() {
                 process.replicator.set_storage_report(server, report.clone());
             }

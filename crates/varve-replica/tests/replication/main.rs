@@ -14,3 +14,4 @@ mod second_copy;
 mod seeds;
 mod server;
 mod unstable_servers;
+mod usage;

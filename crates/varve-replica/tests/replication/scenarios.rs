@@ -182,10 +182,12 @@ fn drained_server_can_be_removed_and_added_server_takes_its_share() {
 
     cluster.add_server();
     cluster.start_server(MetadataServerId(5));
-    cluster.run_until("the added server holds three replicas", |cluster| {
+    // Six groups on five servers. A leader counts as three followers.
+    cluster.run_until("the added server has a fifth of the load", |cluster| {
         let map = cluster.get_map();
         let entries = map.groups.iter().filter(|entry| entry.has_member(MetadataServerId(5)));
-        cluster.is_converged() && entries.count() >= 3
+        let loads = entries.map(|entry| if entry.leader == MetadataServerId(5) { 3 } else { 1 });
+        cluster.is_converged() && loads.sum::<usize>() == 6
     });
 }
 

@@ -174,6 +174,9 @@ impl JobRunner {
             Job::Archive(id, ArchiveJob::Read) => {
                 JobResult::SegmentRead(id, self.archived_segments.get(&id).cloned())
             }
+            Job::MeasureStore(store) => {
+                JobResult::StoreMeasured(store, read_store(store).count_bytes() as u64)
+            }
             Job::CompactStore(_) => JobResult::Compacted,
             _ => unreachable!("prepare_job has done it"),
         })
