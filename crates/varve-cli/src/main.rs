@@ -19,6 +19,7 @@ mod quota;
 mod replication;
 mod setup;
 mod snapshot;
+mod spool;
 mod status;
 mod text;
 mod top;

@@ -22,7 +22,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 use varve_client::{Client, Error, ListingSpool, Symlinks};
-use varve_proto::{DirectoryEntry, Errno, Node};
+use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Name, Node};
 
 pub(crate) use self::directory::Directory;
 pub(crate) use self::removal::{RemovalOutcome, acquire_removal_permit, remove_in_batches};
@@ -31,6 +31,7 @@ pub(crate) use self::visitor::{Entry, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
 use crate::entry_access::is_searchable;
 use crate::operand::{Access, Operand, OperandResolver};
+use crate::spool::UnsortedSpool;
 
 const MAX_WORKER_COUNT: usize = 8;
 /// Directories that are read at the same time.
@@ -49,6 +50,10 @@ enum Listing<'a> {
     Small(Vec<DirectoryEntry>),
     Large(Box<ListingSpool>, SemaphorePermit<'a>),
 }
+
+type Subdirectory = (Name, DirectoryHandle);
+/// Directories that wait to be walked.
+type PendingDirectories = Box<dyn Iterator<Item = anyhow::Result<Arc<Directory>>> + Send>;
 
 pub(crate) struct TreeWalker<V> {
     workers: Vec<Worker>,
@@ -164,20 +169,24 @@ impl<V: Visitor> TreeWalker<V> {
         top: Arc<Directory>,
     ) -> anyhow::Result<()> {
         // A stack, so that the count of waiting directories grows with depth rather than size.
-        let mut stack = vec![top.clone()];
+        let mut stack: Vec<PendingDirectories> = vec![Box::new([Ok(top.clone())].into_iter())];
         let (mut tasks, mut outcome) = (JoinSet::new(), Ok(()));
         loop {
             while tasks.len() < MAX_OPEN_DIRECTORY_COUNT
                 && outcome.is_ok()
-                && let Some(directory) = stack.pop()
+                && let Some(directories) = stack.last_mut()
             {
-                let index = self.select_worker();
-                let task = self.clone().process_directory(index, directory, top.clone());
+                let Some(directory) = directories.next() else {
+                    stack.pop();
+                    continue;
+                };
+                let (walker, index, top) = (self.clone(), self.select_worker(), top.clone());
+                let task = async move { walker.process_directory(index, directory?, top).await };
                 tasks.spawn_on(task, &self.workers[index].runtime);
             }
             let Some(result) = tasks.join_next().await else { break };
             match result? {
-                Ok(mut subdirectories) => stack.append(&mut subdirectories),
+                Ok(subdirectories) => stack.push(subdirectories),
                 Err(error) => {
                     top.tree.is_stopped.store(true, Ordering::Relaxed);
                     outcome = outcome.and(Err(error));
@@ -228,14 +237,14 @@ impl<V: Visitor> TreeWalker<V> {
         worker_index: usize,
         directory: Arc<Directory>,
         top: Arc<Directory>,
-    ) -> anyhow::Result<Vec<Arc<Directory>>> {
+    ) -> anyhow::Result<PendingDirectories> {
         let client = &self.workers[worker_index].client;
         if V::REMOVES_DIRECTORIES && directory.needs_relocation(&top) {
             match Box::pin(directory.move_to_top(client, &top)).await {
                 Ok(moved) => {
                     top.pending_count.fetch_add(1, Ordering::Relaxed);
                     self.leave_finished_directories(client, directory, top.depth).await?;
-                    return Ok(vec![moved]);
+                    return Ok(Box::new([Ok(moved)].into_iter()));
                 }
                 // The walk continues at the old location, and reports what it cannot remove.
                 Err(Error::Errno(_)) => {}
@@ -245,11 +254,12 @@ impl<V: Visitor> TreeWalker<V> {
                 }
             }
         }
-        let mut subdirectories = Vec::new();
+        let mut subdirectories = UnsortedSpool::default();
         match self.open_directory(client, &directory).await {
             Ok(Listing::Small(entries)) => {
                 let _permit = self.entry_permits.acquire_many(entries.len() as u32).await?;
-                subdirectories = self.visit_entries(client, &directory, entries).await?;
+                subdirectories
+                    .push_items(self.visit_entries(client, &directory, entries).await?)?;
             }
             Ok(Listing::Large(spool, _permit)) => {
                 subdirectories = Box::pin(self.distribute_entries(&directory, *spool)).await?;
@@ -261,9 +271,12 @@ impl<V: Visitor> TreeWalker<V> {
                 directory.has_failure.fetch_or(!is_skipped, Ordering::Relaxed);
             }
         }
-        directory.pending_count.fetch_add(subdirectories.len(), Ordering::Relaxed);
-        self.leave_finished_directories(client, directory, top.depth).await?;
-        Ok(subdirectories)
+        directory.pending_count.fetch_add(subdirectories.count_items(), Ordering::Relaxed);
+        self.leave_finished_directories(client, directory.clone(), top.depth).await?;
+        let create_child = move |result: anyhow::Result<Subdirectory>| {
+            result.map(|(name, handle)| directory.create_child(name, handle))
+        };
+        Ok(Box::new(subdirectories.into_items().map(create_child)))
     }
 
     async fn open_directory(
@@ -326,8 +339,17 @@ impl<V: Visitor> TreeWalker<V> {
         self: &Arc<Self>,
         directory: &Arc<Directory>,
         spool: ListingSpool,
-    ) -> anyhow::Result<Vec<Arc<Directory>>> {
-        let (mut batches, mut results) = (JoinSet::new(), Vec::new());
+    ) -> anyhow::Result<UnsortedSpool<Subdirectory>> {
+        let (mut batches, mut subdirectories) = (JoinSet::new(), Ok(UnsortedSpool::default()));
+        // After an error, the changes in progress still finish.
+        let mut add_result = |result: anyhow::Result<Vec<Subdirectory>>| {
+            if let Ok(spool) = &mut subdirectories
+                && let Err(error) = result.and_then(|batch| spool.push_items(batch))
+            {
+                directory.tree.is_stopped.store(true, Ordering::Relaxed);
+                subdirectories = Err(error);
+            }
+        };
         let mut spooled_batches = (0..).map_while(|index| spool.read_batch(index).transpose());
         while !directory.tree.is_stopped.load(Ordering::Relaxed)
             && let Some(entries) = spooled_batches.next().transpose()?
@@ -345,11 +367,11 @@ impl<V: Visitor> TreeWalker<V> {
             };
             batches.spawn_on(task, &self.workers[index].runtime);
             while let Some(result) = batches.try_join_next() {
-                results.push(result?);
+                add_result(result?);
             }
         }
-        results.extend(batches.join_all().await);
-        Ok(results.into_iter().collect::<anyhow::Result<Vec<_>>>()?.concat())
+        batches.join_all().await.into_iter().for_each(add_result);
+        subdirectories
     }
 
     /// Returns the subdirectories among `entries` that are to be walked.
@@ -358,7 +380,7 @@ impl<V: Visitor> TreeWalker<V> {
         client: &Client,
         directory: &Arc<Directory>,
         mut entries: Vec<DirectoryEntry>,
-    ) -> anyhow::Result<Vec<Arc<Directory>>> {
+    ) -> anyhow::Result<Vec<Subdirectory>> {
         self.visitor.wait_for_capacity().await;
         if entries.is_empty() || !self.is_still_walked(client, directory).await? {
             return Ok(Vec::new());
@@ -383,13 +405,11 @@ impl<V: Visitor> TreeWalker<V> {
             directory.has_failure.store(true, Ordering::Relaxed);
         }
         let is_descending = directory.depth + 1 < self.visitor.get_max_depth();
-        let create_child = |entry: DirectoryEntry| match entry.node {
-            Node::Directory(handle) if is_descending => {
-                Some(directory.create_child(entry.name, handle))
-            }
+        let select_subdirectory = |entry: DirectoryEntry| match entry.node {
+            Node::Directory(handle) if is_descending => Some((entry.name, handle)),
             _ => None,
         };
-        Ok(entries.into_iter().filter_map(create_child).collect())
+        Ok(entries.into_iter().filter_map(select_subdirectory).collect())
     }
 
     /// Returns false if the walk has ended, or would change a `directory` that has left the tree.

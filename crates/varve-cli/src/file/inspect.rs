@@ -6,7 +6,8 @@ use anyhow::{Context, bail};
 use clap::error::ErrorKind;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use varve_client::{Client, Error, Symlinks};
+use itertools::Itertools;
+use varve_client::{Client, Error, ListingSpool, Symlinks};
 use varve_proto::{
     Attributes, DirectoryHandle, Errno, FileKind, MetadataServerId, Name, Node, Timestamp,
 };
@@ -17,14 +18,18 @@ use super::mode::format_mode;
 use crate::client::{ClientArgs, Failures, Worker};
 use crate::entry_access::{is_searchable, read_listed_attributes};
 use crate::operand::{Access, Operand, OperandResolver, apply_default_operand};
+use crate::spool::SortedSpool;
 use crate::text::{
-    VarvePath, align_columns, append_record, describe_type, escape_bytes, format_time, write_stdout,
+    StdoutClosed, VarvePath, align_columns, append_record, describe_type, escape_bytes,
+    format_time, write_stdout,
 };
 use crate::tree::get_worker_count;
 
 /// Entries that one task of `ls -l` stats concurrently. A smaller listing uses only one worker.
 const BATCH_ENTRY_COUNT: usize = 512;
 const BATCHES_PER_WORKER: usize = 4;
+/// Entries that `ls` aligns and prints together. No call is in progress while it waits for stdout.
+const PRINTED_ENTRY_COUNT: usize = 1 << 16;
 
 #[derive(clap::Args)]
 pub(crate) struct LsArgs {
@@ -92,6 +97,9 @@ fn print_each_path(
         let failures = Failures::default();
         for path in paths {
             let result = describe_path(workers, &resolver, path).await;
+            if result.as_ref().is_err_and(anyhow::Error::is::<StdoutClosed>) {
+                bail!(StdoutClosed);
+            }
             let result = result.with_context(|| format!("cannot {verb} '{path}'"));
             failures.check_result(result).map_or(Ok(()), write_stdout)?;
         }
@@ -122,24 +130,24 @@ pub(super) fn run_ls(mut args: LsArgs) -> anyhow::Result<ExitCode> {
             if has_heading {
                 output.extend(format!("{path}:\n").bytes());
             }
-            if args.long {
-                output.extend(
-                    match directory {
-                        Some(directory) => format_long_listing(workers, directory, entries).await?,
-                        None => {
-                            let client = &workers[0].client;
-                            let cluster_path =
-                                resolver.resolve_path(client, path, Symlinks::NoFollow).await?;
-                            align_columns(&format_row(
-                                &path.0.0,
-                                read_details(client, || client.lstat(&cluster_path)).await?,
-                            ))
-                        }
-                    }
-                    .bytes(),
-                );
-            } else {
-                entries.iter().for_each(|(name, _)| append_record(name, args.zero, &mut output));
+            if args.long && directory.is_none() {
+                let client = &workers[0].client;
+                let cluster_path = resolver.resolve_path(client, path, Symlinks::NoFollow).await?;
+                let details = read_details(client, || client.lstat(&cluster_path)).await?;
+                output.extend(align_columns(&format_row(&path.0.0, details)).bytes());
+                return Ok(output);
+            }
+            let mut entries = entries.into_items().peekable();
+            while entries.peek().is_some() {
+                let entries: Vec<_> = entries.by_ref().take(PRINTED_ENTRY_COUNT).try_collect()?;
+                match directory.filter(|_| args.long) {
+                    Some(directory) => output
+                        .extend(format_long_listing(workers, directory, entries).await?.bytes()),
+                    None => entries
+                        .iter()
+                        .for_each(|(name, _)| append_record(name, args.zero, &mut output)),
+                }
+                write_stdout(std::mem::take(&mut output))?;
             }
             Ok(output)
         },
@@ -154,7 +162,7 @@ async fn list_path(
     resolver: &OperandResolver,
     args: &LsArgs,
     operand: &Operand,
-) -> anyhow::Result<(Vec<NamedNode>, Option<DirectoryHandle>)> {
+) -> anyhow::Result<(SortedSpool<NamedNode>, Option<DirectoryHandle>)> {
     let path = resolver.resolve_path(client, operand, Symlinks::NoFollow).await?;
     let node = client.resolve_path(path, Symlinks::NoFollow).await?;
     let directory = match node {
@@ -168,24 +176,36 @@ async fn list_path(
         }
         Node::File(_) => None,
     };
-    let Some(directory) = directory else { return Ok((vec![(operand.0.0.clone(), node)], None)) };
+    let mut entries = SortedSpool::default();
+    let Some(directory) = directory else {
+        entries.push_items([(operand.0.0.clone(), node)])?;
+        return Ok((entries, None));
+    };
 
     let reader = client.read_directory_of(directory).await?;
     let permissions = reader.get_attributes().permissions;
-    let entries = reader.collect_entries().await?;
-    if args.long && !entries.is_empty() && !is_searchable(client, directory, permissions).await? {
+    let listing =
+        ListingSpool::read_directory(client, directory, reader, &std::env::temp_dir()).await?;
+    if args.long
+        && listing.get_batch_count() > 0
+        && !is_searchable(client, directory, permissions).await?
+    {
         bail!(Error::from(Errno::EACCES));
     }
-    let mut entries: Vec<_> = (entries.into_iter())
-        .filter(|entry| args.all || args.almost_all || !entry.name.as_bytes().starts_with(b"."))
-        .map(|entry| (entry.name.as_bytes().to_vec(), entry.node))
-        .collect();
+    for batch in (0..).map_while(|index| listing.read_batch(index).transpose()) {
+        entries.push_items(
+            (batch?.into_iter())
+                .filter(|entry| {
+                    args.all || args.almost_all || !entry.name.as_bytes().starts_with(b".")
+                })
+                .map(|entry| (entry.name.as_bytes().to_vec(), entry.node)),
+        )?;
+    }
     if args.all {
         let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
         let parent = client.resolve_path(path.join_name(b".."), Symlinks::Follow).await?;
-        entries.extend([(b".".into(), Node::Directory(directory)), (b"..".into(), parent)]);
+        entries.push_items([(b".".into(), Node::Directory(directory)), (b"..".into(), parent)])?;
     }
-    entries.sort_unstable();
     Ok((entries, Some(directory)))
 }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use indicatif::BinaryBytes;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 use serde::Serialize;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::InodeId;
@@ -13,6 +12,7 @@ use varve_proto::InodeId;
 use super::{Entry, TreeWalker, Visitor, get_worker_count};
 use crate::client::{ClientArgs, Failures};
 use crate::operand::{Access, Operand, OperandResolver, apply_default_operand};
+use crate::spool::SortedSpool;
 use crate::text::{write_json, write_stdout};
 
 #[derive(clap::Args)]
@@ -48,6 +48,13 @@ struct Usage {
     directory_count: u64,
 }
 
+impl Usage {
+    fn add_file(&mut self, size: u64) {
+        self.file_count += 1;
+        self.bytes = self.bytes.saturating_add(size);
+    }
+}
+
 #[derive(Serialize)]
 struct PathUsage<'a> {
     path: &'a Operand,
@@ -58,8 +65,21 @@ struct PathUsage<'a> {
 #[derive(Default)]
 struct Totals {
     usage: Usage,
-    /// Counted files with several links.
-    linked_files: FxHashSet<InodeId>,
+    /// The inode and the size of each link of a file that has several. `usage` lacks them.
+    links: SortedSpool<(InodeId, u64)>,
+}
+
+impl Totals {
+    fn compute_usage(mut self) -> anyhow::Result<Usage> {
+        let mut previous_inode = None;
+        for link in self.links.into_items() {
+            let (inode, size) = link?;
+            if previous_inode.replace(inode) != Some(inode) {
+                self.usage.add_file(size);
+            }
+        }
+        Ok(self.usage)
+    }
 }
 
 struct UsageCounter(Mutex<Totals>);
@@ -92,15 +112,16 @@ impl Visitor for UsageCounter {
     }
 
     fn finish_batch(&self, outputs: Vec<(Entry<'_>, Self::Output)>) -> anyhow::Result<()> {
-        let Totals { usage, linked_files } = &mut *self.0.lock();
+        let Totals { usage, links } = &mut *self.0.lock();
         for (_, output) in outputs {
             let Some(FileUsage { inode, size, link_count }) = output else {
                 usage.directory_count += 1;
                 continue;
             };
-            if link_count < 2 || linked_files.insert(inode) {
-                usage.file_count += 1;
-                usage.bytes = usage.bytes.saturating_add(size);
+            if link_count < 2 {
+                usage.add_file(size);
+            } else {
+                links.push_items([(inode, size)])?;
             }
         }
         Ok(())
@@ -117,8 +138,8 @@ pub(crate) fn run_du(mut args: DuArgs) -> anyhow::Result<ExitCode> {
             let counter = Arc::new(UsageCounter(Mutex::default()));
             let walker = TreeWalker::new(workers, counter.clone(), failures.clone());
             if walker.walk_path(&resolver, path, Symlinks::NoFollow).await? {
-                results
-                    .push(PathUsage { path, usage: std::mem::take(&mut counter.0.lock().usage) });
+                let totals = std::mem::take(&mut *counter.0.lock());
+                results.push(PathUsage { path, usage: totals.compute_usage()? });
             }
             walker.progress.finish_and_clear();
         }

@@ -35,6 +35,15 @@ fn metadata_server_writes_checkpoints_while_connections_exceed_its_open_file_lim
     assert_eq!(cluster.get_pid(MetadataServerId(0)), Some(pid));
 }
 
+/// Returns the command's stdout, and its peak memory in KiB.
+fn measure_command(cluster: &TestCluster, arguments: &[&str]) -> (String, u64) {
+    let mut command = std::process::Command::new("time");
+    command.args(["--format=%M", PROGRAM]).args(arguments).arg("--config");
+    let output = command.arg(cluster.get_config_path()).output().unwrap();
+    let peak_kib = String::from_utf8(output.stderr).unwrap().trim().parse().unwrap();
+    (String::from_utf8(output.stdout).unwrap(), peak_kib)
+}
+
 #[test]
 fn memory_of_a_tree_walk_is_linear_in_the_depth() {
     const DEPTH: usize = 2000;
@@ -49,11 +58,36 @@ fn memory_of_a_tree_walk_is_linear_in_the_depth() {
         }
         client.close().await;
     });
-    let mut command = std::process::Command::new("time");
-    command.args(["--format=%M", PROGRAM, "du", "--inodes", "/", "--config"]);
-    let output = command.arg(cluster.get_config_path()).output().unwrap();
-    assert_eq!(output.stdout, format!("{}\t/\n", DEPTH + 1).as_bytes());
+    let (output, peak_kib) = measure_command(&cluster, &["du", "--inodes", "/"]);
+    assert_eq!(output, format!("{}\t/\n", DEPTH + 1));
     // The paths of all directories together take 488 MiB.
-    let peak_kib: u64 = String::from_utf8(output.stderr).unwrap().trim().parse().unwrap();
     assert!(peak_kib < 200 << 10, "{peak_kib} KiB");
+}
+
+#[test]
+fn memory_of_find_and_ls_does_not_grow_with_a_directory() {
+    const STEP_ENTRY_COUNT: usize = 600_000;
+    let cluster = TestCluster::start(PROGRAM, 1, 0);
+    run_lines(&cluster, &["mkdir /directory"]);
+    let mut names = Vec::new();
+    let peaks = [0, 1].map(|step| {
+        let indexes = step * STEP_ENTRY_COUNT..(step + 1) * STEP_ENTRY_COUNT;
+        let mut trace = String::new();
+        for index in indexes {
+            names.push(format!("{index:x}\n"));
+            trace += &format!("{}\tok\tcreate\t/directory/{index:x}\n", index % 2000);
+        }
+        let trace_path = cluster.get_scratch_path("trace");
+        std::fs::write(&trace_path, trace).unwrap();
+        cluster.run_successfully(["replay".as_ref(), trace_path.as_os_str()]);
+        names.sort_unstable();
+        let (listing, ls_kib) = measure_command(&cluster, &["ls", "/directory"]);
+        assert!(listing == names.concat());
+        let (matches, find_kib) = measure_command(&cluster, &["find", "/directory", "--name=abc"]);
+        assert_eq!(matches, "/directory/abc\n");
+        [ls_kib, find_kib]
+    });
+    // The added entries take 55 MiB or more in memory.
+    let is_bounded = |index: usize| peaks[1][index] < peaks[0][index] + (32 << 10);
+    assert!(is_bounded(0) && is_bounded(1), "{peaks:?} KiB");
 }
