@@ -39,3 +39,22 @@ would save those requests, but not the servers' reads of the inodes.
 
 **Wrong guess.** A slow `varve status` (80 ms of CPU) looked like process start-up. It was P-384 in the TLS handshakes;
 see [client-cost.md](client-cost.md).
+
+## Memory
+
+`find` took 1.1 GiB for a directory of 10 million files, although the listing was in a temporary file. Each batch returned its subdirectories by `into_iter().filter_map().collect()`,
+which reuses the allocation. The walk thus kept 20,000 empty vectors of 50 KiB. `ls` sorted and formatted in memory, and `du` had a set of all linked inodes.
+
+One spool now serves all three, with sorted runs for `ls` and `du`. Its file has no name, so a killed command leaves nothing behind.
+`ls -l` aligns 65,536 lines at a time, because aligning all would need a second pass. Its output was the same in the run below.
+
+| Peak memory in MiB, one run each | Before | After | User CPU time, s |
+|---|---|---|---|
+| `find`, 10 million files | 1,143 | 58 | 5.5, then 6.3 |
+| `ls`, the same | 1,654 | 79 | 12.2, then 16.9 |
+| `ls -l`, 2 million links | 1,207 | 149 | 8.9, then 10.0 |
+| `du`, 2 million links | 454 | 199 | 5.3, then 6.8 |
+| `du`, 10 million files, a fifth of them linked | | 199 | |
+| `du`, 1 million subdirectories | 364 | 127 | 8.0, then 10.5 |
+
+The CPU times are from a machine with a load average of 60, and the `dev` profile.

@@ -44,3 +44,29 @@ successors. On 16, that also holds with two and with four domains.
 
 Domains are stored in the map, because a planner that read its own cluster file would move copies back and forth while the
 files differ. For the same reason the map, not the file, numbers added shards, and their first stores are created at run time.
+
+## Size and load
+
+From 16 to 20 servers, six or seven servers still led four of the 64 original shards, because the four new and empty shards counted like full ones. Four servers must, since
+3 * 20 < 64. What can fall on them is the count of copies.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What is a shard's size? | Its inodes, or its files' bytes | Bytes. Inline contents make an inode up to 1,000 times larger |
+| Who averages the load? | The planner, or the leader | The leader, which continues its predecessor's average. A restarted planner would see no load, and undo its moves |
+| How are the values sent? | With each heartbeat, or in the storage report | The report, every 10 s. Heartbeats are a fifth of the bytes on a slow network |
+| How exact are weights? | Exact, or powers of two around the median | Powers of two, with hysteresis. The search makes every move that gains anything, and each may be a full copy |
+| How fast do they follow? | | Over an hour, with rates capped at 10,000 per second. With 10 minutes and no cap, a burst of 8 s would move copies |
+
+The search waits until it has the usage of every shard, so that a restart of all servers moves nothing. A leader counts as three followers, which is an estimate.
+
+| 16 to 20 servers | Leaders and copies of the 64 original shards | Highest load, in followers | Highest count of copies |
+|---|---|---|---|
+| Before the growth | 16 servers with 4 and 12 | 20 | 12 |
+| Simulation, shards of 2 GiB and 3,000 requests per second | 4 with 4 and 8; 16 with 3 and 10 | 16 | 10 |
+| Real processes, empty shards, which all count as equal; 68 copies in 15 s | 8 with 4 and at most 9; the others with at most 3 and 11 | 17 | 11 |
+
+With real processes and one shard of 261 MiB among 24 empty ones, its server went from leading four shards to two.
+
+`drained_server_can_be_removed_and_added_server_takes_its_share` expected three copies on the added server. That server now leads two shards and follows none, which is the same load
+as the others' one and three. The test now expects exactly that load.
