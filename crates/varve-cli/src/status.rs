@@ -67,7 +67,7 @@ struct Row<Status> {
     /// `up`, `down` or `removed`.
     state: &'static str,
     /// For a server that is up: any of `slow`, `full`, `in doubt`, `cut off`, `closed`,
-    /// `draining`, `nearly full`, `damaged` and `failing`.
+    /// `draining`, `flapping`, `nearly full`, `damaged` and `failing`.
     conditions: Vec<&'static str>,
     #[serde(serialize_with = "serialize_error", skip_serializing_if = "Option::is_none")]
     error: Option<Error>,

@@ -73,6 +73,8 @@ pub struct ReplicationStatus {
     /// It has lost its link to another running server, and gives up its roles.
     pub is_yielding: bool,
     pub is_isolated_from_clients: bool,
+    /// The running peers that it gives no groups yet, because they have failed repeatedly.
+    pub flapping_servers: MetadataServerSet,
     /// It is the map proposer, and may be about to change targets or voters.
     pub is_planning: bool,
     /// Its disk holds a vote for some map.

@@ -670,6 +670,10 @@ impl Replicator {
             storage: self.environment.storage.find_report(*server).cloned().unwrap_or_default(),
             is_yielding: health.is_yielding(),
             is_isolated_from_clients: health.is_isolated_from_clients(*server),
+            flapping_servers: health
+                .iterate_connected_peers()
+                .filter(|&peer| health.is_usable(peer) && !health.is_stable(peer, *now))
+                .collect(),
             is_planning: self.placement.is_planning(&self.environment.map),
             has_vote: self.acceptor.get_voted_map().is_some(),
             is_voter_repaired: self.proposer.is_repaired(*now),

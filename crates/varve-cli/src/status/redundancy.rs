@@ -4,6 +4,7 @@ use indicatif::BinaryBytes;
 use varve_client::{Cause, Error};
 use varve_cluster::{Redundancy, ShardRedundancy};
 use varve_net::ClusterConfig;
+use varve_proto::MetadataServerId;
 use varve_proto::{ShardId, ShardStatus};
 use varve_replica::{ReplicaRole, ReplicationStatus, ServerState, StoreCondition};
 
@@ -80,6 +81,9 @@ pub(super) fn find_problems(report: &mut Report, redundancy: &Redundancy) {
             }
             report.problems.push(format!("metadata server {} is {name}: {details}", status.server));
         }
+        if is_flapping(status.server, redundancy) {
+            row.conditions.push("flapping");
+        }
         // An administrator's choice, and so not a problem.
         if redundancy.map.servers.get(status.server.to_index()) == Some(&ServerState::Draining) {
             row.conditions.push("draining");
@@ -88,6 +92,17 @@ pub(super) fn find_problems(report: &mut Report, redundancy: &Redundancy) {
     report.problems.extend(redundancy.describe_missing_quorum());
     let shards = report.shards.iter().filter(|_| redundancy.map.sequence > 0);
     report.problems.extend(shards.filter_map(|shard| describe_problem(shard, redundancy)));
+}
+
+/// Returns whether a leader keeps `server` out of a shard, which is then reported as a problem.
+fn is_flapping(server: MetadataServerId, redundancy: &Redundancy) -> bool {
+    redundancy.map.groups.iter().any(|entry| {
+        entry.targets.contains(&server)
+            && !entry.has_member(server)
+            && redundancy
+                .find_status(entry.leader)
+                .is_some_and(|it| it.flapping_servers.contains(server))
+    })
 }
 
 fn list_conditions(status: &ReplicationStatus) -> Vec<(&'static str, String)> {

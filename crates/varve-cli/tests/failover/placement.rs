@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use varve_cluster::Redundancy;
-use varve_cluster::testing::TestCluster;
+use varve_cluster::testing::{TestCluster, wait_until};
 use varve_net::{AdminRequest, Faults, LinkDelay};
 use varve_proto::MetadataServerId;
 
@@ -136,6 +136,28 @@ fn server_that_is_cut_off_from_some_peers_yields_and_fails_no_call() {
     load.verify_jobs(&cluster);
     let log = std::fs::read_to_string(cluster.get_log_path(server)).unwrap();
     assert!(log.contains("hands shard 3 to server 1, because it is cut off"), "{log}");
+}
+
+#[test]
+fn server_that_fails_repeatedly_is_reported_as_flapping_until_it_is_stable() {
+    let cluster = start_cluster(4);
+    let server = MetadataServerId(3);
+    wait_until("the server is flapping", || {
+        wait_for_redundancy(&cluster, "all servers lead", Redundancy::is_settled);
+        cluster.kill_server(server).unwrap();
+        wait_for_redundancy(&cluster, "the server has left all shards", |redundancy| {
+            redundancy.map.groups.iter().all(|entry| !entry.has_member(server))
+        });
+        cluster.start_server(server).unwrap();
+        let mut is_flapping = false;
+        wait_until("the cluster is healthy", || {
+            let status = read_status(&cluster);
+            let conditions = status["servers"][3]["conditions"].as_array().cloned();
+            is_flapping |= conditions.unwrap_or_default().contains(&json!("flapping"));
+            status["healthy"] == true
+        });
+        is_flapping
+    });
 }
 
 #[test]

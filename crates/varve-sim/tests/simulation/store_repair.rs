@@ -1,5 +1,7 @@
 //! The repair of a follower's store whose checkpoint differs from the leader's.
 
+use std::time::Duration;
+
 use varve_cluster::testing::expect_failure;
 use varve_core::StoreKey;
 use varve_host::StoreId;
@@ -28,8 +30,12 @@ fn extend_log(cluster: &mut Cluster, leader: MetadataServerId, end_position: u64
     }
 }
 
-/// Returns the leader, a follower with a later checkpoint, and the inode of a file.
-fn start_with_follower_ahead(replica_count: usize) -> (Cluster, [MetadataServerId; 2], InodeId) {
+/// Returns the leader, a follower with a later checkpoint, and the inode of a file, `return_time` after
+/// the follower has returned.
+fn start_with_follower_ahead(
+    replica_count: usize,
+    return_time: Duration,
+) -> (Cluster, [MetadataServerId; 2], InodeId) {
     let mut config = ClusterConfig { replica_count, ..ClusterConfig::new(4, 1) };
     config.settings.checkpoint_interval = 3600 * SECOND;
     config.settings.checkpoint_log_bytes = CHECKPOINT_LOG_BYTES;
@@ -53,7 +59,7 @@ fn start_with_follower_ahead(replica_count: usize) -> (Cluster, [MetadataServerI
     cluster.apply_fault(Fault::RequestCheckpoint(leader));
     extend_log(&mut cluster, leader, base_position + CHECKPOINT_LOG_BYTES * 2);
     cluster.apply_fault(Fault::StartServer(follower));
-    cluster.run_for(3 * SECOND);
+    cluster.run_for(return_time);
     assert!(get_checkpoint(&cluster, follower).1 > get_checkpoint(&cluster, leader).1);
     (cluster, [leader, follower], inode)
 }
@@ -61,7 +67,8 @@ fn start_with_follower_ahead(replica_count: usize) -> (Cluster, [MetadataServerI
 #[test]
 fn follower_ahead_of_idle_leader_is_repaired_by_first_copy() {
     for replica_count in [2, 3] {
-        let (mut cluster, [_, follower], inode) = start_with_follower_ahead(replica_count);
+        let (mut cluster, [_, follower], inode) =
+            start_with_follower_ahead(replica_count, 3 * SECOND);
         let [start, end] = [0, 1].map(|it| StoreKey::Inode(InodeId(inode.0 + it)).encode());
         cluster.add_bad_block(follower, SHARD, start..end);
         cluster.run_for(3 * SECOND);
@@ -73,9 +80,7 @@ fn follower_ahead_of_idle_leader_is_repaired_by_first_copy() {
 
 #[test]
 fn damaged_member_with_the_longest_log_is_repaired_from_a_later_checkpoint_after_a_power_loss() {
-    let (mut cluster, [leader, follower], _) = start_with_follower_ahead(2);
-    cluster.run_for(10 * SECOND);
-    assert!(get_checkpoint(&cluster, follower).1 > get_checkpoint(&cluster, leader).1);
+    let (mut cluster, [leader, follower], _) = start_with_follower_ahead(2, SECOND);
     cluster.set_blocked(get_machine(leader.0), get_machine(follower.0), true);
     cluster.spawn_task(0, async |client| drop(client.create("/directory/last", 0o644).await));
     cluster.run_for(SECOND / 10);
