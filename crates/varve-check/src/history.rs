@@ -136,10 +136,20 @@ impl Recorder {
         query: Query,
         result: Result<QueryOutput, Errno>,
     ) {
-        let mut state = self.0.lock();
-        let (credentials, end_time) = (credentials.clone(), state.read_clock());
+        self.add_query(start_time..self.start_query(), credentials, query, result);
+    }
+
+    /// Records a result that was true at an instant within `times`, which are from [`Self::start_query`].
+    pub fn add_query(
+        &self,
+        times: std::ops::Range<u64>,
+        credentials: &Credentials,
+        query: Query,
+        result: Result<QueryOutput, Errno>,
+    ) {
+        let (credentials, start_time, end_time) = (credentials.clone(), times.start, times.end);
         let record = QueryRecord { credentials, query, start_time, end_time, result };
-        state.history.queries.push(record);
+        self.0.lock().history.queries.push(record);
     }
 
     /// Returns a copy of everything recorded so far.

@@ -334,7 +334,11 @@ async fn check_and_repair(
         (data_report, data_counts) = cluster.repeat_after_failover(check_data).await?;
         data_counts.deleted_count += deleted_count;
     }
-    let report = data_report;
+    let check_snapshots = async |cluster: &mut Cluster| {
+        let mut report = data_report.clone();
+        cluster.check_snapshots(&mut report).await.map(|()| report)
+    };
+    let report = cluster.repeat_after_failover(check_snapshots).await?;
     if deletes_orphans {
         output.print_text(|| {
             format!("repair: {} orphaned objects deleted\n", data_counts.deleted_count)
@@ -372,6 +376,7 @@ async fn check_and_repair(
             "degraded_file_count": data_counts.degraded_file_count,
             "unchecked_file_count": data_counts.unchecked_file_count,
             "down_data_servers": data_counts.down_servers,
+            "snapshot_count": report.snapshot_count,
             "half_applied_count": report.half_applied_count,
             "seconds": seconds,
             "fault_count": report.fault_count,

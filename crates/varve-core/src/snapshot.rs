@@ -136,9 +136,10 @@ impl Snapshots {
         self.stored_position = position;
     }
 
-    /// Returns whether the store lacks a sealed snapshot.
+    /// Returns whether the store lacks a sealed snapshot, or what the cleanup must read.
     pub(crate) fn needs_checkpoint(&self) -> bool {
-        self.sealed_epochs.last_key_value().is_some_and(|(_, it)| *it > self.stored_position)
+        let seal_position = self.sealed_epochs.last_key_value().map(|(_, position)| *position);
+        seal_position.max(self.cleanup.get_required_position()) > Some(self.stored_position)
     }
 
     pub(crate) fn get_next_deadline(&self) -> MonotonicTime {

@@ -238,6 +238,11 @@ impl Cluster {
         )
     }
 
+    /// Adds the faults of the file system's snapshots to `report`, after [`Self::check_namespace`].
+    pub async fn check_snapshots(&mut self, report: &mut FsckReport) -> Result<()> {
+        crate::snapshots::check_snapshots(&mut self.connections, self.root, report).await
+    }
+
     /// Checks the namespace as it is now. No shard may have been excluded. Lists about
     /// `max_fault_count` faults at most, and counts the others.
     pub async fn check_namespace(

@@ -33,6 +33,8 @@ pub struct FsckReport {
     /// Includes the faults that `findings` leaves out.
     pub fault_count: u64,
     pub findings: Vec<Finding>,
+    /// The complete snapshots of the file system that were checked.
+    pub snapshot_count: usize,
 }
 
 /// Entries and inodes that the current pass has read, and an estimate of their total.
@@ -90,7 +92,7 @@ pub(crate) async fn check_namespace(
     };
     let fault_count = faults.len() as u64 + omitted_fault_count;
     let findings = faults.into_iter().map(create_finding).collect();
-    Ok(FsckReport { counts, half_applied_count, fault_count, findings })
+    Ok(FsckReport { counts, half_applied_count, fault_count, findings, snapshot_count: 0 })
 }
 
 /// Makes each scanner apply its prepared transactions that any snapshot shows as committed.

@@ -12,6 +12,7 @@ mod driver;
 mod repair;
 mod replacement;
 mod shards;
+mod snapshots;
 mod spool;
 
 use anyhow::Result;
@@ -42,7 +43,11 @@ pub fn check_stores(stores: &[&dyn StoreReader], root: DirectoryHandle) -> Resul
     let create_scanner = |(index, store)| LocalScanner(Scanner::new(ShardId(index as u8)), store);
     let mut scanners: Vec<_> = stores.iter().copied().enumerate().map(create_scanner).collect();
     let mut ignore_progress = |_| {};
-    let check = driver::check_namespace(&mut scanners, root, usize::MAX, &mut ignore_progress);
+    let check = async {
+        let mut report =
+            driver::check_namespace(&mut scanners, root, usize::MAX, &mut ignore_progress).await?;
+        snapshots::check_snapshots(&mut scanners, root, &mut report).await.map(|()| report)
+    };
     // Not `block_on`, which cannot be nested in the caller's executor.
     let mut context = std::task::Context::from_waker(std::task::Waker::noop());
     let mut check = std::pin::pin!(check);

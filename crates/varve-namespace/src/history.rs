@@ -85,7 +85,9 @@ pub(crate) struct HistoryWrites(Vec<(HistoryRow, Option<Vec<u8>>)>);
 impl HistoryWrites {
     pub(crate) fn encode_writes(&self, batch: &mut WriteBatch) {
         let mut writes = Vec::from_iter(&self.0);
-        writes.sort_unstable_by_key(|(row, _)| (row.epochs.end, &row.key));
+        // A replay can add and remove a row in one generation.
+        writes.sort_unstable_by_key(|(row, value)| (row.epochs.end, &row.key, value.is_some()));
+        writes.dedup_by_key(|(row, _)| (row.epochs.end, &row.key));
         for (HistoryRow { key, epochs, byte_count }, value) in &writes {
             let summary = value.as_ref().map(|_| encode_value(&(epochs.start, byte_count)));
             batch.push_encoded(&encode_index_key(key, epochs.end), summary.as_deref());
@@ -126,7 +128,6 @@ impl History {
         byte_count
     }
 
-    /// The store must hold `row`.
     pub(crate) fn remove_row(&mut self, row: HistoryRow, writes: &mut HistoryWrites) {
         self.size.row_count = self.size.row_count.saturating_sub(1);
         self.size.byte_count = self.size.byte_count.saturating_sub(row.byte_count);
@@ -178,9 +179,32 @@ impl Namespace {
         self.cache.add_history_row(encode_key, Versioned { value: record, epoch });
     }
 
-    /// The store must hold `rows`, and none of them may have been removed since its checkpoint.
+    /// Each of `rows` must exist.
     pub fn remove_history_rows(&mut self, rows: Vec<HistoryRow>) {
         rows.into_iter().for_each(|row| self.cache.remove_history_row(row));
+    }
+}
+
+/// A key of `StoreKey::get_history_range`.
+pub enum HistoryKey<'a> {
+    /// Holds the value that `key` had before the epoch `end`.
+    Row {
+        key: &'a [u8],
+        end: SnapshotEpoch,
+    },
+    Index {
+        key: &'a [u8],
+        end: SnapshotEpoch,
+    },
+}
+
+impl<'a> HistoryKey<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let Some(index_key) = bytes.strip_prefix(&[HISTORY_INDEX_PREFIX]) else {
+            return decode_row_key(bytes).map(|(key, end)| Self::Row { key, end });
+        };
+        let (end, key) = index_key.split_first_chunk()?;
+        Some(Self::Index { key, end: SnapshotEpoch(u32::from_be_bytes(*end)) })
     }
 }
 
@@ -192,10 +216,9 @@ pub fn scan_history_index(
     mut visit: impl FnMut(HistoryRow) -> ControlFlow<()>,
 ) -> io::Result<()> {
     let decode_row = |index_key: &[u8], summary: &[u8]| {
-        let (end, key) = index_key[1..].split_first_chunk()?;
+        let HistoryKey::Index { key, end } = HistoryKey::decode(index_key)? else { return None };
         let (start, byte_count) = decode_value(summary).ok()?;
-        let epochs = start..SnapshotEpoch(u32::from_be_bytes(*end));
-        Some(HistoryRow { key: key.into(), epochs, byte_count })
+        Some(HistoryRow { key: key.into(), epochs: start..end, byte_count })
     };
     let (start, end) = (encode_index_key(start.1, start.0), encode_index_key(&[u8::MAX], last_end));
     scan_fallibly(store, &start, &end, |key, summary| {

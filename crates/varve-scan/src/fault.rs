@@ -126,6 +126,11 @@ pub enum Fault {
         shard: ShardId,
         correction: UsageRecord,
     },
+    /// A snapshot never changes, so only its deletion ends the fault.
+    DamagedSnapshot {
+        name: varve_proto::SnapshotName,
+        cause: String,
+    },
 }
 
 impl Fault {
@@ -152,6 +157,7 @@ impl Fault {
             Self::OrphanObject { .. } => "orphan_object",
             Self::WrongObjectEpoch { .. } => "wrong_object_epoch",
             Self::WrongUsage { .. } => "wrong_usage",
+            Self::DamagedSnapshot { .. } => "damaged_snapshot",
             Self::WrongQueueEntry { .. } => "wrong_queue_entry",
         }
     }
@@ -165,6 +171,7 @@ impl Fault {
             | Self::LostData { entry: None, .. }
             | Self::DiscardedWrites { entry: None, .. }
             | Self::DifferentCopies { entry: None, .. }
+            | Self::DamagedSnapshot { .. }
             | Self::OrphanObject { .. }
             | Self::WrongObjectEpoch { .. } => return None,
             Self::StrayEntry { directory, name, .. } => (*directory, Some(name)),
@@ -267,6 +274,7 @@ impl fmt::Display for Fault {
                 "object {} on data server {} has data epoch {}, which its inode excludes",
                 object.id, server, object.epoch,
             ),
+            Self::DamagedSnapshot { name, cause } => format!("in snapshot \"{name}\", {cause}"),
             Self::Cycle { directories, .. } => {
                 let numbers: Vec<_> = directories.iter().map(InodeId::to_string).collect();
                 format!("directories {} contain each other", numbers.join(", "))

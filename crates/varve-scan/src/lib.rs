@@ -3,9 +3,11 @@
 mod fact;
 mod fault;
 
+mod history_pass;
 mod pass;
 mod protocol;
 mod scanner;
+mod snapshot_scanner;
 
 pub use fact::*;
 pub use fault::Fault;

@@ -14,7 +14,7 @@ use crate::fault::Fault;
 use crate::protocol::{MAX_BATCH_LENGTH, PassStep, RankBound};
 
 /// Keys in one step, which then takes about a tenth of a second.
-const MAX_STEP_KEY_COUNT: usize = 1 << 18;
+pub(crate) const MAX_STEP_KEY_COUNT: usize = 1 << 18;
 
 /// Their fault fits in a frame.
 const MAX_CORRECTED_ID_COUNT: usize = 1 << 17;

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use varve_core::{LostPeerStatus, Replacement, RootCopy};
 use varve_namespace::Action;
-use varve_proto::{FilePage, InodeId, Name, ShardId, TransactionId};
+use varve_proto::{
+    DirectoryHandle, FilePage, InodeId, Name, ShardId, Snapshot, SnapshotEpoch, TransactionId,
+};
 
 use crate::fact::{Fact, StoredEntry, StoredStripe};
 use crate::fault::Fault;
@@ -19,7 +21,10 @@ pub enum ScanRequest {
     ApplyTransactions(Vec<TransactionId>),
     /// Starts a pass that computes digests and local faults or, with `selected_buckets`, returns
     /// the facts in those buckets. Answered by `Done`.
-    StartPass { bucket_count: u32, selected_buckets: Option<Vec<u32>> },
+    StartPass {
+        bucket_count: u32,
+        selected_buckets: Option<Vec<u32>>,
+    },
     /// Answered by `Step`.
     ContinuePass,
     /// Answered by `Stripes`, without the absent ones.
@@ -29,7 +34,10 @@ pub enum ScanRequest {
     /// Reads a page of inodes, from this one. Answered by `Files`.
     ReadFiles(InodeId),
     /// Reads the root with a page of its entries, which is empty at the end. Answered by `Root`.
-    ReadRoot { after: Option<Name> },
+    ReadRoot {
+        after: Option<Name>,
+    },
+    Snapshots(SnapshotScanRequest),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +49,31 @@ pub enum ScanResponse {
     Entries(Vec<StoredEntry>),
     Files(FilePage),
     Root(Option<RootCopy>),
+    Catalog { snapshots: Vec<Snapshot>, sealed_epochs: Vec<SnapshotEpoch> },
+    History(HistoryDigests),
+}
+
+/// Concerns the snapshots of the file system. Unless stated, the response is `Done`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotScanRequest {
+    /// Answered by `Catalog`.
+    ReadCatalog,
+    StartPass {
+        root: DirectoryHandle,
+        snapshots: Vec<SnapshotEpoch>,
+    },
+    /// The last step is answered by `History`.
+    ContinuePass,
+    /// Makes the other scan requests read this snapshot, or the live namespace again.
+    Select(Option<SnapshotEpoch>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryDigests {
+    /// One for each snapshot of the pass.
+    pub digests: Vec<u64>,
+    /// Each row has its index key, and each index key its row.
+    pub is_index_complete: bool,
 }
 
 /// Counts of what a scan has read. The root and its entries count once.

@@ -12,6 +12,7 @@ use varve_proto::{InodeId, Name, Node, ShardId};
 use crate::fact::StoredEntry;
 use crate::pass::{Pass, read_stripe, summarize_stripe};
 use crate::protocol::{MAX_BATCH_LENGTH, ScanRequest, ScanResponse};
+use crate::snapshot_scanner::SnapshotScanner;
 
 /// Inodes that one request reads. Their states must fit in a frame.
 const PAGE_INODE_COUNT: usize = 1024;
@@ -22,11 +23,12 @@ pub struct Scanner {
     /// The effects of committed transactions that the snapshot holds as prepared.
     writes: Writes,
     pass: Option<Pass>,
+    snapshots: SnapshotScanner,
 }
 
 impl Scanner {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, writes: Writes::new(), pass: None }
+        Self { shard, writes: Writes::new(), pass: None, snapshots: SnapshotScanner::default() }
     }
 
     /// `snapshot` must be the same in all calls. A call may read from disk for a while.
@@ -35,8 +37,13 @@ impl Scanner {
         snapshot: &dyn StoreReader,
         request: ScanRequest,
     ) -> io::Result<ScanResponse> {
-        let store = &Overlay { base: snapshot, writes: &self.writes };
+        let live = Overlay { base: snapshot, writes: &self.writes };
+        let view = self.snapshots.get_selected_view(snapshot);
+        let store = view.as_ref().map_or(&live as &dyn StoreReader, |view| view);
         Ok(match request {
+            ScanRequest::Snapshots(request) => {
+                self.snapshots.handle_request(self.shard, snapshot, request)?
+            }
             ScanRequest::ReadCheckpoint => {
                 let summary =
                     CheckpointSummary::read_from_store(snapshot).map_err(io::Error::other)?;

@@ -197,7 +197,7 @@ impl Cluster {
         has_same_leaders(self)
     }
 
-    fn copy_leader_store(&self, shard: ShardId) -> MemoryStore {
+    pub(crate) fn copy_leader_store(&self, shard: ShardId) -> MemoryStore {
         let find_store = || {
             let leader = self.find_leader(shard)?;
             let (store, _) =

@@ -47,6 +47,7 @@ impl ClientMachine {
                 .collect(),
             is_replicated: environment.config.replica_count > 1,
             lease_term: environment.config.settings.lease_term,
+            initial_server_count: environment.config.get_initial_server_count(),
             ..EngineConfig::new(environment.config.server_count, seed)
         };
         let shared_time = monotonic_time.clone();

@@ -32,6 +32,7 @@ mod replica_audit;
 mod run;
 mod scheduler;
 mod server;
+mod snapshot_load;
 mod time;
 
 pub use audit::{LogAudit, LoggedTransaction};
@@ -53,4 +54,5 @@ pub use run::{
 };
 pub use scheduler::Machine;
 pub use server::ExitCause;
+pub use snapshot_load::SNAPSHOT_SEED_OFFSET;
 pub use time::SimulatedTime;

@@ -31,6 +31,10 @@ impl Probe {
         Ok(Self { directories })
     }
 
+    pub(crate) fn get_directory_count(&self) -> usize {
+        self.directories.len()
+    }
+
     /// Runs the life cycle of a job: a striped directory, a file in it, and a move of both to
     /// another shard. The shards other than `live_shards` must be known to be down.
     pub async fn run_job(&self, client: &Client, live_shards: ShardSet) -> Result<(), Error> {

@@ -28,6 +28,7 @@ use crate::online_fsck::OnlineFsck;
 use crate::probe::{Probe, use_live_directories};
 use crate::random::RandomExt;
 use crate::scheduler::trace;
+use crate::snapshot_load::{SNAPSHOT_SEED_OFFSET, SnapshotLoad};
 
 /// Seeds from this one on have clusters with replicas.
 pub const FIRST_REPLICATED_SEED: u64 = 1_000_000_000_000;
@@ -63,6 +64,7 @@ struct Run {
     probe: Probe,
     tasks: Vec<Task<bool>>,
     fsck: Option<OnlineFsck>,
+    snapshots: Option<SnapshotLoad>,
     /// A workload has run with faults that can fill a disk.
     allows_full_disk: bool,
 }
@@ -129,8 +131,10 @@ impl Run {
             // Root alone: more operations succeed.
             options.users.truncate(1);
         }
-        let base_name =
-            Name::new("base").ok().filter(|_| seed >= FIRST_STORAGE_SEED || !random.draw_one_in(4));
+        let has_snapshots = seed / SNAPSHOT_SEED_OFFSET % 2 == 1;
+        let base_name = Name::new("base")
+            .ok()
+            .filter(|_| seed >= FIRST_STORAGE_SEED || has_snapshots || !random.draw_one_in(4));
         let workload_seed = random.u64(..);
         let (recorder, workload, probe) = cluster.run_task(0, async move |client| {
             let initial_state = read_initial_state(&client).await.expect("the cluster is healthy");
@@ -152,6 +156,9 @@ impl Run {
         });
         cluster.environment.audit.recorder = Some(recorder.clone());
         let cache_audit = Rc::default();
+        let snapshots = has_snapshots.then(|| {
+            SnapshotLoad::new(random.fork(), recorder.clone(), probe.get_directory_count())
+        });
         Self {
             random,
             cluster,
@@ -161,6 +168,7 @@ impl Run {
             probe,
             tasks: Vec::new(),
             fsck: None,
+            snapshots,
             allows_full_disk: false,
         }
     }
@@ -168,6 +176,7 @@ impl Run {
     /// Checks the history and the stores, and returns the count of checked operations.
     fn finish_workload(&mut self) -> usize {
         self.run_with_all_servers();
+        self.snapshots.iter_mut().for_each(|it| it.check_snapshots(&mut self.cluster));
 
         let options =
             CheckOptions { allows_full_disk: self.allows_full_disk, ..CheckOptions::default() };
@@ -175,6 +184,7 @@ impl Run {
         narrow_history(&mut history, self.cluster.get_audit().iterate_successes());
         let report = check_history(&history, &options).unwrap_or_else(|error| panic!("{error}"));
         self.cluster.check_stores();
+        self.snapshots.take().into_iter().for_each(|it| it.delete_snapshots(&mut self.cluster));
         report.operation_count
     }
 
@@ -230,6 +240,7 @@ impl Run {
                 let timeout = Duration::from_millis(self.random.draw_from(&[30, 500, 3000, 3000]));
                 self.start_operation(timeout);
                 self.advance_fsck();
+                self.snapshots.iter_mut().for_each(|it| it.advance_load(&mut self.cluster));
                 remaining_count -= 1;
                 stall_time = now + STALL_TIMEOUT;
                 if self.random.draw_one_in(150) {

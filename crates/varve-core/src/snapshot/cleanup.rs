@@ -48,6 +48,10 @@ fn extend_range(range: &mut EndEpochs, added: RangeInclusive<SnapshotEpoch>) {
 }
 
 impl Cleanup {
+    pub(super) fn get_required_position(&self) -> Option<LogPosition> {
+        Some(self.pass.as_ref()?.start_position)
+    }
+
     /// A row that only dropped epochs need ends after one of them, and at most at the next retained one.
     pub(super) fn add_dropped_epochs(&mut self, old: &Retention, new: &Retention) {
         let new_count = new.epochs.iter().filter(|epoch| **epoch >= old.bound).count();
@@ -71,15 +75,11 @@ pub(super) fn advance_cleanup(context: &mut Context, listings: &mut Listings, ha
         return;
     }
     cleanup.scan_time = None;
-    let pass = cleanup.pass.get_or_insert_with(|| {
-        // This makes the next periodic checkpoint due, also on an idle shard.
-        context.outbox.mark_transaction_end();
-        Pass {
-            start_position: context.outbox.get_end_position(),
-            cursor: Some((*end_epochs.start(), Vec::new())),
-            last_end: *end_epochs.end(),
-            added_epochs: None,
-        }
+    let pass = cleanup.pass.get_or_insert_with(|| Pass {
+        start_position: context.outbox.get_end_position(),
+        cursor: Some((*end_epochs.start(), Vec::new())),
+        last_end: *end_epochs.end(),
+        added_epochs: None,
     });
     if has_backlog || context.snapshots.stored_position < pass.start_position {
         return;

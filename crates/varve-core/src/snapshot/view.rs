@@ -20,7 +20,16 @@ pub struct SnapshotView<'a> {
     pub late_writes: Arc<Writes>,
 }
 
-impl SnapshotView<'_> {
+impl<'a> SnapshotView<'a> {
+    pub fn open_view(
+        shard: ShardId,
+        store: &'a dyn StoreReader,
+        snapshot: SnapshotEpoch,
+    ) -> io::Result<Self> {
+        let reader = SnapshotReader { store, snapshot };
+        Ok(Self { reader, late_writes: Self::compute_late_writes(shard, reader)? })
+    }
+
     /// Returns the effects of the late records. They are the same in every later checkpoint.
     pub fn compute_late_writes(
         shard: ShardId,

@@ -1,0 +1,100 @@
+//! Checks the snapshots of the file system: all in one pass, and then each that has a fault by itself.
+
+use anyhow::Result;
+use varve_proto::{CATALOG_SHARD, DirectoryHandle, ShardSet, SnapshotEpoch, SnapshotName};
+use varve_scan::{Fault, ScanRequest, ScanResponse, SnapshotScanRequest};
+
+use crate::driver::check_namespace;
+use crate::shards::{ScanConnection, Shards, create_response_error};
+use crate::{Finding, FsckReport};
+
+/// The faults that are listed for one snapshot.
+const MAX_FAULT_COUNT: usize = 1000;
+
+fn add_fault(report: &mut FsckReport, name: &SnapshotName, cause: String, path: Option<Vec<u8>>) {
+    report.fault_count += 1;
+    report
+        .findings
+        .push(Finding { fault: Fault::DamagedSnapshot { name: name.clone(), cause }, path });
+}
+
+async fn broadcast_request(
+    connections: &mut [impl ScanConnection],
+    request: SnapshotScanRequest,
+) -> Result<Vec<ScanResponse>> {
+    let request = ScanRequest::Snapshots(request);
+    let responses = Shards(connections).send_requests(|_| [request.clone()]).await?;
+    Ok(responses.into_iter().map(|(_, response)| response).collect())
+}
+
+/// Returns the complete snapshots of which every shard has its part, and reports the others.
+async fn list_whole_snapshots(
+    connections: &mut [impl ScanConnection],
+    report: &mut FsckReport,
+) -> Result<Vec<(SnapshotEpoch, SnapshotName)>> {
+    let mut catalogs = Vec::new();
+    for response in broadcast_request(connections, SnapshotScanRequest::ReadCatalog).await? {
+        let ScanResponse::Catalog { snapshots, sealed_epochs } = response else {
+            return Err(create_response_error());
+        };
+        catalogs.push((snapshots, sealed_epochs));
+    }
+    let mut whole_snapshots = Vec::new();
+    for snapshot in &catalogs[CATALOG_SHARD.to_index()].0 {
+        let Some(cut) = snapshot.cut else { continue };
+        report.snapshot_count += 1;
+        match catalogs.iter().take(cut.shard_count).position(|it| !it.1.contains(&cut.epoch)) {
+            Some(shard) => {
+                add_fault(report, &snapshot.name, format!("shard {shard} has lost its part"), None)
+            }
+            None => whole_snapshots.push((cut.epoch, snapshot.name.clone())),
+        }
+    }
+    Ok(whole_snapshots)
+}
+
+/// Adds the faults of the snapshots to `report`. The stores behind `connections` form a consistent cut.
+pub(crate) async fn check_snapshots(
+    connections: &mut [impl ScanConnection],
+    root: DirectoryHandle,
+    report: &mut FsckReport,
+) -> Result<()> {
+    let snapshots = list_whole_snapshots(connections, report).await?;
+    let Some((_, newest_name)) = snapshots.last() else { return Ok(()) };
+    let epochs = snapshots.iter().map(|(epoch, _)| *epoch).collect();
+    broadcast_request(connections, SnapshotScanRequest::StartPass { root, snapshots: epochs })
+        .await?;
+    let (mut running, mut sums) =
+        (ShardSet::from_count(connections.len()), vec![0u64; snapshots.len()]);
+    while !running.is_empty() {
+        let request = ScanRequest::Snapshots(SnapshotScanRequest::ContinuePass);
+        let create_request = |shard| running.contains(shard).then(|| request.clone());
+        for (shard, response) in Shards(connections).send_requests(create_request).await? {
+            let ScanResponse::History(result) = response else { continue };
+            running.remove(shard);
+            sums.iter_mut().zip(result.digests).for_each(|(sum, it)| *sum = sum.wrapping_add(it));
+            if !result.is_index_complete {
+                let cause = format!(
+                    "or in an earlier one, the history of shard {shard} differs from its index"
+                );
+                add_fault(report, newest_name, cause, None);
+            }
+        }
+    }
+    for ((epoch, name), _) in snapshots.iter().zip(sums).filter(|(_, sum)| *sum != 0) {
+        broadcast_request(connections, SnapshotScanRequest::Select(Some(*epoch))).await?;
+        let mut findings =
+            check_namespace(connections, root, MAX_FAULT_COUNT, &mut |_| {}).await?.findings;
+        // A snapshot has no queue, and a cut may separate the steps that lower a rank.
+        findings.retain(|it| {
+            !matches!(it.fault, Fault::WrongQueueEntry { .. } | Fault::RankOrder { .. })
+        });
+        if findings.is_empty() {
+            add_fault(report, name, "the entries and the inodes differ".into(), None);
+        }
+        for Finding { fault, path } in findings {
+            add_fault(report, name, fault.to_string(), path);
+        }
+    }
+    broadcast_request(connections, SnapshotScanRequest::Select(None)).await.map(drop)
+}

@@ -1,0 +1,264 @@
+//! Takes, reads and deletes snapshots beside a run's workload and faults, and checks them.
+//!
+//! The history shows that each read of a snapshot was true at an instant of its creation, and fsck
+//! that it has whole transactions. A *chain* of files on different shards, each created after the
+//! one before, shows that all shards have the same instant: a snapshot must hold a prefix of it.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use varve_check::history::Recorder;
+use varve_check::workload::Namespace;
+use varve_client::{Client, Error};
+use varve_core::{StoreKey, StoreReader};
+use varve_proto::{Attributes, Credentials, Errno, HistorySize, Node, Query, SnapshotName};
+use varve_txn::coverage::record_mark;
+
+use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
+use crate::fault::Fault;
+use crate::random::RandomExt;
+
+/// Added to the first seed of a kind of run without file contents, it gives such runs with snapshots.
+pub const SNAPSHOT_SEED_OFFSET: u64 = 125_000_000_000;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The files that one task adds to the chain.
+const CHAIN_STEP_COUNT: usize = 8;
+/// The reads of one snapshot that enter the history. All of them are concurrent.
+const RECORDED_QUERY_COUNT: usize = 6;
+
+type Tree = BTreeMap<String, Attributes>;
+
+struct RequestedSnapshot {
+    min_chain_length: usize,
+    /// From the first complete read.
+    tree: Option<Tree>,
+    is_confirmed: bool,
+    may_be_deleted: bool,
+}
+
+#[derive(Default)]
+struct State {
+    chain_length: usize,
+    /// Each has its index as its name.
+    snapshots: Vec<RequestedSnapshot>,
+}
+
+pub(crate) struct SnapshotLoad {
+    random: Rng,
+    recorder: Recorder,
+    /// The chain uses the probe's directories.
+    directory_count: usize,
+    state: Rc<RefCell<State>>,
+    chain_task: Option<Task<()>>,
+    tasks: Vec<Task<()>>,
+}
+
+fn create_name(index: usize) -> SnapshotName {
+    index.to_string().parse().expect("a number is a valid name")
+}
+
+async fn read_tree(client: &Client) -> Result<Tree, Error> {
+    let (mut tree, mut unread) = (Tree::new(), vec![(String::new(), client.get_root())]);
+    while let Some((parent_path, directory)) = unread.pop() {
+        for entry in client.read_directory_of(directory).await?.collect_entries().await? {
+            let path = format!("{parent_path}/{}", entry.name);
+            tree.insert(path.clone(), client.stat_at(directory, entry.name).await?);
+            if let Node::Directory(child) = entry.node {
+                unread.push((path, child));
+            }
+        }
+    }
+    Ok(tree)
+}
+
+/// Reads snapshot `index`, and panics if it is wrong. Returns `None` after a temporary failure.
+async fn check_snapshot(client: &Client, state: &RefCell<State>, index: usize) -> Option<Tree> {
+    let was_confirmed = state.borrow().snapshots[index].is_confirmed;
+    let result = async { read_tree(&client.open_snapshot(&create_name(index)).await?).await }.await;
+    let snapshot = &mut state.borrow_mut().snapshots[index];
+    let tree = match result {
+        Ok(tree) => tree,
+        Err(Error::Errno(Errno::ENOENT | Errno::EBUSY)) if !was_confirmed => return None,
+        Err(Error::Errno(Errno::ENOENT | Errno::ESTALE)) if snapshot.may_be_deleted => return None,
+        Err(error) if error.is_retryable() => return None,
+        Err(error) => panic!("cannot read snapshot {index}: {error}"),
+    };
+    let parse_link = |path: &String| path.split_once("/chain-")?.1.parse().ok();
+    let links = BTreeSet::<usize>::from_iter(tree.keys().filter_map(parse_link));
+    assert!(
+        links.iter().copied().eq(0..links.len().max(snapshot.min_chain_length)),
+        "snapshot {index} has the chain {links:?}, of which {} files preceded it",
+        snapshot.min_chain_length
+    );
+    assert!(
+        *snapshot.tree.get_or_insert_with(|| tree.clone()) == tree,
+        "snapshot {index} has changed"
+    );
+    record_mark("snapshot_checked");
+    Some(tree)
+}
+
+impl SnapshotLoad {
+    pub(crate) fn new(random: Rng, recorder: Recorder, directory_count: usize) -> Self {
+        Self {
+            random,
+            recorder,
+            directory_count,
+            state: Rc::default(),
+            chain_task: None,
+            tasks: Vec::new(),
+        }
+    }
+
+    /// Sometimes starts a call. The caller has just started an operation of the workload.
+    pub(crate) fn advance_load(&mut self, cluster: &mut Cluster) {
+        self.tasks.retain(|task| !task.is_finished());
+        let snapshot_count = self.state.borrow().snapshots.len();
+        match self.random.u32(..40) {
+            _ if self.tasks.len() >= 3 => {}
+            0 | 1 => {
+                self.extend_chain(cluster);
+                self.create_snapshot(cluster);
+            }
+            2 if snapshot_count > 0 => {
+                let (index, state) = (self.random.usize(..snapshot_count), self.state.clone());
+                let is_deletion = self.random.bool();
+                state.borrow_mut().snapshots[index].may_be_deleted |= is_deletion;
+                let task = self.spawn_task(cluster, async move |client| match is_deletion {
+                    true => drop(client.delete_snapshot(&create_name(index)).await),
+                    false => drop(check_snapshot(&client, &state, index).await),
+                });
+                self.tasks.push(task);
+            }
+            _ => {}
+        }
+    }
+
+    fn spawn_task(
+        &mut self,
+        cluster: &mut Cluster,
+        run: impl AsyncFnOnce(Client) + 'static,
+    ) -> Task<()> {
+        let index = self.random.usize(..cluster.get_config().get_client_count());
+        cluster.spawn_task(index, async move |client| run(client.with_timeout(CALL_TIMEOUT)).await)
+    }
+
+    fn extend_chain(&mut self, cluster: &mut Cluster) {
+        if self.chain_task.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
+        }
+        let (state, directory_count) = (self.state.clone(), self.directory_count);
+        self.chain_task = Some(self.spawn_task(cluster, async move |client| {
+            for _ in 0..CHAIN_STEP_COUNT {
+                let index = state.borrow().chain_length;
+                let path = format!("/probe-{}/chain-{index}", index % directory_count);
+                match client.create(path, 0o644).await {
+                    Ok(_) | Err(Error::Errno(Errno::EEXIST)) => {
+                        state.borrow_mut().chain_length += 1
+                    }
+                    Err(_) => return,
+                }
+            }
+        }));
+    }
+
+    fn create_snapshot(&mut self, cluster: &mut Cluster) {
+        let (state, recorder, mut random) =
+            (self.state.clone(), self.recorder.clone(), self.random.fork());
+        let (index, min_chain_length) =
+            (state.borrow().snapshots.len(), state.borrow().chain_length);
+        let snapshot = RequestedSnapshot {
+            min_chain_length,
+            tree: None,
+            is_confirmed: false,
+            may_be_deleted: false,
+        };
+        state.borrow_mut().snapshots.push(snapshot);
+        let task = self.spawn_task(cluster, async move |client| {
+            let start_time = recorder.start_query();
+            let Ok(snapshot) = client.create_snapshot(&create_name(index)).await else { return };
+            let end_time = recorder.start_query();
+            state.borrow_mut().snapshots[index].is_confirmed = true;
+            let Some(tree) = check_snapshot(&client, &state, index).await else { return };
+            let reader = client.at_snapshot(snapshot.cut.expect("it is complete").epoch);
+            let (reader, caller) =
+                (reader.expect("the client is in this process"), Credentials::default());
+            let nodes = Vec::from_iter(
+                tree.iter().filter(|it| it.0.starts_with("/base")).map(|it| it.1.node),
+            );
+            for _ in 0..RECORDED_QUERY_COUNT {
+                let query = match random.draw_from(&nodes) {
+                    Node::Directory(directory) => Query::OpenListing { directory },
+                    node => Query::GetAttributes { node },
+                };
+                if let Some(result @ Ok(_)) = reader.run_query(&caller, &query).await {
+                    recorder.add_query(start_time..end_time, &caller, query, result);
+                }
+            }
+        });
+        self.tasks.push(task);
+    }
+
+    /// Checks all snapshots of a healthy cluster. Pending ones must complete.
+    pub(crate) fn check_snapshots(&mut self, cluster: &mut Cluster) {
+        let is_idle =
+            |_: &Cluster| self.tasks.iter().chain(&self.chain_task).all(Task::is_finished);
+        assert!(
+            cluster.run_until(PROGRESS_TIMEOUT * 10, is_idle),
+            "a call on a snapshot has not ended"
+        );
+        let (state, last_index) = (self.state.clone(), self.state.borrow().snapshots.len());
+        cluster.apply_fault(Fault::RestartClient(0));
+        cluster.run_task(0, async move |client| {
+            // Snapshots complete in the order of their requests.
+            client.create_snapshot(&create_name(last_index)).await.expect("the cluster is healthy");
+            let listed = client.list_snapshots().await.expect("the cluster is healthy");
+            for index in 0..last_index {
+                let is_listed =
+                    listed.iter().any(|it| it.name == create_name(index) && it.cut.is_some());
+                let is_read = check_snapshot(&client, &state, index).await.is_some();
+                let snapshot = &state.borrow().snapshots[index];
+                let must_exist = (is_listed || snapshot.is_confirmed) && !snapshot.may_be_deleted;
+                assert!(
+                    is_read || !must_exist,
+                    "snapshot {index} is unreadable in a healthy cluster"
+                );
+            }
+        });
+        cluster.wait_until_settled();
+    }
+
+    /// Deletes all snapshots, after which no shard may keep a row.
+    pub(crate) fn delete_snapshots(self, cluster: &mut Cluster) {
+        cluster.run_task(0, async |client| {
+            for snapshot in client.list_snapshots().await.expect("the cluster is healthy") {
+                client.delete_snapshot(&snapshot.name).await.expect("the cluster is healthy");
+            }
+        });
+        cluster.wait_until(PROGRESS_TIMEOUT, |cluster| {
+            cluster.get_all_shards().iter().try_for_each(|shard| {
+                match cluster.get_state_machine(shard).map(|it| it.get_status().snapshot_history) {
+                    Some(size) if size == HistorySize::default() => Ok(()),
+                    size => Err(format!("shard {shard} has {size:?} without a snapshot")),
+                }
+            })
+        });
+        cluster.wait_until_settled();
+        cluster.check_stores();
+        let (start, end) = StoreKey::get_history_range();
+        for shard in cluster.get_all_shards().iter() {
+            let mut fail = |key: &[u8], _: &[u8]| -> ControlFlow<()> {
+                panic!("shard {shard} has \"{}\" without a snapshot", key.escape_ascii())
+            };
+            cluster
+                .copy_leader_store(shard)
+                .scan_range(&start, &end, &mut fail)
+                .expect("it is readable");
+        }
+    }
+}
