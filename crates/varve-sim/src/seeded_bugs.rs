@@ -8,7 +8,7 @@ use std::process::{Command, Output};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
-use varve_sim::{FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED};
+use varve_sim::{FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED, SNAPSHOT_SEED_OFFSET};
 
 /// Characters of a failure's cause that the report shows.
 const CAUSE_LENGTH: usize = 90;
@@ -84,6 +84,10 @@ fn load_bugs() -> Result<Vec<SeededBug>> {
         content_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_SNAPSHOT_SEED, ..bug }),
     );
     bugs.extend(toml::from_str::<Table>(include_str!("../seeded-client-bugs.toml"))?.bug);
+    let snapshot_bugs = toml::from_str::<Table>(include_str!("../seeded-snapshot-bugs.toml"))?.bug;
+    bugs.extend(
+        snapshot_bugs.into_iter().map(|bug| SeededBug { first_seed: SNAPSHOT_SEED_OFFSET, ..bug }),
+    );
     let overload_bugs = toml::from_str::<Table>(include_str!("../seeded-overload-bugs.toml"))?.bug;
     bugs.extend(
         overload_bugs.into_iter().map(|bug| SeededBug { own_tests: Some(OVERLOAD_TESTS), ..bug }),

@@ -5,7 +5,10 @@ use varve_proto::{
     AttributeChanges, Credentials, Errno, HistorySize, MAX_SNAPSHOT_COUNT, MetadataServerId, Node,
     ShardId, Snapshot, SnapshotName, XattrChange,
 };
-use varve_sim::{Cluster, ClusterConfig, DiskSpace, Fault, PROGRESS_TIMEOUT, Task};
+use varve_sim::{
+    Cluster, ClusterConfig, DiskSpace, FIRST_ADMINISTRATION_SEED, FIRST_REPLICATED_SEED, Fault,
+    PROGRESS_TIMEOUT, SNAPSHOT_SEED_OFFSET, Task, run_campaign,
+};
 
 use crate::support::*;
 
@@ -243,5 +246,72 @@ fn shards_keep_working_together_when_the_driver_dies_after_one_marker() {
         assert!(duration < MILLISECOND * 100, "{duration:?}");
         cluster.set_blocked(get_machine(0), get_machine(5 - early_server), false);
         cluster.finish_scenario();
+    }
+}
+
+/// Shard 2 enters the epoch at once, and shard 3 much later.
+#[test]
+fn snapshot_with_a_marker_file_has_the_earlier_output() {
+    for restarts_early_shard in [false, true] {
+        let mut config = ClusterConfig::new(4, 1);
+        // The driver then waits for shard 3 for longer than the restart takes.
+        config.settings.request_timeout = SECOND * 10;
+        let mut cluster = Cluster::start_cluster(config);
+        let directories =
+            [2, 3].map(|index| cluster.create_directory(&format!("/{index}"), &[index]));
+        cluster.set_blocked(get_machine(0), get_machine(3), true);
+        let task = spawn_snapshot(&mut cluster, "a");
+        cluster.run_for(MILLISECOND * 20);
+        if restarts_early_shard {
+            cluster.apply_fault(Fault::KillServer(MetadataServerId(2)));
+            cluster.apply_fault(Fault::StartServer(MetadataServerId(2)));
+        }
+        for (directory, name) in directories.into_iter().zip(["output", "marker"]) {
+            cluster.run_change(build_create(directory, create_name(name))).unwrap();
+        }
+        cluster.set_blocked(get_machine(0), get_machine(3), false);
+        cluster.finish_task(&task).unwrap();
+        let tree = read_snapshot(&mut cluster, "a");
+        assert!(tree.contains_key("/2/output") || !tree.contains_key("/3/marker"), "{tree:?}");
+        cluster.finish_scenario();
+    }
+}
+
+#[test]
+fn complete_snapshot_survives_the_power_loss_of_a_slow_disk() {
+    let (mut cluster, server) = (start_cluster(3), MetadataServerId(2));
+    cluster.create_directory("/a", &[2]);
+    cluster.create_file("/a/file");
+    cluster.apply_fault(Fault::SetDiskLatency(server, MILLISECOND * 300));
+    create_snapshot(&mut cluster, "a").unwrap();
+    restart_servers(&mut cluster);
+    assert_eq!(read_snapshot(&mut cluster, "a"), cluster.read_tree());
+}
+
+#[test]
+fn snapshot_seeds_pass_and_reach_every_branch_of_the_cut() {
+    let thread_count = std::thread::available_parallelism().map_or(1, std::num::NonZeroUsize::get);
+    let mut marks = std::collections::BTreeSet::new();
+    for (first_seed, count) in
+        [(0, 300), (FIRST_REPLICATED_SEED, 80), (FIRST_ADMINISTRATION_SEED, 20)]
+    {
+        let start = first_seed + SNAPSHOT_SEED_OFFSET;
+        let report = run_campaign(start..start + count, thread_count.min(8), 1);
+        assert!(report.failures.is_empty(), "{:#?}", report.failures);
+        assert_eq!(report.passed_count, count);
+        marks.extend(report.marks.into_keys());
+    }
+    for name in [
+        "history_rows_removed",
+        "late_record_kept",
+        "refused_for_ended_epoch",
+        "seal_waited_for_transaction",
+        "snapshot_checked",
+        "snapshot_cut_repeated",
+        "snapshot_hold_expired",
+        "snapshot_read_waited_for_checkpoint",
+        "snapshot_waited_for_shard",
+    ] {
+        assert!(marks.contains(name), "no seed reached {name}");
     }
 }
