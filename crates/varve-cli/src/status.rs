@@ -302,6 +302,11 @@ fn format_report(report: &Report) -> String {
     let mut text = align_columns(&table) + "\n";
     text += &redundancy::format_summary(report);
     text += &report.data.format_summary();
+    let statuses = report.servers.iter().filter_map(|row| row.status.as_ref());
+    let history_bytes: u64 = statuses.map(|status| status.snapshot_history.byte_count).sum();
+    if history_bytes > 0 {
+        text += &format!("Snapshots hold {} of metadata.\n", BinaryBytes(history_bytes));
+    }
     text.extend(report.domain_warnings.iter().map(|warning| format!("warning: {warning}\n")));
     if report.healthy {
         text += "All servers are healthy.\n";

@@ -120,6 +120,11 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
         ("locked_keys", "Keys that transactions have locked", status.locked_key_count),
         ("sessions", "Client sessions", status.session_count),
         ("leased_keys", "Keys on which clients hold leases", status.leased_key_count),
+        (
+            "snapshot_history_bytes",
+            "Size of the old versions that snapshots hold",
+            status.snapshot_history.byte_count,
+        ),
         ("client_connections", "Open client connections", report.client_connection_count as u64),
         ("store_bytes", "Size of the store's files", database.map_or(0, Database::get_file_bytes)),
         (
