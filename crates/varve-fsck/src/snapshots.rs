@@ -85,9 +85,12 @@ pub(crate) async fn check_snapshots(
         broadcast_request(connections, SnapshotScanRequest::Select(Some(*epoch))).await?;
         let mut findings =
             check_namespace(connections, root, MAX_FAULT_COUNT, &mut |_| {}).await?.findings;
-        // A snapshot has no queue, and a cut may separate the steps that lower a rank.
+        // A snapshot has no queue and no usage, and a cut may separate the steps that lower a rank.
         findings.retain(|it| {
-            !matches!(it.fault, Fault::WrongQueueEntry { .. } | Fault::RankOrder { .. })
+            !matches!(
+                it.fault,
+                Fault::WrongQueueEntry { .. } | Fault::WrongUsage { .. } | Fault::RankOrder { .. }
+            )
         });
         if findings.is_empty() {
             add_fault(report, name, "the entries and the inodes differ".into(), None);
