@@ -8,7 +8,10 @@ use std::process::{Command, Output};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
-use varve_sim::{FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED, SNAPSHOT_SEED_OFFSET};
+use varve_sim::{
+    FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED,
+    SNAPSHOT_SEED_OFFSET,
+};
 
 /// Characters of a failure's cause that the report shows.
 const CAUSE_LENGTH: usize = 90;
