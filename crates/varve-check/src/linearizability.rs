@@ -16,11 +16,13 @@ pub struct CheckOptions {
     pub max_state_count: usize,
     /// Whether a disk could be full. If so, any change may fail with `ENOSPC`, without effect.
     pub allows_full_disk: bool,
+    /// The same for a limit of a quota, and `EDQUOT`.
+    pub allows_full_quota: bool,
 }
 
 impl Default for CheckOptions {
     fn default() -> Self {
-        Self { max_state_count: 2_000_000, allows_full_disk: false }
+        Self { max_state_count: 2_000_000, allows_full_disk: false, allows_full_quota: false }
     }
 }
 

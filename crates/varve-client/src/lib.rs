@@ -35,6 +35,7 @@ mod file;
 mod file_backend;
 mod file_calls;
 mod handle;
+mod inode_fields;
 mod listing;
 mod listing_spool;
 mod path;

@@ -1,12 +1,12 @@
-//! Quotas and project IDs.
+//! The usage and the limits of users, groups and projects.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use varve_proto::{
-    Node, PROJECT_XATTR, QUOTA_PAGE_LENGTH, Query, QueryOutput, Quota, QuotaId, QuotaLimit,
-    QuotaQuery, ShardId, ShardSet, XattrChange,
+    QUOTA_PAGE_LENGTH, Query, QueryOutput, Quota, QuotaId, QuotaLimit, QuotaQuery, ShardId,
+    ShardSet,
 };
 
 use crate::{Client, Error};
@@ -79,7 +79,9 @@ impl Client {
         let first_shard = shards.get_first().unwrap_or_default();
         let brief_client = self.with_timeout(SHARD_TIMEOUT);
         // The time orders this change after one that only an unreachable shard has.
-        let mut version = std::time::UNIX_EPOCH.elapsed().map_or(1, |it| it.as_micros() as u64);
+        let mut version = self
+            .get_data_service()
+            .map_or(1, |it| it.engine.get_driver().get_wall_time().0.max(1) as u64);
         loop {
             let create_limit = |value| QuotaLimit { version, value };
             let limits = [byte_limit, inode_limit].map(|value| value.map(create_limit));
@@ -101,18 +103,5 @@ impl Client {
                 None => return Ok(()),
             }
         }
-    }
-
-    /// Returns the project ID of `node`, which is 0 without a project.
-    pub async fn get_project_of(&self, node: Node) -> Result<u32, Error> {
-        let value = self.get_xattr_of(node, PROJECT_XATTR).await?;
-        let project_id = str::from_utf8(&value).ok().and_then(|text| text.parse().ok());
-        project_id.ok_or_else(|| Error::from_unexpected_reply(QueryOutput::Bytes(value)))
-    }
-
-    /// Charges `node`, and what is later created in it, to `project_id`. Requires an administrator.
-    pub async fn set_project_of(&self, node: Node, project_id: u32) -> Result<(), Error> {
-        let change = XattrChange::Set(project_id.to_string().into());
-        self.change_xattr_of(node, PROJECT_XATTR, change).await.map(drop)
     }
 }

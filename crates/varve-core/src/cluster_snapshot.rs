@@ -143,7 +143,8 @@ impl CheckpointSummary {
     ) -> std::io::Result<WriteBatch> {
         let mut namespace = Namespace::new(shard, self.counts);
         for record in self.prepared.iter().filter(|it| ids.binary_search(&it.header.id).is_ok()) {
-            let context = ValidationContext { caller: &record.caller, is_full: false };
+            let context =
+                ValidationContext { caller: &record.caller, is_full: false, is_repair: false };
             let mut actions = Vec::new();
             for (_, step) in record.iterate_steps(shard) {
                 loop {

@@ -477,6 +477,7 @@ impl Coordinator {
             validation: ValidationContext {
                 caller: &task.body.credentials,
                 is_full: context.membership.is_full(context.id),
+                is_repair: false,
             },
             hints: &task.hints,
             placement: &mut Placer {

@@ -68,7 +68,7 @@ pub(crate) fn attempt_repair(context: &mut Context, action: &Action) -> RepairSt
     if context.database.locks.find_conflict(&locks, context.now.monotonic).is_some() {
         return RepairStatus::Pending;
     }
-    let validation = ValidationContext { caller: &record.caller, is_full: false };
+    let validation = ValidationContext { caller: &record.caller, is_full: false, is_repair: true };
     match context.database.namespace.validate_step(&record.steps[0], validation) {
         Ok(None) => {}
         Ok(Some(_)) => return RepairStatus::Refused,

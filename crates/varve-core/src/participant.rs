@@ -201,6 +201,7 @@ impl PrepareTask {
         let validation = ValidationContext {
             caller: &self.record.caller,
             is_full: context.membership.is_full(context.id),
+            is_repair: false,
         };
         let namespace = &mut context.database.namespace;
         for (step_index, step) in self.record.iterate_steps(context.id) {

@@ -198,9 +198,9 @@ pub(crate) fn read_inode(
                 extension.filter(|_| file.kind == FileKind::Symlink).ok_or(Errno::EINVAL)?;
             QueryOutput::Bytes(extension.symlink_target.clone())
         }
-        Query::GetXattr { node, name } if name == varve_proto::PROJECT_XATTR => {
-            QueryOutput::Bytes(namespace.get_reserved_fields(node)?.project_id.to_string().into())
-        }
+        Query::GetXattr { node, name } if varve_proto::is_field_xattr(name) => QueryOutput::Bytes(
+            namespace.get_reserved_fields(node)?.get_number(name).to_string().into(),
+        ),
         Query::GetXattr { node, name } => {
             let permissions = namespace.get_permissions(node)?;
             let value = namespace.get_xattrs(node)?.get_value(caller, node, &permissions, name)?;

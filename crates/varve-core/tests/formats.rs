@@ -300,7 +300,8 @@ fn create_filter() -> AttributeFilter {
 
 #[test]
 fn records_of_format_5_have_their_golden_encoding() {
-    let reserved = Some(Box::new(ReservedFields { project_id: 1, acl: vec![2] }));
+    let reserved =
+        Some(Box::new(ReservedFields { is_immutable: false, project_id: 1, acl: vec![2] }));
     let (directory, data) = (create_directory_handle(), Some(create_shared_data_state()));
     let extension = InodeExtension { data, reserved: reserved.clone(), ..Default::default() };
     let inode = Inode { extension: Some(extension.into()), ..list_inodes().pop().unwrap() };

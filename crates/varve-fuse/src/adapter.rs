@@ -584,9 +584,15 @@ impl Filesystem for Adapter {
     }
 
     fn ioctl(
-        &self, _: &Request, _: INodeNo, _: HandleNumber, _: IoctlFlags, _: u32, _: &[u8], _: u32,
-        reply: ReplyIoctl,
+        &self, request: &Request, number: INodeNo, _: HandleNumber, _: IoctlFlags, command: u32,
+        input: &[u8], _: u32, reply: ReplyIoctl,
     ) {
-        reply.error(fuser::Errno::ENOTTY);
+        if !crate::file_flags::is_flag_command(command) {
+            return reply.error(fuser::Errno::ENOTTY);
+        }
+        let FileSystem { client, namespace, .. } = self.file_system;
+        let node = namespace.get_node(number);
+        let operation = crate::file_flags::run_flag_command(client, request.into(), node, command, input.into());
+        self.run_change(request, number, reply, operation);
     }
 }

@@ -22,6 +22,7 @@ mod durability;
 mod errno;
 mod exit_watchdog;
 mod file;
+mod file_flags;
 mod file_system;
 mod handle_table;
 mod inode_table;

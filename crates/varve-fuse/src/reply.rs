@@ -104,6 +104,7 @@ implement_replies! {
             BLOCK_BYTES,
         )
     };
+    fuser::ReplyIoctl: |reply, output: Vec<u8>| reply.ioctl(0, &output);
 }
 
 /// A reply whose entry the kernel never revalidates. It also keeps the attributes of a directory.

@@ -46,7 +46,7 @@ pub(crate) async fn get_xattr(
 ) -> Result<Vec<u8>, Error> {
     match name {
         CAPABILITY_NAME => Err(Errno::ENODATA.into()),
-        name if name.starts_with(SYSTEM_PREFIX) && name != varve_proto::PROJECT_XATTR => {
+        name if name.starts_with(SYSTEM_PREFIX) && !varve_proto::is_field_xattr(name) => {
             Err(Errno::EOPNOTSUPP.into())
         }
         DEFAULT_STRIPE_COUNT_NAME if node.is_directory() => {

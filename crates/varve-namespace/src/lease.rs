@@ -97,6 +97,7 @@ impl Inode {
     pub fn create_grant(&self, id: InodeId, includes_state: bool) -> Grant {
         let extension = self.extension.as_ref().map(|extension| {
             Box::new(LeasedFileExtension {
+                is_immutable: self.check_mutable().is_err(),
                 symlink_target: extension.symlink_target.clone(),
                 xattrs: copy_small_xattrs(&extension.xattrs),
                 state: (includes_state && extension.data.is_some()).then(|| self.get_file_state()),

@@ -12,10 +12,10 @@ mod preserve_contents;
 mod remove;
 mod rename;
 mod set_attributes;
+mod set_field;
 mod set_lock;
-mod set_project;
 
-use varve_proto::{Change, ChangeOutput, PROJECT_XATTR, RenameMode};
+use varve_proto::{Change, ChangeOutput, RenameMode, is_field_xattr};
 
 use crate::PlanError;
 use crate::planner::Planner;
@@ -59,8 +59,8 @@ impl<'a> Planner<'a> {
             Change::SetAttributes { node, changes } => {
                 self.plan_set_attributes(node, changes, None)
             }
-            Change::ChangeXattr { node, name, change } if name == PROJECT_XATTR => {
-                self.plan_set_project(node, change)
+            Change::ChangeXattr { node, name, change } if is_field_xattr(name) => {
+                self.plan_set_field(node, name, change)
             }
             Change::ChangeXattr { node, name, change } => {
                 self.plan_change_xattr(node, name, change)

@@ -82,6 +82,7 @@ pub struct ReservedFields {
     pub project_id: u32,
     /// In the encoding of `system.posix_acl_access`. Unlike extended attributes, on every stripe.
     pub acl: Vec<u8>,
+    pub is_immutable: bool,
 }
 
 impl Inode {

@@ -8,7 +8,7 @@ use varve_proto::{
 };
 use varve_txn::{LockMode, LockSet};
 
-use crate::cache::StripeKey;
+use crate::cache::{InodeKey, StripeKey};
 use crate::{Action, Inode, Namespace, ReadError, Step, StoreKey, get_inode_lock};
 
 /// Why a precondition does not hold.
@@ -33,6 +33,8 @@ pub struct ValidationContext<'a> {
     pub caller: &'a Credentials,
     /// Free space is below the reserve, so growth is refused.
     pub is_full: bool,
+    /// fsck may change the entries of an immutable directory.
+    pub is_repair: bool,
 }
 
 impl ValidationContext<'_> {
@@ -109,6 +111,9 @@ impl Namespace {
                     }));
                 }
                 if old != new {
+                    if !context.is_repair {
+                        self.get_stripe(directory)?.check_mutable()?;
+                    }
                     permissions.check_access(caller, ACCESS_WRITE)?;
                 }
                 // A damaged count must not make a committed record inapplicable.
@@ -123,6 +128,7 @@ impl Namespace {
             }
             Action::AddLink { file } => {
                 let inode = self.get_inode(*file)?;
+                inode.check_mutable()?;
                 match inode.link_count {
                     0 => return Err(Errno::ENOENT.into()),
                     MAX_LINK_COUNT.. => return Err(Errno::EMLINK.into()),
@@ -130,15 +136,19 @@ impl Namespace {
                 }
             }
             Action::DropLink { file } => {
-                if self.get_inode(*file)?.link_count == 0 {
+                let inode = self.get_inode(*file)?;
+                if inode.link_count == 0 {
                     return Err(Errno::ENOENT.into());
                 }
+                inode.check_mutable()?;
             }
             Action::CreateDirectory(_)
             | Action::CreateDirectoryWithPolicy(..)
             | Action::CreateDirectoryWithFields(..) => context.check_space()?,
             Action::RemoveDirectory { directory } => {
-                if self.get_stripe(directory)?.entry_count != 0 {
+                let stripe = self.get_stripe(directory)?;
+                stripe.check_mutable()?;
+                if stripe.entry_count != 0 {
                     return Err(Errno::ENOTEMPTY.into());
                 }
             }
@@ -158,9 +168,12 @@ impl Namespace {
             Action::RequireAttributes { file, filter } => {
                 self.validate_attributes(*file, filter)?
             }
-            // The key must be cached at the commit.
-            Action::RaiseChangeTime { inode, is_directory } => {
-                self.has_inode(*inode, *is_directory)?;
+            // Every rename has this step for each inode that it moves.
+            Action::RaiseChangeTime { inode, is_directory: true } => {
+                self.cache.get_value(StripeKey(*inode))?.map_or(Ok(()), |it| it.check_mutable())?
+            }
+            Action::RaiseChangeTime { inode, is_directory: false } => {
+                self.cache.get_value(InodeKey(*inode))?.map_or(Ok(()), Inode::check_mutable)?
             }
             Action::CorrectUsage(correction) => {
                 if correction.revision != self.usage.revision {

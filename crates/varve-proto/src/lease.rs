@@ -104,6 +104,7 @@ pub struct LeasedFileExtension {
     pub xattrs: Option<Xattrs>,
     /// `None` for a file without a data state.
     pub state: Option<FileState>,
+    pub is_immutable: bool,
 }
 
 /// A granted key with its value.

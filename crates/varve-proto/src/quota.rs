@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FileGeneration, InodeId};
 
-/// An inode's project ID as a decimal number, which is 0 without a project. It is not listed.
-pub const PROJECT_XATTR: &[u8] = b"system.varve.project";
 /// IDs in one answer to [`QuotaQuery::List`].
 pub const QUOTA_PAGE_LENGTH: usize = 16_384;
 /// Limits that were ever set. All of them must fit in one frame.

@@ -12,6 +12,17 @@ const USER_PREFIX: &[u8] = b"user.";
 const TRUSTED_PREFIX: &[u8] = b"trusted.";
 const SECURITY_PREFIX: &[u8] = b"security.";
 
+/// An inode's project ID, which is 0 without a project.
+pub const PROJECT_XATTR: &[u8] = b"system.varve.project";
+/// 1 while an inode's contents, attributes, entries and names cannot change, and otherwise 0.
+pub const IMMUTABLE_XATTR: &[u8] = b"system.varve.immutable";
+
+/// Returns whether `name` stands for a field of the inode. Such an attribute is a decimal number that
+/// always exists, is not listed, and that only an administrator sets.
+pub fn is_field_xattr(name: &[u8]) -> bool {
+    [PROJECT_XATTR, IMMUTABLE_XATTR].contains(&name)
+}
+
 /// The extended attributes of one inode, sorted by name.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Xattrs(Vec<(ByteBuf, ByteBuf)>);

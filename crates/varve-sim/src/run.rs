@@ -11,7 +11,7 @@ use fastrand::Rng;
 use varve_check::history::Recorder;
 use varve_check::linearizability::{CheckOptions, check_history};
 use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
-use varve_proto::{LayoutRequest, MetadataServerId, MetadataServerSet, Name};
+use varve_proto::{LayoutRequest, MetadataServerId, MetadataServerSet, Name, QuotaId};
 use varve_txn::coverage::record_mark;
 
 pub use self::administration::FIRST_ADMINISTRATION_SEED;
@@ -32,6 +32,10 @@ use crate::snapshot_load::{SNAPSHOT_SEED_OFFSET, SnapshotLoad};
 
 /// Seeds from this one on have clusters with replicas.
 pub const FIRST_REPLICATED_SEED: u64 = 1_000_000_000_000;
+
+/// The seeds at these offsets from 0 and from [`FIRST_REPLICATED_SEED`] have quotas, project IDs and
+/// immutable inodes.
+pub const QUOTA_SEED_OFFSETS: std::ops::Range<u64> = 100_000_000_000..SNAPSHOT_SEED_OFFSET;
 
 /// Callers start beyond the concurrency after this long without progress, up to twice as many, so
 /// that work goes on while most of them wait for a faulty server.
@@ -67,6 +71,7 @@ struct Run {
     snapshots: Option<SnapshotLoad>,
     /// A workload has run with faults that can fill a disk.
     allows_full_disk: bool,
+    has_quotas: bool,
 }
 
 /// Runs `seed`, and panics on any violation.
@@ -118,7 +123,9 @@ impl Run {
             println!("{config:#?}");
         }
         let mut cluster = Cluster::start_cluster(config);
+        let has_quotas = QUOTA_SEED_OFFSETS.contains(&(seed % SNAPSHOT_SEED_OFFSET));
         let mut options = GeneratorOptions {
+            has_inode_fields: has_quotas,
             name_count: random.draw_from(&[2, 3, 4, 6]),
             directory_count: random.draw_from(&[3, 6, 12]),
             favored_kind_count: random.draw_from(&[0, 1, 2, 3]),
@@ -132,9 +139,9 @@ impl Run {
             options.users.truncate(1);
         }
         let has_snapshots = seed / SNAPSHOT_SEED_OFFSET % 2 == 1;
-        let base_name = Name::new("base")
-            .ok()
-            .filter(|_| seed >= FIRST_STORAGE_SEED || has_snapshots || !random.draw_one_in(4));
+        let base_name = Name::new("base").ok().filter(|_| {
+            seed >= FIRST_STORAGE_SEED || has_snapshots || has_quotas || !random.draw_one_in(4)
+        });
         let workload_seed = random.u64(..);
         let (recorder, workload, probe) = cluster.run_task(0, async move |client| {
             let initial_state = read_initial_state(&client).await.expect("the cluster is healthy");
@@ -154,6 +161,17 @@ impl Run {
             .await;
             (recorder, Rc::new(workload.expect("the cluster is healthy")), probe)
         });
+        for id in [QuotaId::User(1001), QuotaId::Group(1002), QuotaId::Project(1)]
+            .into_iter()
+            .filter(|_| has_quotas)
+        {
+            let [byte_limit, inode_limit] =
+                [(); 2].map(|()| Some(random.draw_from(&[0, 2, 6, 500])));
+            let set_quota = async move |client: varve_client::Client| {
+                client.set_quota(id, byte_limit, inode_limit).await
+            };
+            cluster.run_task(0, set_quota).expect("the cluster is healthy");
+        }
         cluster.environment.audit.recorder = Some(recorder.clone());
         let cache_audit = Rc::default();
         let snapshots = has_snapshots.then(|| {
@@ -170,6 +188,7 @@ impl Run {
             fsck: None,
             snapshots,
             allows_full_disk: false,
+            has_quotas,
         }
     }
 
@@ -178,8 +197,11 @@ impl Run {
         self.run_with_all_servers();
         self.snapshots.iter_mut().for_each(|it| it.check_snapshots(&mut self.cluster));
 
-        let options =
-            CheckOptions { allows_full_disk: self.allows_full_disk, ..CheckOptions::default() };
+        let options = CheckOptions {
+            allows_full_disk: self.allows_full_disk,
+            allows_full_quota: self.has_quotas,
+            ..CheckOptions::default()
+        };
         let mut history = self.recorder.get_history();
         narrow_history(&mut history, self.cluster.get_audit().iterate_successes());
         let report = check_history(&history, &options).unwrap_or_else(|error| panic!("{error}"));

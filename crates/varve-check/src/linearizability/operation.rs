@@ -95,11 +95,11 @@ pub(super) fn collect_operations<'a>(
             CheckError::Violation(format!("{cause}: {change}: {:?}", record.submissions))
         })?);
     }
-    if options.allows_full_disk {
-        operations.retain(|operation| {
-            !matches!(operation.call, Call::Change { result: Some(Err(Errno::ENOSPC)), .. })
-        });
-    }
+    operations.retain(|operation| match operation.call {
+        Call::Change { result: Some(Err(Errno::ENOSPC)), .. } => !options.allows_full_disk,
+        Call::Change { result: Some(Err(Errno::EDQUOT)), .. } => !options.allows_full_quota,
+        _ => true,
+    });
     operations.extend(history.queries.iter().map(|record| Operation {
         caller: &record.credentials,
         call: Call::Query { query: &record.query, result: &record.result },

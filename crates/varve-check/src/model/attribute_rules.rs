@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use varve_proto::limits::{MAX_NAME_BYTES, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES};
 use varve_proto::{
-    AttributeChanges, Credentials, Errno, NewFile, Node, TimeChange, Timestamp, XattrChange,
+    AttributeChanges, Credentials, Errno, NewFile, Node, PROJECT_XATTR, TimeChange, Timestamp,
+    XattrChange, is_field_xattr,
 };
 
 use super::state::{Contents, Inode, WRITE, is_member_or_root};
@@ -25,6 +26,7 @@ impl Model {
         }
         let (key, old) = errnos.require_present(self.find_inode(node.get_inode())).ok_or(errnos)?;
         check_attribute_changes(caller, old, changes, &mut errnos);
+        errnos.insert_if(old.is_immutable, Errno::EPERM);
         errnos.into_result()?;
 
         let mut inode = old.clone();
@@ -48,6 +50,32 @@ impl Model {
         Ok(vec![Update::set_inode(key, inode)])
     }
 
+    fn plan_field(
+        &self,
+        caller: &Credentials,
+        node: &Node,
+        name: &[u8],
+        change: &XattrChange,
+        value: Option<&Vec<u8>>,
+    ) -> Result<Vec<Update>, ErrnoSet> {
+        let mut errnos = ErrnoSet::default();
+        let number =
+            value.map_or(Some(0), |it| String::from_utf8_lossy(it).trim().parse::<u32>().ok());
+        let number = number.filter(|number| name == PROJECT_XATTR || *number <= 1);
+        errnos.insert_if(number.is_none(), Errno::EINVAL);
+        errnos.insert_if(caller.uid != 0, Errno::EPERM);
+        errnos.insert_if(matches!(change, XattrChange::Create(_)), Errno::EEXIST);
+        let (key, inode) =
+            errnos.require_present(self.find_inode(node.get_inode())).ok_or(errnos)?;
+        errnos.into_result()?;
+        let (mut inode, number) = (inode.clone(), number.unwrap_or_default());
+        match name {
+            PROJECT_XATTR => inode.project_id = number,
+            _ => inode.is_immutable = number == 1,
+        }
+        Ok(vec![Update::set_inode(key, inode)])
+    }
+
     pub(super) fn plan_xattr(
         &self,
         caller: &Credentials,
@@ -61,12 +89,16 @@ impl Model {
             }
             XattrChange::Remove => None,
         };
+        if is_field_xattr(name) {
+            return self.plan_field(caller, node, name, change, value);
+        }
         let mut errnos = ErrnoSet::default();
         let is_too_large = value.is_some_and(|value| value.len() > MAX_XATTR_VALUE_BYTES);
         errnos.insert_if(is_too_large, Errno::E2BIG);
         let inode = self.find_inode(node.get_inode());
         check_xattr_access(caller, node, inode.map(|(_, inode)| inode), name, WRITE, &mut errnos);
         let (key, inode) = inode.ok_or(errnos)?;
+        errnos.insert_if(inode.is_immutable, Errno::EPERM);
         let exists = inode.xattrs.contains_key(name);
         let requires_existing = matches!(change, XattrChange::Replace(_) | XattrChange::Remove);
         errnos.insert_if(exists && matches!(change, XattrChange::Create(_)), Errno::EEXIST);

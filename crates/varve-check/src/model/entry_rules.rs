@@ -31,11 +31,12 @@ impl Slot<'_> {
 
     fn check_write_access(&self, caller: &Credentials, errnos: &mut ErrnoSet) {
         errnos.insert_if(!self.directory.permits(caller, WRITE), Errno::EACCES);
+        errnos.insert_if(self.directory.is_immutable, Errno::EPERM);
         if let Some((_, child)) = self.child {
             let is_sticky = self.directory.permissions.mode & 0o1000 != 0;
             let is_exempt =
                 child.is_controlled_by(caller) || self.directory.is_controlled_by(caller);
-            errnos.insert_if(is_sticky && !is_exempt, Errno::EPERM);
+            errnos.insert_if((is_sticky && !is_exempt) || child.is_immutable, Errno::EPERM);
         }
     }
 
@@ -45,6 +46,10 @@ impl Slot<'_> {
 
     fn get_child_gid(&self, caller: &Credentials) -> u32 {
         if self.is_setgid() { self.directory.permissions.gid } else { caller.gid }
+    }
+
+    fn create_inode(&self, contents: Contents, permissions: Permissions) -> Inode {
+        Inode { project_id: self.directory.project_id, ..Inode::new(contents, permissions) }
     }
 
     fn plan_insertion(&self, key: InodeId, inode: Inode) -> Vec<Update> {
@@ -150,7 +155,7 @@ impl Model {
             mode &= !0o2000;
         }
         let contents = Contents::File { file: file.clone(), link_count: 1 };
-        let inode = Inode::new(contents, Permissions { mode, uid: caller.uid, gid });
+        let inode = slot.create_inode(contents, Permissions { mode, uid: caller.uid, gid });
         Ok(slot.plan_insertion(new_inode, inode))
     }
 
@@ -184,7 +189,7 @@ impl Model {
         let permissions = Permissions { mode, uid: caller.uid, gid: slot.get_child_gid(caller) };
         let contents =
             Contents::Directory { parent: slot.directory_key, layout, default_stripe_count: 1 };
-        Ok(slot.plan_insertion(new_inode, Inode::new(contents, permissions)))
+        Ok(slot.plan_insertion(new_inode, slot.create_inode(contents, permissions)))
     }
 
     pub(super) fn plan_link_insertion(
@@ -196,7 +201,8 @@ impl Model {
     ) -> Plan {
         let mut errnos = ErrnoSet::default();
         errnos.insert_if(source.is_none(), Errno::ENOENT);
-        let is_protected = source.is_some_and(|(_, inode)| is_link_protected(caller, inode));
+        let is_protected =
+            source.is_some_and(|(_, inode)| inode.is_immutable || is_link_protected(caller, inode));
         errnos.insert_if(is_protected, Errno::EPERM);
         let slot = self.find_free_slot(caller, location, replaces_file, errnos)?;
         let (key, inode) = source.ok_or(errnos)?;

@@ -82,6 +82,12 @@ impl Model {
                     _ => return Err(errnos),
                 }
             }
+            Query::GetXattr { node, name } if varve_proto::is_field_xattr(name) => {
+                let (_, inode) = find_inode(node.get_inode())?;
+                let is_project = name == varve_proto::PROJECT_XATTR;
+                let number = if is_project { inode.project_id } else { inode.is_immutable.into() };
+                Answer::Bytes(number.to_string().into())
+            }
             Query::GetXattr { node, name } => {
                 let mut errnos = ErrnoSet::default();
                 let inode = self.find_inode(node.get_inode()).map(|(_, inode)| inode);

@@ -36,12 +36,23 @@ pub(crate) struct Inode {
     pub(super) access_time: Option<Timestamp>,
     pub(super) modify_time: Option<Timestamp>,
     pub(super) xattrs: Arc<BTreeMap<Vec<u8>, Vec<u8>>>,
+    pub(super) project_id: u32,
+    pub(super) is_immutable: bool,
 }
 
 impl Inode {
     pub(super) fn new(contents: Contents, permissions: Permissions) -> Self {
         let xattrs = Arc::default();
-        Self { node: None, contents, permissions, access_time: None, modify_time: None, xattrs }
+        Self {
+            node: None,
+            contents,
+            permissions,
+            access_time: None,
+            modify_time: None,
+            xattrs,
+            project_id: 0,
+            is_immutable: false,
+        }
     }
 
     pub(super) fn is_directory(&self) -> bool {

@@ -33,6 +33,8 @@ pub struct GeneratorOptions {
     pub favored_kind_count: usize,
     /// Whether some changes get conditions or replace a file, which Linux has no calls for.
     pub has_conditional_changes: bool,
+    /// Whether some calls set or read project IDs and immutability.
+    pub has_inode_fields: bool,
 }
 
 impl Default for GeneratorOptions {
@@ -47,6 +49,7 @@ impl Default for GeneratorOptions {
             users,
             favored_kind_count: 0,
             has_conditional_changes: true,
+            has_inode_fields: false,
         }
     }
 }
@@ -195,6 +198,11 @@ impl Generator {
     }
 
     fn choose_xattr_name(&mut self) -> Vec<u8> {
+        if self.options.has_inode_fields && self.is_chosen(80) {
+            return [varve_proto::PROJECT_XATTR, varve_proto::IMMUTABLE_XATTR]
+                [self.random.usize(..2)]
+            .into();
+        }
         XATTR_NAMES[self.random.usize(..XATTR_NAMES.len())].into()
     }
 
@@ -285,7 +293,10 @@ impl Generator {
                 changes: self.choose_attribute_changes(),
             },
             _ => {
-                let value = vec![self.random.alphanumeric() as u8; self.random.usize(..4)];
+                let value = match self.options.has_inode_fields {
+                    true => vec![self.random.u8(b'0'..=b'2')],
+                    false => vec![self.random.alphanumeric() as u8; self.random.usize(..4)],
+                };
                 let change = match self.random.u32(..5) {
                     0 => XattrChange::Create(value),
                     1 => XattrChange::Replace(value),

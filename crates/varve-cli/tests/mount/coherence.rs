@@ -295,7 +295,7 @@ fn unsupported_calls_fail_with_their_errno() {
     let temporary_flags = OFlags::TMPFILE | OFlags::WRONLY;
     let result = rustix::fs::open(&mounts.first, temporary_flags, Mode::RWXU);
     assert_eq!(result.unwrap_err(), Errno::OPNOTSUPP);
-    assert_eq!(rustix::fs::ioctl_getflags(&file).unwrap_err(), Errno::NOTTY);
+    assert_eq!(rustix::fs::ioctl_blksszget(&file).unwrap_err(), Errno::NOTTY);
     let result = rustix::fs::setxattr(&path, "system.nfs4_acl", b"", XattrFlags::empty());
     assert_eq!(result, Err(Errno::OPNOTSUPP));
     assert_eq!(get_errno(File::create(mounts.first.join("n".repeat(256)))), libc::ENAMETOOLONG);

@@ -19,6 +19,7 @@ mod failure;
 mod fencing;
 mod fixture;
 mod fuse_limits;
+mod immutable;
 mod kernel_size;
 mod late_replies;
 mod leased_pages;

@@ -316,7 +316,7 @@ impl<'a> CacheReader<'a> {
                 let file = self.find_file_of(Node::File(*file)).ok_or(Miss)?;
                 QueryOutput::Bytes(file.extension.as_ref().ok_or(Miss)?.symlink_target.clone())
             }
-            Query::GetXattr { name, .. } if name == varve_proto::PROJECT_XATTR => return Err(Miss),
+            Query::GetXattr { name, .. } if varve_proto::is_field_xattr(name) => return Err(Miss),
             Query::GetXattr { node, name } => {
                 let (xattrs, permissions) = self.find_xattrs(*node).ok_or(Miss)?;
                 QueryOutput::Bytes(xattrs.get_value(caller, node, &permissions, name)?.to_vec())
@@ -331,7 +331,11 @@ impl<'a> CacheReader<'a> {
             }
             Query::GetFileState { inode, access } => {
                 let file = self.find_file(*inode).ok_or(Miss)?;
-                let state = file.extension.as_ref().ok_or(Miss)?.state.as_ref().ok_or(Miss)?;
+                let extension = file.extension.as_ref().ok_or(Miss)?;
+                let state = extension.state.as_ref().ok_or(Miss)?;
+                if extension.is_immutable && access & varve_proto::ACCESS_WRITE != 0 {
+                    return Err(Errno::EPERM.into());
+                }
                 file.attributes.permissions.check_access(caller, *access)?;
                 QueryOutput::FileState(Box::new(state.clone()))
             }

@@ -52,6 +52,17 @@ pub async fn stat_file(
     Ok(Some(state))
 }
 
+/// Ends the exclusive lease of `inode`, or its write-sharing if no client is writing.
+pub(crate) async fn end_writers(client: &Client, inode: varve_proto::InodeId) -> Result<(), Error> {
+    if let Some(file) = client.get_data_service()?.find_file(inode) {
+        file.recall_page_lease().await;
+        file.state.lock().release_lease();
+        file.wait_for_release(client).await?;
+    }
+    let owner_shard = OwnerShard::new(client, inode)?;
+    use_file(owner_shard, FileIntent::Write, false, client.compute_deadline()).await.map(drop)
+}
+
 /// Makes the change to `state` that the commit of the writes will make.
 fn add_writes(state: &mut FileState, size: u64, time: Timestamp) {
     state.size = state.size.max(size);

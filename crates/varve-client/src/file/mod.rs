@@ -8,7 +8,7 @@
 //! Those combine the two: `service` has the client's open files, and `open_file` one of them.
 
 mod allowance;
-mod attributes;
+pub(crate) mod attributes;
 mod flush;
 mod flush_wait;
 mod hold;

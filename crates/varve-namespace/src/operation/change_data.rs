@@ -40,6 +40,9 @@ impl Namespace {
         access: u16,
     ) -> Result<FileState, ReadError> {
         let inode = self.get_inode(FileHandle { inode: id, kind: FileKind::Regular })?;
+        if access & varve_proto::ACCESS_WRITE != 0 {
+            inode.check_mutable()?;
+        }
         inode.permissions.check_access(caller, access)?;
         let mut state = inode.get_file_state();
         if let Some(data) = &mut state.data {
@@ -146,6 +149,12 @@ impl Planner<'_> {
             self.namespace.file_writers.update_file(id, None);
         }
         let mut inode = inode?;
+        if let DataChange::AcquireLease { .. }
+        | DataChange::AcquirePageLease { .. }
+        | DataChange::Truncate { .. } = change
+        {
+            inode.check_mutable()?;
+        }
         let extension = inode.extension.get_or_insert_default();
         let mut data = match (extension.data.take(), change) {
             (Some(data), _) if data.is_reclaiming => return Err(Errno::ENOENT.into()),

@@ -17,6 +17,7 @@ impl Planner<'_> {
         change: &XattrChange,
     ) -> PlanResult {
         self.add_read(node.get_inode());
+        self.namespace.check_mutable(node)?;
         let permissions = self.namespace.get_permissions(node)?;
         check_xattr_access(self.context.validation.caller, node, &permissions, name, ACCESS_WRITE)?;
         let is_policy = [COPY_COUNT_XATTR, STRIPE_COUNT_XATTR].contains(&name);

@@ -21,6 +21,7 @@ impl Planner<'_> {
         write_time: Option<Timestamp>,
     ) -> PlanResult {
         self.add_read(node.get_inode());
+        self.namespace.check_mutable(node)?;
         let (caller, time) = (self.context.validation.caller, self.context.time);
         let old_permissions = self.namespace.get_permissions(node)?;
         let permissions = compute_permissions(caller, node, old_permissions, changes)?;

@@ -41,6 +41,7 @@ enum InodeField<'a> {
 pub(super) enum ReservedField<'a> {
     ProjectId(u32),
     Acl(Cow<'a, Bytes>),
+    Immutable,
 }
 
 impl ReservedFields {
@@ -54,6 +55,7 @@ impl ReservedFields {
             (self.project_id != 0).then_some(ReservedField::ProjectId(self.project_id)),
             (!self.acl.is_empty())
                 .then(|| ReservedField::Acl(Cow::Borrowed(Bytes::new(&self.acl)))),
+            self.is_immutable.then_some(ReservedField::Immutable),
         ];
         fields.into_iter().flatten()
     }
@@ -61,6 +63,7 @@ impl ReservedFields {
     fn set_field(&mut self, field: ReservedField<'_>) {
         match field {
             ReservedField::ProjectId(id) => self.project_id = id,
+            ReservedField::Immutable => self.is_immutable = true,
             ReservedField::Acl(acl) => self.acl = acl.into_owned().into_vec(),
         }
     }

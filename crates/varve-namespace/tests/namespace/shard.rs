@@ -138,7 +138,11 @@ impl Shard {
             let context = PlanContext {
                 id: self.get_next_id(),
                 time: self.get_time(),
-                validation: ValidationContext { caller: &self.caller, is_full: false },
+                validation: ValidationContext {
+                    caller: &self.caller,
+                    is_full: false,
+                    is_repair: false,
+                },
                 hints: &self.hints,
                 placement: &mut LocalPlacement,
             };

@@ -8,8 +8,9 @@ use varve_client::{Client, Error, OpenOptions};
 use varve_proto::{
     AttributeChanges, Credentials, Errno, LayoutRequest, MetadataServerId, Node, QuotaId, ShardId,
 };
-use varve_sim::{Cluster, ClusterConfig, Fault};
+use varve_sim::{Cluster, ClusterConfig, FIRST_REPLICATED_SEED, Fault, QUOTA_SEED_OFFSETS};
 
+use crate::file_support::check_seeds;
 use crate::support::*;
 
 const PROJECT: QuotaId = QuotaId::Project(7);
@@ -355,4 +356,32 @@ fn shards_send_no_message_while_idle_or_below_their_ceilings() {
     (0..100).for_each(|index| _ = cluster.create_file(&format!("/project/0/{index}")));
     cluster.run_for(60 * SECOND);
     assert_eq!(count_messages(&cluster), message_count);
+}
+
+#[test]
+fn seeds_with_quotas_projects_and_immutable_inodes_pass() {
+    let marks = ["quota_round_started", "quota_budget_revoked"];
+    check_seeds(QUOTA_SEED_OFFSETS.start, 150, &marks);
+    check_seeds(FIRST_REPLICATED_SEED + QUOTA_SEED_OFFSETS.start, 30, &marks[..1]);
+}
+
+#[test]
+fn listing_has_more_ids_than_one_page() {
+    const USER_COUNT: u32 = 9000;
+    let mut cluster = start_with_project(1, 1);
+    cluster.run_task(0, async |client| {
+        client.chmod("/project/0", 0o777).await.unwrap();
+        for users in Vec::from_iter(1..=USER_COUNT).chunks(500) {
+            let create_file = async |uid: &u32| {
+                let user = client.with_credentials(Credentials::new(*uid, *uid, Vec::new()));
+                user.create(format!("/project/0/{uid}"), 0o644).await.unwrap();
+            };
+            join_all(users.iter().map(create_file)).await;
+        }
+        let quotas = client.list_quotas().await.unwrap();
+        assert_eq!(quotas.len() as u32, 2 * (USER_COUNT + 1) + 2);
+        let inode_count: i64 = quotas.values().map(|quota| quota.usage.inode_count).sum();
+        assert_eq!(inode_count, 3 * i64::from(USER_COUNT + 6));
+    });
+    cluster.finish_scenario();
 }

@@ -1,0 +1,115 @@
+//! The change of an inode's project ID or immutability. For a directory, it changes every stripe.
+
+use varve_proto::{CapabilitySet, ChangeOutput, Errno, Node, PROJECT_XATTR, Sharing, XattrChange};
+
+use super::PlanResult;
+use crate::planner::Planner;
+use crate::{Action, Inode, Namespace, ReadError, ReservedFields, Stripe};
+
+impl ReservedFields {
+    /// Returns the value of `name`, for which `is_field_xattr` holds.
+    pub fn get_number(&self, name: &[u8]) -> u32 {
+        if name == PROJECT_XATTR { self.project_id } else { self.is_immutable.into() }
+    }
+
+    fn set_number(&mut self, name: &[u8], number: u32) -> Result<(), Errno> {
+        match (name, number) {
+            (PROJECT_XATTR, _) => self.project_id = number,
+            (_, 0 | 1) => self.is_immutable = number == 1,
+            _ => return Err(Errno::EINVAL),
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+fn check_mutable(fields: Option<&ReservedFields>) -> Result<(), Errno> {
+    if fields.is_some_and(|it| it.is_immutable) { Err(Errno::EPERM) } else { Ok(()) }
+}
+
+impl Inode {
+    #[inline]
+    pub(crate) fn check_mutable(&self) -> Result<(), Errno> {
+        check_mutable(self.extension.as_ref().and_then(|it| it.reserved.as_deref()))
+    }
+}
+
+impl Stripe {
+    #[inline]
+    pub(crate) fn check_mutable(&self) -> Result<(), Errno> {
+        check_mutable(self.reserved.as_deref())
+    }
+}
+
+impl Namespace {
+    pub(crate) fn check_mutable(&mut self, node: &Node) -> Result<(), ReadError> {
+        Ok(match node {
+            Node::File(file) => self.get_inode(*file)?.check_mutable(),
+            Node::Directory(directory) => self.get_stripe(directory)?.check_mutable(),
+        }?)
+    }
+
+    pub fn get_reserved_fields(&mut self, node: &Node) -> Result<ReservedFields, ReadError> {
+        let fields = match node {
+            Node::File(file) => {
+                self.get_inode(*file)?.extension.as_ref().and_then(|it| it.reserved.as_deref())
+            }
+            Node::Directory(directory) => self.get_stripe(directory)?.reserved.as_deref(),
+        };
+        Ok(fields.cloned().unwrap_or_default())
+    }
+}
+
+/// The attribute always exists, and its removal sets 0.
+fn parse_number(change: &XattrChange) -> Result<u32, Errno> {
+    match change {
+        XattrChange::Set(value) | XattrChange::Replace(value) => {
+            str::from_utf8(value).ok().and_then(|it| it.trim().parse().ok()).ok_or(Errno::EINVAL)
+        }
+        XattrChange::Create(_) => Err(Errno::EEXIST),
+        XattrChange::Remove => Ok(0),
+    }
+}
+
+impl Planner<'_> {
+    /// No limit refuses it, so that an administrator can label a tree that is too large.
+    pub(super) fn plan_set_field(
+        &mut self,
+        node: &Node,
+        name: &[u8],
+        change: &XattrChange,
+    ) -> PlanResult {
+        self.add_read(node.get_inode());
+        let mut fields = self.namespace.get_reserved_fields(node)?;
+        if !self.context.validation.caller.has_global_capability(CapabilitySet::SYS_ADMIN) {
+            return Err(Errno::EPERM.into());
+        }
+        let number = parse_number(change)?;
+        if fields.get_number(name) == number {
+            return Ok(ChangeOutput::Done);
+        }
+        fields.set_number(name, number)?;
+        match node {
+            Node::File(file) => {
+                let mut inode = self.namespace.get_inode(*file)?.clone();
+                // A writer's commits are never refused, so it could continue to change the file.
+                if fields.is_immutable
+                    && inode.get_data().is_some_and(|it| it.lease.sharing != Sharing::None)
+                {
+                    return Err(Errno::EBUSY.into());
+                }
+                inode.extension.get_or_insert_default().reserved = fields.into_stored();
+                inode.raise_change_time(self.context.time);
+                self.replace_inode(*file, inode)?;
+            }
+            Node::Directory(directory) => {
+                let action = Action::SetDirectoryFields {
+                    directory: directory.inode,
+                    fields: fields.into(),
+                };
+                self.add_step(directory.shards, action)?;
+            }
+        }
+        Ok(ChangeOutput::Done)
+    }
+}
