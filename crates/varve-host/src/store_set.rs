@@ -334,6 +334,13 @@ impl StoreSet {
                 let (copy, store) =
                     (CopyId { receiver: peer, target }, self.stores.get(&target.shard));
                 self.sender.handle_request(copy, request, store, context);
+                // The latest checkpoint has let the next tick free the log that the request may have pinned.
+                if let Some(store) = store
+                    && let Some(position) = self.sender.get_demands(target.shard).pinned_position
+                {
+                    let position = position.min(store.get_point().position);
+                    context.logs.replicator.trim_log(to_group(target.shard), position);
+                }
             }
             TransferMessage::CopyResponse { target, response } => {
                 if let Some(copy) = self.rebuilds.find_copy(target) {

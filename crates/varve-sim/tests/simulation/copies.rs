@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use varve_host::StoreId;
 use varve_proto::{MetadataServerId, ShardId};
 use varve_sim::{Cluster, ClusterConfig, Disk, Fault};
 use varve_txn::coverage::take_marks;
@@ -42,6 +43,12 @@ fn erase_disks(cluster: &mut Cluster, servers: &[MetadataServerId]) {
     }
     cluster.run_for(2 * SECOND);
     servers.iter().for_each(|&server| cluster.apply_fault(Fault::StartServer(server)));
+}
+
+/// Returns the store of `SHARD` on `server`, if that is from a copy.
+fn find_copy(cluster: &Cluster, server: MetadataServerId) -> Option<StoreId> {
+    let mut stores = cluster.get_host(server).unwrap().iterate_stores().map(|(store, _)| store);
+    stores.find(|store| store.shard == SHARD && store.generation.0 != 0)
 }
 
 fn count_members(cluster: &Cluster) -> usize {
@@ -106,11 +113,7 @@ fn interrupted_copy_resumes_while_its_keys_change() {
         let mut names = Vec::from_iter(0..FILE_COUNT);
         let mut restart_count = 0;
         // The receiver may be too unstable to join.
-        let has_copy = |cluster: &Cluster| {
-            let mut stores = cluster.get_host(receiver).unwrap().iterate_stores();
-            stores.any(|(store, _)| store.shard == SHARD && store.generation.0 != 0)
-        };
-        while !has_copy(&cluster) {
+        while find_copy(&cluster, receiver).is_none() {
             // No run between two restarts is long enough for a whole copy.
             for _ in 0..random.usize(5..=10) {
                 let name = random.choice(&mut names).unwrap();
@@ -135,5 +138,43 @@ fn interrupted_copy_resumes_while_its_keys_change() {
             assert!(disk.retained_tables.is_empty(), "seed {seed}: server {server}");
             assert_eq!(disk.list_stores().len(), 3, "seed {seed}: server {server}");
         }
+    }
+}
+
+/// A checkpoint frees the log at the next tick, which may follow the end of the copy.
+#[test]
+fn log_continues_a_copy_that_ends_just_after_a_checkpoint() {
+    let start_copy = || {
+        let mut config = ClusterConfig { replica_count: 3, ..ClusterConfig::new(4, 1) };
+        config.settings.checkpoint_interval = 3600 * SECOND;
+        config.host_settings.replication.retained_bytes = 0;
+        config.host_settings.archived_bytes = 0;
+        // A round trip then includes a tick.
+        config.network_latency = Duration::from_millis(40);
+        config.host_settings.copy_bytes_per_second = COPY_BYTES_PER_SECOND;
+        let mut cluster = Cluster::start_cluster(config);
+        cluster.create_directory("/0", &[SHARD.0]);
+        for index in 0..100 {
+            cluster.create_file(&format!("/0/{index}"));
+        }
+        let [leader, _, receiver] = get_targets(&cluster);
+        cluster.apply_fault(Fault::RequestCheckpoint(leader));
+        cluster.run_for(15 * SECOND);
+        cluster.create_file("/0/last");
+        erase_disks(&mut cluster, &[receiver]);
+        (cluster, leader, receiver)
+    };
+    let (mut cluster, _, receiver) = start_copy();
+    let start_time = cluster.get_time();
+    assert!(cluster.run_until(60 * SECOND, |it| find_copy(it, receiver).is_some()));
+    let copy_time = cluster.get_time() - start_time;
+    for lead_milliseconds in (0..150).step_by(5) {
+        let (mut cluster, leader, receiver) = start_copy();
+        cluster.run_for(copy_time - Duration::from_millis(lead_milliseconds));
+        cluster.apply_fault(Fault::RequestCheckpoint(leader));
+        assert!(cluster.run_until(60 * SECOND, |it| find_copy(it, receiver).is_some()));
+        let first_copy = find_copy(&cluster, receiver);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(find_copy(&cluster, receiver), first_copy, "{lead_milliseconds} ms");
     }
 }
