@@ -19,7 +19,7 @@ share=$root/usr/share
 
 install -D --strip "$VARVE" "$root/usr/bin/varve"
 install -D packaging/mount.varve "$root/sbin/mount.varve"
-install -D -m 0644 -t "$root/lib/systemd/system" packaging/systemd/*.service
+install -D -m 0644 -t "$root/lib/systemd/system" packaging/systemd/*
 install -d "$root/etc/varve"
 
 "$VARVE" manual "$share/man/man1"

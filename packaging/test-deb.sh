@@ -24,7 +24,7 @@ dpkg --path-include='*' --install /run/varve.deb
 
 man --where varve varve-mkdir varve-cluster-start mount.varve
 bash -c 'source /usr/share/bash-completion/completions/varve && complete -p varve'
-systemd-analyze verify varve-mds@0.service varve-data@0.service
+systemd-analyze verify varve-mds@0.service varve-data@0.service varve-snapshot@hourly.{service,timer}
 
 export VARVE_CONFIG=/etc/varve/cluster.toml
 varve init --metadata-servers 127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402 --data-servers 127.0.0.1:7500
@@ -44,6 +44,9 @@ done
 runuser -u varve -- varve format --data-server 0 --dir /var/lib/varve/data-0
 start_unit varve-data 0
 varve bench climate --processes 128 --clients 8 --duration 2
+command=$(sed -n 's/%i/hourly/g; s/\$\$/$/g; s/^ExecStart=//p' /lib/systemd/system/varve-snapshot@.service)
+KEEP_hourly=24 sh -c "$command"
+[[ $(varve snapshot list) == hourly-* ]]
 
 mkdir /run/varve
 echo "/etc/varve/cluster.toml /run/varve varve _netdev,timeout=60,buffer_writes 0 0" >/etc/fstab

@@ -20,6 +20,7 @@ use tokio::task::spawn_blocking;
 use varve_client::{Client, File, OpenOptions, Symlinks};
 use varve_proto::{Errno, Node, STRIPE_UNIT_BYTES};
 
+pub(crate) use self::import::restore::{RestoreArgs, run_restore};
 use crate::client::{ClientArgs, Failures};
 use crate::file::mode::read_umask;
 use crate::operand::{Access, CLUSTER_PREFIX, Operand, OperandResolver};

@@ -47,7 +47,7 @@ fn list_operands(command: clap::Command, arguments: &[OsString]) -> Vec<PathBuf>
     let Some((_, matches)) = matches.subcommand() else { return Vec::new() };
     // The sources of `ln -s` are the contents of the links.
     let is_symbolic = matches!(matches.try_get_one("symbolic"), Ok(Some(&true)));
-    let ids = ["path", "paths", "sources", "target", "destination"].into_iter();
+    let ids = ["path", "paths", "source", "sources", "target", "destination"].into_iter();
     let ids = ids.filter(|&id| id != "sources" || !is_symbolic);
     ids.filter_map(|id| matches.try_get_raw(id).ok()?).flatten().map(PathBuf::from).collect()
 }

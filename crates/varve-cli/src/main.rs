@@ -70,6 +70,8 @@ enum Command {
     File(file::FileCommand),
     /// Copy files into, out of or within the cluster
     Cp(copy::CpArgs),
+    /// Copy a file or a tree out of a snapshot
+    Restore(copy::RestoreArgs),
     /// Write files to stdout
     Cat(copy::CatArgs),
     /// List a tree, or search it, in parallel
@@ -115,6 +117,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         // These print their own errors, and continue.
         Command::File(command) => return file::run_file_command(command),
         Command::Cp(args) => return copy::run_cp(args),
+        Command::Restore(args) => return copy::run_restore(args),
         Command::Cat(args) => return copy::run_cat(args),
         Command::Find(args) => return tree::find::run_find(args),
         Command::Replication(command) => replication::run_replication_command(command),

@@ -1,6 +1,9 @@
 //! `varve snapshot`.
 
-use anyhow::{Context, Result, anyhow};
+use std::num::NonZeroUsize;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, anyhow, bail};
 use serde_json::{Value, json};
 use varve_client::{Client, Error};
 use varve_proto::{Errno, MAX_SNAPSHOT_COUNT, Snapshot, SnapshotName};
@@ -21,6 +24,15 @@ pub(crate) enum SnapshotCommand {
     /// Delete a snapshot. Its space is freed in the background
     Delete {
         name: SnapshotName,
+        #[command(flatten)]
+        client: ClientArgs,
+    },
+    /// Take a snapshot named like SERIES-20270110T040000Z, and then delete the oldest of the series
+    Rotate {
+        series: SnapshotName,
+        /// The number of snapshots that remain in the series
+        #[arg(long, value_name = "COUNT")]
+        keep: NonZeroUsize,
         #[command(flatten)]
         client: ClientArgs,
     },
@@ -74,6 +86,38 @@ async fn create_snapshot(client: &Client, name: &SnapshotName) -> Result<Snapsho
     })
 }
 
+async fn delete_snapshot(client: &Client, name: &SnapshotName) -> Result<()> {
+    let result = client.delete_snapshot(name).await.map_err(explain_error);
+    result.with_context(|| format!("cannot delete snapshot \"{name}\""))
+}
+
+/// Returns the snapshots that `rotate` has named for `series`, oldest first.
+async fn list_series(client: &Client, series: &SnapshotName) -> Result<Vec<Snapshot>> {
+    let mut snapshots = client.list_snapshots().await.context("cannot list the snapshots")?;
+    snapshots.retain(|snapshot| {
+        let suffix = snapshot.name.as_str().strip_prefix(series.as_str());
+        suffix
+            .is_some_and(|it| it.replace(|c: char| c.is_ascii_digit(), "0") == "-00000000T000000Z")
+    });
+    Ok(snapshots)
+}
+
+async fn rotate_series(client: &Client, series: &SnapshotName, kept_count: usize) -> Result<()> {
+    // Pending snapshots would all show the end of an outage, and displace the earlier ones.
+    if let Some(pending) = list_series(client, series).await?.iter().find(|it| it.cut.is_none()) {
+        bail!("snapshot \"{}\" of this series is still pending", pending.name);
+    }
+    let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+    let name = format!("{series}-{}", time.replace(['-', ':'], ""));
+    create_snapshot(client, &name.parse().with_context(|| format!("\"{name}\""))?).await?;
+    let mut snapshots = list_series(client, series).await?;
+    snapshots.retain(|snapshot| snapshot.cut.is_some());
+    for snapshot in &snapshots[..snapshots.len().saturating_sub(kept_count)] {
+        delete_snapshot(client, &snapshot.name).await?;
+    }
+    Ok(())
+}
+
 fn print_snapshots(snapshots: &[Snapshot]) -> Result<()> {
     let format_line = |snapshot: &Snapshot| {
         format!("{}\t{}\t{}\n", snapshot.name, format_time(snapshot.time), get_state(snapshot))
@@ -96,9 +140,11 @@ pub(crate) fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             }
             write_json(&json!({"snapshots": Vec::from_iter(snapshots.iter().map(encode_snapshot))}))
         }
-        SnapshotCommand::Delete { name, client } => client.run_with_client(async |client| {
-            let result = client.delete_snapshot(&name).await.map_err(explain_error);
-            result.with_context(|| format!("cannot delete snapshot \"{name}\""))
-        }),
+        SnapshotCommand::Delete { name, client } => {
+            client.run_with_client(async |client| delete_snapshot(client, &name).await)
+        }
+        SnapshotCommand::Rotate { series, keep, client } => {
+            client.run_with_client(async |client| rotate_series(client, &series, keep.get()).await)
+        }
     }
 }

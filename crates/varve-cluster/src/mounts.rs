@@ -27,6 +27,8 @@ pub struct MountTableEntry {
     pub device: u64,
     /// `None` unless the file system is Varve.
     pub config_path: Option<PathBuf>,
+    /// The same for the mount of a snapshot, whose paths are not those of the live namespace.
+    pub snapshot_config_path: Option<PathBuf>,
     /// The mounted directory of the file system. It is `/` except in a bind mount.
     pub root: PathBuf,
     pub mount_point: PathBuf,
@@ -71,7 +73,10 @@ fn select_visible_mounts(mounts: &[MountTableEntry]) -> Vec<MountTableEntry> {
 /// Returns the mounts of all clusters.
 pub fn list_mounts() -> anyhow::Result<Vec<MountEntry>> {
     let convert_entry = |entry: MountTableEntry| {
-        Some(MountEntry { config_path: entry.config_path?, mount_point: entry.mount_point })
+        Some(MountEntry {
+            config_path: entry.config_path.or(entry.snapshot_config_path)?,
+            mount_point: entry.mount_point,
+        })
     };
     Ok(read_mount_table()?.into_iter().filter_map(convert_entry).collect())
 }
@@ -92,13 +97,17 @@ fn parse_mount_line(line: &[u8]) -> Option<MountTableEntry> {
         matches!(file_system_type, b"fuse.varve" | b"fuseblk.varve"),
         file_system_type == b"autofs",
     );
-    let config_path = fields.next().filter(|_| is_varve).map(unescape_field);
+    let source = fields.next();
+    let [config_path, snapshot_config_path] =
+        [is_varve, file_system_type == b"fuse.varve-snapshot"]
+            .map(|has_type| source.filter(|_| has_type).map(unescape_field));
     let is_read_only = [mount_options, fields.next()?].iter().any(|it| it.starts_with(b"ro"));
     Some(MountTableEntry {
         id,
         parent_id,
         device,
         config_path,
+        snapshot_config_path,
         root,
         mount_point,
         is_read_only,
@@ -194,6 +203,7 @@ mod tests {
             parent_id: 20,
             device: 40,
             config_path: Some("/a b/cluster.toml".into()),
+            snapshot_config_path: None,
             root: "/project".into(),
             mount_point: "/m\\1".into(),
             is_read_only: true,

@@ -6,19 +6,20 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use fuser::MountOption;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use varve_client::{Client, ClientOptions, Connector};
-use varve_proto::Node;
+use varve_proto::{Errno, Node, SnapshotName};
 
 use crate::durability::Buffering;
 use crate::page_cache::MappingMode;
-use crate::session::{Session, SessionOptions};
+use crate::session::{Session, SessionOptions, join_session, start_snapshot_session};
+use crate::snapshots::SnapshotTrees;
 
 /// Bound on the wait for the cluster at the start.
-const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Threads for the requests that wait, and for the connections to metadata servers.
 const REQUEST_THREAD_COUNT: usize = 2;
@@ -65,6 +66,9 @@ pub struct MountArgs {
     /// Refuse all changes
     #[arg(long, visible_alias = "ro")]
     read_only: bool,
+    /// Mount this snapshot, read-only
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["sync", "buffer_writes"])]
+    snapshot: Option<SnapshotName>,
     /// Refuse to execute files
     #[arg(long)]
     noexec: bool,
@@ -132,35 +136,38 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     let runtime = create_runtime("request", REQUEST_THREAD_COUNT)?;
     let _runtime_context = runtime.enter();
     let (client, connector) = runtime.block_on(connect_client(args))?;
+    let is_read_only = args.read_only || args.snapshot.is_some();
     let flags =
-        [args.read_only.then_some(MountOption::RO), args.noexec.then_some(MountOption::NoExec)];
-    let is_shared = args.allow_other || rustix::process::geteuid().is_root();
-    let session = Session::start(
-        client,
-        connector,
-        &args.config,
-        &args.mount_point.canonicalize()?,
-        SessionOptions {
-            is_shared,
-            has_explicit_timeout: args.timeout.is_some(),
-            buffering: match (args.sync, args.buffer_writes) {
-                (true, _) => Buffering::Never,
-                (_, true) => Buffering::Requested,
-                _ => Buffering::Default,
-            },
-            mapping_mode: match args.writable_mappings && !args.read_only {
-                true => MappingMode::Writable,
-                false => MappingMode::ReadOnly,
-            },
-            flags: flags.into_iter().flatten().collect(),
+        [is_read_only.then_some(MountOption::RO), args.noexec.then_some(MountOption::NoExec)];
+    let options = SessionOptions {
+        is_shared: args.allow_other || rustix::process::geteuid().is_root(),
+        has_explicit_timeout: args.timeout.is_some(),
+        buffering: match (args.sync, args.buffer_writes) {
+            (true, _) => Buffering::Never,
+            (_, true) => Buffering::Requested,
+            _ => Buffering::Default,
         },
-    )?;
+        mapping_mode: match args.writable_mappings && !is_read_only {
+            true => MappingMode::Writable,
+            false => MappingMode::ReadOnly,
+        },
+        flags: flags.into_iter().flatten().collect(),
+    };
+    let mount_point = &args.mount_point.canonicalize()?;
+    let report_readiness = || if args.foreground { Ok(()) } else { detach_process(&log_file) };
+    if let Some(name) = &args.snapshot {
+        let trees = runtime.block_on(open_snapshot(&client, name))?;
+        let thread = start_snapshot_session(trees, &args.config, mount_point, options)?;
+        report_readiness()?;
+        let result = join_session(thread);
+        runtime.block_on(client.close());
+        return result;
+    }
+    let session = Session::start(client, connector, &args.config, mount_point, options)?;
     if args.buffer_writes && !session.file_system.files.durability.buffers_writes() {
         tracing::warn!("ignoring --buffer-writes, because `syncfs` does not reach this mount");
     }
-    if !args.foreground {
-        detach_process(&log_file)?;
-    }
+    report_readiness()?;
 
     let file_system = session.file_system;
     let session_result = session.wait_for_end();
@@ -168,6 +175,18 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     runtime.block_on(file_system.files.release_all_files());
     runtime.block_on(file_system.client.close());
     session_result
+}
+
+async fn open_snapshot(client: &Client, name: &SnapshotName) -> anyhow::Result<SnapshotTrees> {
+    let trees = SnapshotTrees::new(client.clone());
+    match tokio::time::timeout(TRANSITION_TIMEOUT, trees.select_root(name)).await {
+        Ok(Err(error)) if error == Errno::ENOENT => bail!("there is no snapshot \"{name}\""),
+        Ok(Err(error)) if error == Errno::EBUSY => {
+            bail!("the snapshot \"{name}\" is still pending")
+        }
+        result => result.context("a metadata server does not answer")??,
+    }
+    Ok(trees)
 }
 
 /// The runtime lasts as long as the process, whose exit then waits for no blocked task.

@@ -22,9 +22,9 @@ use crate::namespace::OwnerWatch;
 use crate::reply::Opened;
 
 /// The offset after `.`.
-const DOT_OFFSET: u64 = 1;
+pub(crate) const DOT_OFFSET: u64 = 1;
 /// The offset after `..`, at which the names start.
-const NAMES_OFFSET: u64 = 2;
+pub(crate) const NAMES_OFFSET: u64 = 2;
 /// Bytes of a `fuse_dirent` without its name.
 const ENTRY_HEADER_BYTES: usize = 24;
 

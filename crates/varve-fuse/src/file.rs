@@ -111,7 +111,7 @@ impl WriteMode {
     }
 }
 
-fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
+pub(crate) fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
     OpenOptions {
         read: flags.acc_mode() != OpenAccMode::O_WRONLY,
         write: flags.acc_mode() != OpenAccMode::O_RDONLY,

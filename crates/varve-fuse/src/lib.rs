@@ -40,6 +40,7 @@ mod recent_lookup;
 mod relocation;
 mod reply;
 mod session;
+mod snapshots;
 mod socket;
 mod system_call;
 mod usage;

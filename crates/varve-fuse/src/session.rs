@@ -18,6 +18,7 @@ use crate::adapter::Adapter;
 use crate::block_mount::BlockMount;
 use crate::call_stack::{StackClassifier, verify_symbols};
 use crate::caller::verify_procfs;
+use crate::command::TRANSITION_TIMEOUT;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
@@ -31,6 +32,7 @@ use crate::outage::OutageMonitor;
 use crate::own_thread::run_on_own_thread;
 use crate::page_cache::MappingMode;
 use crate::reader_pool::{ReaderPool, SESSION_THREAD_COUNT};
+use crate::snapshots::{Router, SnapshotAdapter, SnapshotTrees};
 
 type Unmounter = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
@@ -62,6 +64,12 @@ impl Session {
     ) -> anyhow::Result<Self> {
         let SessionOptions { is_shared, has_explicit_timeout, buffering, mapping_mode, flags } =
             options;
+        let root_client = client.with_timeout(TRANSITION_TIMEOUT);
+        let has_catalog =
+            !futures::executor::block_on(SnapshotTrees::is_catalog_name_taken(&root_client))?;
+        if !has_catalog {
+            tracing::warn!("the root has an entry `.snapshots`, which hides the list of snapshots");
+        }
         verify_procfs()?;
         mapping_mode.check_privileges(is_shared)?;
         let classifier = Arc::new(StackClassifier);
@@ -98,8 +106,13 @@ impl Session {
         file_system.attach_barrier();
         let readers = Arc::new(ReaderPool::default());
         let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);
-        let adapter = Adapter { file_system, dispatcher };
-        let mut config = create_config(source, is_shared)?;
+        let trees = Box::leak(Box::new(SnapshotTrees::new(file_system.client.clone())));
+        let adapter = Router {
+            live: Adapter { file_system, dispatcher },
+            snapshots: create_snapshot_adapter(trees, &readers, has_explicit_timeout),
+            has_catalog,
+        };
+        let mut config = create_config(source, "varve", is_shared)?;
         config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         let (session, unmounter) = open_session(adapter, block_mount, mount_point, config)?;
@@ -129,8 +142,44 @@ impl Session {
 
     /// Returns when the file system is unmounted and its last file is closed.
     pub(crate) fn wait_for_end(self) -> anyhow::Result<()> {
-        Ok(self.thread.join().map_err(|_| anyhow!("the session thread panicked"))??)
+        join_session(self.thread)
     }
+}
+
+pub(crate) fn join_session(thread: JoinHandle<io::Result<()>>) -> anyhow::Result<()> {
+    Ok(thread.join().map_err(|_| anyhow!("the session thread panicked"))??)
+}
+
+fn create_snapshot_adapter(
+    trees: &'static SnapshotTrees,
+    readers: &Arc<ReaderPool>,
+    has_explicit_timeout: bool,
+) -> SnapshotAdapter {
+    let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);
+    SnapshotAdapter { trees, dispatcher }
+}
+
+/// Mounts the snapshot that is the root of `trees`, and returns the thread that serves it until the unmount.
+pub(crate) fn start_snapshot_session(
+    trees: SnapshotTrees,
+    config_path: &Path,
+    mount_point: &Path,
+    options: SessionOptions,
+) -> anyhow::Result<JoinHandle<io::Result<()>>> {
+    verify_procfs()?;
+    let (trees, readers) = (Box::leak(Box::new(trees)), Arc::default());
+    let adapter = create_snapshot_adapter(trees, &readers, options.has_explicit_timeout);
+    // With the type of a live mount, commands would take its paths for live ones.
+    let mut config =
+        create_config(config_path.canonicalize()?, "varve-snapshot", options.is_shared)?;
+    config.mount_options.extend(options.flags);
+    let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let (session, unmounter) = open_session(adapter, None, mount_point, config)?;
+    readers.set_device(session.as_fd().try_clone_to_owned()?);
+    let mount_point = MountPoint::new(mount_point)?;
+    mount_point.raise_read_ahead();
+    tokio::spawn(unmount_on_signal(mount_point, unmounter, signals));
+    Ok(std::thread::spawn(move || session.run()))
 }
 
 /// Returns `None` for a mount that cannot be of type `fuseblk`, or has no writes.
@@ -151,12 +200,12 @@ fn create_block_mount(source: &Path, flags: &[MountOption]) -> Option<BlockMount
 }
 
 /// Mounts on `path`, and answers the kernel's INIT. Also returns the function that unmounts.
-fn open_session(
-    adapter: Adapter,
+fn open_session<F: fuser::Filesystem>(
+    adapter: F,
     block_mount: Option<BlockMount>,
     path: &Path,
     config: fuser::Config,
-) -> io::Result<(fuser::Session<Adapter>, Unmounter)> {
+) -> io::Result<(fuser::Session<F>, Unmounter)> {
     let Some(block_mount) = block_mount else {
         let mut session = fuser::Session::new(adapter, path, &config)?;
         let mut unmounter = session.unmount_callable();
@@ -172,14 +221,18 @@ fn open_session(
     }
 }
 
-fn create_config(config_path: PathBuf, is_shared: bool) -> anyhow::Result<fuser::Config> {
+fn create_config(
+    config_path: PathBuf,
+    subtype: &str,
+    is_shared: bool,
+) -> anyhow::Result<fuser::Config> {
     let config_path = config_path.into_os_string().into_string();
     let config_path = config_path.map_err(|path| anyhow!("the path {path:?} is not UTF-8"))?;
     let mut config = fuser::Config::default();
     // `varve cluster stop` finds its mounts by this source and type.
     config.mount_options = vec![
         MountOption::FSName(config_path),
-        MountOption::Subtype("varve".into()),
+        MountOption::Subtype(subtype.into()),
         MountOption::NoAtime,
         MountOption::DefaultPermissions,
     ];

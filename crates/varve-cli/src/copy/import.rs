@@ -7,6 +7,7 @@ mod contents;
 mod importer;
 mod marker;
 mod remover;
+pub(crate) mod restore;
 mod source;
 mod target;
 
@@ -15,12 +16,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use varve_client::{Client, Error, Symlinks};
-use varve_proto::{Errno, Node};
+use varve_proto::{DirectoryHandle, Errno, Node};
 
 use self::importer::Importer;
 use self::source::Source;
@@ -28,14 +28,14 @@ use self::target::Target;
 use crate::client::ClientArgs;
 use crate::file::find_node;
 use crate::operand::{Access, Operand, OperandResolver};
-use crate::text::{VarvePath, print_diagnostic};
+use crate::text::VarvePath;
 use crate::tree::{Directory, get_worker_count};
 
 /// A client has a connection to each server. They must fit into the part of the open-file limit
 /// that the sources leave.
 const DESCRIPTORS_PER_CLIENT: usize = 1024;
 
-#[derive(clap::Args, Clone, Copy)]
+#[derive(clap::Args, Clone, Copy, Default)]
 pub(super) struct ImportOptions {
     /// With -a: make TARGET the copy of SOURCE even if it is a directory
     #[arg(short = 'T', long, requires = "archive")]
@@ -56,8 +56,7 @@ pub(super) fn import_trees(
 ) -> anyhow::Result<ExitCode> {
     let resolver = OperandResolver::new(&args.config, Access::Change)?;
     let descriptor_limit = raise_descriptor_limit();
-    let client_count = (descriptor_limit / DESCRIPTORS_PER_CLIENT).clamp(1, get_worker_count());
-    args.run_with_clients(client_count, async |clients| {
+    args.run_with_clients(count_clients(descriptor_limit), async |clients| {
         let client = &clients[0];
         let resolved = resolver.resolve_inode(client, target, Symlinks::Follow).await;
         let resolved = resolved.with_context(|| target.to_string())?;
@@ -129,13 +128,12 @@ pub(super) fn import_trees(
                 copy_operand(&importer, client, source, &path, path == target_path, options).await;
             importer.check_result(source, result)?;
         }
-        if let count @ 1.. = importer.changed_ownership_count.load(Ordering::Relaxed) {
-            print_diagnostic(format_args!(
-                "varve: {count} copies have another owner or group, which only root can keep"
-            ));
-        }
-        Ok(importer.failures.get_exit_code())
+        Ok(importer.report_results())
     })
+}
+
+fn count_clients(descriptor_limit: usize) -> usize {
+    (descriptor_limit / DESCRIPTORS_PER_CLIENT).clamp(1, get_worker_count())
 }
 
 /// Raises the soft open-file limit as far as permitted, and returns it.
@@ -174,6 +172,23 @@ async fn is_within(client: &Client, path: &VarvePath, ancestor: &VarvePath) -> R
     }
 }
 
+async fn create_top(
+    client: &Client,
+    path: VarvePath,
+    handle: DirectoryHandle,
+) -> anyhow::Result<Arc<Directory>> {
+    Directory::from_operand(client, &Operand(path.clone()), handle, &path, &[]).await
+}
+
+async fn find_target(client: &Client, path: &VarvePath) -> anyhow::Result<Target> {
+    let (parent, name) = client.resolve_parent(path).await?;
+    let parent_path = path.split_last().0.unwrap_or(VarvePath(b"/".into()));
+    let parent = create_top(client, parent_path, parent).await?;
+    let mut target = Target { parent, name, old_node: None };
+    target.refresh_old_node(client).await?;
+    Ok(target)
+}
+
 async fn copy_operand(
     importer: &Arc<Importer>,
     client: &Client,
@@ -182,22 +197,15 @@ async fn copy_operand(
     is_target_operand: bool,
     options: ImportOptions,
 ) -> anyhow::Result<()> {
-    let source = Source::read_attributes(source_path, None).await?;
-    let (is_directory, root) = (source.metadata.is_dir(), client.get_root());
+    let source = Source::read_local(source_path, None).await?;
+    let (is_directory, root) = (source.is_directory, client.get_root());
     ensure!(is_directory || !path.0.ends_with(b"/"), Errno::ENOTDIR);
-    let create_top = async |path: VarvePath, handle| {
-        Directory::from_operand(client, &Operand(path.clone()), handle, &path, &[]).await
-    };
     if is_directory && is_target_operand && client.resolve_directory(path).await == Ok(root) {
-        importer.copy_entries(&source, create_top(path.clone(), root).await?, true).await?;
+        importer.copy_entries(&source, create_top(client, path.clone(), root).await?, true).await?;
         return importer.finish_directory(&source, root, true).await;
     }
     let path = VarvePath(path.0.strip_suffix(b"/.").unwrap_or(&path.0).into());
-    let (parent, name) = client.resolve_parent(&path).await?;
-    let parent_path = path.split_last().0.unwrap_or(VarvePath(b"/".into()));
-    let mut target =
-        Target { parent: create_top(parent_path, parent).await?, name, old_node: None };
-    target.refresh_old_node(client).await?;
+    let target = find_target(client, &path).await?;
     // A mistyped operand must not replace a directory with a file, or the reverse.
     ensure!(
         target.old_node.is_none_or(|node| node.is_directory() == is_directory),
@@ -209,11 +217,11 @@ async fn copy_operand(
     let has_existed = target.old_node.is_some();
     let directory =
         if has_existed || options.no_target_directory || get_source_name(source_path).is_none() {
-            target.ensure_directory(client, source.permissions).await?
+            target.ensure_directory(client, &source).await?
         } else {
             marker::create_marked_directory(
                 client,
-                (parent, target.name.clone()),
+                (target.parent.handle, target.name.clone()),
                 source_path,
                 options.delete,
             )

@@ -35,3 +35,31 @@ fn snapshots_are_created_listed_and_deleted_with_clear_errors() {
     run_lines(&cluster, &["snapshot create last"]);
     assert_eq!(list_states(&cluster)[1..], ["late complete", "last complete"]);
 }
+
+#[test]
+fn rotation_deletes_only_the_oldest_of_its_series_and_nothing_in_an_outage() {
+    let cluster = TestCluster::start(PROGRAM, 3, 1);
+    let old_names = [
+        "hourly-20200102T000000Z",
+        "hourly-manual",
+        "hourly-2-20200101T000000Z",
+        "daily-20200101T000000Z",
+        "hourly-20200101T000000Z",
+    ];
+    for name in old_names {
+        cluster.run_successfully(["snapshot", "create", name]);
+    }
+    run_line(&cluster, "snapshot rotate hourly --keep 0").expect_failure(2, &["--keep"]);
+    run_lines(&cluster, &["snapshot rotate hourly --keep 2"]);
+    let states = list_states(&cluster);
+    assert_eq!(states[..4], old_names.map(|name| format!("{name} complete"))[1..]);
+    assert!(matches!(&states[4..], [new] if new.starts_with("hourly-2")), "{states:?}");
+
+    cluster.kill_server(MetadataServerId(2)).unwrap();
+    for exit_code in [75, 1] {
+        run_line(&cluster, "snapshot rotate daily --keep 1 --timeout 2")
+            .expect_failure(exit_code, &["pending"]);
+        let new_states = list_states(&cluster);
+        assert_eq!((&new_states[..5], new_states.len()), (&states[..], 6));
+    }
+}

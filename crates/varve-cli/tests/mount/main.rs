@@ -46,6 +46,7 @@ mod request_order;
 mod resized_reads;
 mod root_squash;
 mod small_disks;
+mod snapshots;
 mod socket_calls;
 mod unknown_flags;
 mod unprivileged_mounts;

@@ -2,36 +2,64 @@
 
 use std::sync::OnceLock;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
+use bytes::Bytes;
 use tokio::task::spawn_blocking;
 use varve_client::{Client, Error, File, OpenOptions};
 use varve_proto::{
-    Attributes, DirectoryHandle, FileHandle, FileKind, Name, NewFile, Node, STRIPE_UNIT_BYTES,
+    Attributes, DirectoryHandle, Errno, FileHandle, FileKind, Name, NewFile, Node,
+    STRIPE_UNIT_BYTES,
 };
 
-use super::source::{Source, get_version};
+use super::source::{Origin, Source, get_local_version};
 use crate::copy::local_file::{Chunk, ChunkReader};
 
 /// The chunks of a regular file, in order.
-struct Chunks {
-    next_chunk: Option<Chunk>,
+enum Chunks {
+    /// The next one.
+    Local(Option<Chunk>),
+    /// The file, and the offset of the next one.
+    Snapshot(File, u64),
 }
 
 impl Chunks {
     async fn open(source: &Source) -> anyhow::Result<Self> {
-        let (path, identity, size) =
-            (source.path.clone(), source.get_identity(), source.metadata.len());
+        let (path, identity, size) = match source.origin {
+            Origin::Local(identity) => (source.path.clone(), identity, source.size),
+            Origin::Snapshot(ref client, Node::File(file)) => {
+                return Ok(Self::Snapshot(client.open_file(file, OpenOptions::READ).await?, 0));
+            }
+            Origin::Snapshot(..) => bail!(Errno::EISDIR),
+        };
         let read_chunk = move || ChunkReader::open(&path, identity, size)?.read_chunk();
-        Ok(Self { next_chunk: spawn_blocking(read_chunk).await?? })
+        Ok(Self::Local(spawn_blocking(read_chunk).await??))
     }
 
     /// Returns an offset and the bytes there.
-    async fn read_next(&mut self) -> anyhow::Result<Option<(u64, Vec<u8>)>> {
-        let Some(Chunk { offset, bytes, reader }) = self.next_chunk.take() else { return Ok(None) };
-        if let Some(reader) = reader {
-            self.next_chunk = spawn_blocking(|| reader.read_chunk()).await??;
+    async fn read_next(&mut self) -> anyhow::Result<Option<(u64, Bytes)>> {
+        match self {
+            Self::Local(next_chunk) => {
+                let Some(Chunk { offset, bytes, reader }) = next_chunk.take() else {
+                    return Ok(None);
+                };
+                if let Some(reader) = reader {
+                    *next_chunk = spawn_blocking(|| reader.read_chunk()).await??;
+                }
+                Ok(Some((offset, bytes.into())))
+            }
+            Self::Snapshot(file, next_offset) => {
+                while *next_offset < file.get_size() {
+                    let offset = *next_offset;
+                    *next_offset += STRIPE_UNIT_BYTES;
+                    let bytes = file.read_at(offset, STRIPE_UNIT_BYTES as usize).await?;
+                    // A unit of zeros becomes a hole.
+                    if bytes.iter().any(|byte| *byte != 0) {
+                        return Ok(Some((offset, bytes)));
+                    }
+                }
+                Ok(None)
+            }
         }
-        Ok(Some((offset, bytes)))
     }
 }
 
@@ -44,7 +72,7 @@ pub(super) async fn create_copy(
     created_file: &OnceLock<FileHandle>,
 ) -> anyhow::Result<FileHandle> {
     if let Some(special_file) = source.special_file.clone() {
-        let mode = if source.metadata.is_symlink() { 0o777 } else { 0o600 };
+        let mode = if source.is_symlink() { 0o777 } else { 0o600 };
         let handle = client.create_at(parent, name, special_file, mode).await?.handle;
         return Ok(*created_file.get_or_init(|| handle));
     }
@@ -56,8 +84,8 @@ pub(super) async fn create_copy(
         file.write_at(offset, &bytes).await?;
         written_size = offset + bytes.len() as u64;
     }
-    if written_size < source.metadata.len() {
-        file.truncate(source.metadata.len()).await?;
+    if written_size < source.size {
+        file.truncate(source.size).await?;
     }
     file.close().await?;
     Ok(handle)
@@ -65,10 +93,13 @@ pub(super) async fn create_copy(
 
 /// Fails if the source has changed since its attributes were read.
 pub(super) async fn check_unchanged(source: &Source) -> anyhow::Result<()> {
+    if let Origin::Snapshot(..) = source.origin {
+        return Ok(());
+    }
     let path = source.path.clone();
     let metadata = spawn_blocking(|| std::fs::symlink_metadata(path)).await??;
     ensure!(
-        get_version(&source.metadata) == get_version(&metadata),
+        source.get_version() == get_local_version(&metadata),
         "the source changed while it was read"
     );
     Ok(())
@@ -95,11 +126,11 @@ pub(super) async fn is_equal_copy(
             });
     }
     if handle.kind != FileKind::Regular
-        || attributes.size != source.metadata.len()
-        || is_quick && attributes.modify_time != source.get_modify_time()
+        || attributes.size != source.size
+        || is_quick && attributes.modify_time != source.modify_time
     {
         return Ok(false);
-    } else if is_quick && attributes.change_time > source.get_change_time() {
+    } else if is_quick && attributes.change_time > source.change_time {
         return Ok(true);
     }
     let compare_file = async {
@@ -118,10 +149,10 @@ pub(super) async fn is_equal_copy(
 }
 
 async fn has_equal_bytes(file: &File, source: &Source) -> anyhow::Result<bool> {
-    let (mut chunks, size) = (Chunks::open(source).await?, source.metadata.len());
+    let (mut chunks, size) = (Chunks::open(source).await?, source.size);
     let mut offset = 0;
     while offset < size {
-        let (chunk_offset, bytes) = chunks.read_next().await?.unwrap_or((size, Vec::new()));
+        let (chunk_offset, bytes) = chunks.read_next().await?.unwrap_or((size, Bytes::new()));
         while offset < chunk_offset {
             let length = (chunk_offset - offset).min(STRIPE_UNIT_BYTES) as usize;
             if file.read_at(offset, length).await? != vec![0; length] {

@@ -1,8 +1,8 @@
-//! Walks a local tree and its copy together.
+//! Walks a tree and its copy together.
 
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::ExitCode;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -22,11 +22,11 @@ use varve_proto::{
 use super::ImportOptions;
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
 use super::remover::{CopyRemover, grant_owner_access};
-use super::source::{InodeVersion, Source, get_version};
+use super::source::{InodeVersion, Source, SourceIdentity};
 use super::target::{TEMPORARY_PREFIX, Target};
 use crate::client::{Failures, Worker, find_client_error};
-use crate::copy::local_file::InodeIdentity;
 use crate::operand::OperandResolver;
+use crate::text::print_diagnostic;
 use crate::tree::{Directory, TreeWalker, create_progress_bar};
 
 /// Files in progress. Each holds up to two descriptors, as does a directory.
@@ -44,11 +44,11 @@ pub(super) struct Importer {
     task_count: AtomicUsize,
     file_permits: Arc<Semaphore>,
     directory_permits: Arc<Semaphore>,
-    linked_files: Mutex<FxHashMap<InodeIdentity, LinkedCopy>>,
+    linked_files: Mutex<FxHashMap<SourceIdentity, LinkedCopy>>,
     /// Old copies with several names that belong to a source. No second source may keep them.
     claimed_inodes: Mutex<FxHashSet<InodeId>>,
     remover: Arc<TreeWalker<CopyRemover>>,
-    pub changed_ownership_count: AtomicUsize,
+    changed_ownership_count: AtomicUsize,
     pub failures: Arc<Failures>,
     progress: ProgressBar,
 }
@@ -87,6 +87,16 @@ impl Importer {
         })
     }
 
+    /// Call this after the last copy.
+    pub(super) fn report_results(&self) -> ExitCode {
+        if let count @ 1.. = self.changed_ownership_count.load(Ordering::Relaxed) {
+            print_diagnostic(format_args!(
+                "varve: {count} copies have another owner or group, which only root can keep"
+            ));
+        }
+        self.failures.get_exit_code()
+    }
+
     fn select_client(&self) -> &Client {
         &self.clients[self.task_count.fetch_add(1, Ordering::Relaxed) % self.clients.len()]
     }
@@ -118,8 +128,8 @@ impl Importer {
             target.refresh_old_node(client).await?;
         }
         let has_old_directory = target.old_node.is_some_and(|node| node.is_directory());
-        if source.metadata.is_dir() {
-            let directory = target.ensure_directory(client, source.permissions).await?;
+        if source.is_directory {
+            let directory = target.ensure_directory(client, source).await?;
             self.copy_entries(
                 source,
                 target.parent.create_child(target.name, directory),
@@ -166,12 +176,11 @@ impl Importer {
     /// Returns the copy that all names of `source` share, and whether it replaces that of an earlier
     /// version.
     fn select_shared_copy(&self, source: &Source) -> (Arc<OnceCell<FileHandle>>, bool) {
-        if source.metadata.nlink() == 1 {
+        if source.link_count == 1 {
             return Default::default();
         }
-        let (mut linked_files, version) = (self.linked_files.lock(), get_version(&source.metadata));
-        let copy =
-            linked_files.entry(source.get_identity()).or_insert_with(|| (version, Arc::default()));
+        let (mut linked_files, version) = (self.linked_files.lock(), source.get_version());
+        let copy = linked_files.entry(version.0).or_insert_with(|| (version, Arc::default()));
         let is_version_new = copy.0 != version;
         if is_version_new {
             *copy = (version, Arc::default());
@@ -310,12 +319,8 @@ impl Importer {
             let run_task = async {
                 match task {
                     Task::Copy { .. } => {
-                        importer
-                            .copy_entry(
-                                &Source::read_attributes(&path, Some(source_directory)).await?,
-                                target,
-                            )
-                            .await
+                        let source = source_directory.read_entry(&target.name, &path).await?;
+                        importer.copy_entry(&source, target).await
                     }
                     Task::Remove => {
                         importer.remove_entry(&target).await.context("cannot remove its old copy")

@@ -1,4 +1,4 @@
-//! The attributes of one local inode, and their transfer to its copy.
+//! The attributes of one inode, which is local or in a snapshot, and their transfer to its copy.
 
 use std::fs::{self, Metadata};
 use std::os::unix::ffi::OsStrExt;
@@ -6,12 +6,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use tokio::task::spawn_blocking;
 use varve_client::{Client, Error};
 use varve_proto::{
-    AttributeChanges, Attributes, Errno, MODE_MASK, MODE_SETGID, MODE_SETUID, Name, NewFile, Node,
-    Permissions, TimeChange, Timestamp, XattrChange,
+    AttributeChanges, Attributes, Errno, FileKind, InodeId, LayoutKind, LayoutRequest, MODE_MASK,
+    MODE_SETGID, MODE_SETUID, Name, NewFile, Node, Permissions, TimeChange, Timestamp, XattrChange,
 };
 
 use super::acl;
@@ -22,7 +22,13 @@ use crate::copy::local_file::{
 
 pub(super) struct Source {
     pub path: PathBuf,
-    pub metadata: Metadata,
+    pub origin: Origin,
+    pub is_directory: bool,
+    pub link_count: u64,
+    pub size: u64,
+    access_time: Timestamp,
+    pub modify_time: Timestamp,
+    pub change_time: Timestamp,
     /// The mode is restricted as the access control lists require.
     pub permissions: Permissions,
     /// `None` for a regular file or a directory.
@@ -32,11 +38,25 @@ pub(super) struct Source {
     omissions: Vec<String>,
 }
 
-/// An inode, its size and its change time.
-pub(super) type InodeVersion = (InodeIdentity, u64, i64, i64);
+pub(super) enum Origin {
+    Local(InodeIdentity),
+    /// The client reads the snapshot.
+    Snapshot(Client, Node),
+}
 
-pub(super) fn get_version(metadata: &Metadata) -> InodeVersion {
-    (metadata.into(), metadata.len(), metadata.ctime(), metadata.ctime_nsec())
+/// Equal for the names of one inode.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum SourceIdentity {
+    Local(InodeIdentity),
+    Snapshot(InodeId),
+}
+
+/// An inode, its size and its change time.
+pub(super) type InodeVersion = (SourceIdentity, u64, Timestamp);
+
+pub(super) fn get_local_version(metadata: &Metadata) -> InodeVersion {
+    let change_time = convert_time(metadata.ctime(), metadata.ctime_nsec()).0;
+    (SourceIdentity::Local(metadata.into()), metadata.len(), change_time)
 }
 
 /// Returns the nearest timestamp, and whether it is exact.
@@ -47,15 +67,28 @@ fn convert_time(seconds: i64, nanoseconds: i64) -> (Timestamp, bool) {
 }
 
 impl Source {
+    /// Reads the entry `name` of this directory, whose own path is `path`.
+    pub(super) async fn read_entry(&self, name: &Name, path: &Path) -> anyhow::Result<Arc<Self>> {
+        match self.origin {
+            Origin::Local(identity) => {
+                Self::read_local(path, Some((self.path.clone(), identity))).await
+            }
+            Origin::Snapshot(ref client, Node::Directory(parent)) => {
+                Self::read_in_snapshot(client, path, client.stat_at(parent, name.clone()).await?)
+                    .await
+            }
+            Origin::Snapshot(..) => bail!(Errno::ENOTDIR),
+        }
+    }
+
     /// `parent` is `None` for an operand.
-    pub(super) async fn read_attributes(
+    pub(super) async fn read_local(
         path: &Path,
-        parent: Option<Arc<Self>>,
+        parent: Option<(PathBuf, InodeIdentity)>,
     ) -> anyhow::Result<Arc<Self>> {
         let path = path.to_owned();
         let read_source = move || {
-            let parent =
-                parent.as_ref().map(|parent| (parent.path.as_path(), parent.get_identity()));
+            let parent = parent.as_ref().map(|(path, identity)| (path.as_path(), *identity));
             let file = open_entry(&path, parent)?;
             let (metadata, (xattrs, omissions)) = (file.metadata()?, read_xattrs(&file)?);
             let is_special = !metadata.is_file() && !metadata.is_dir();
@@ -80,20 +113,106 @@ impl Source {
                 omissions.push(format!("the access control list {}", name.escape_ascii()));
             }
         }
-        if !convert_time(metadata.mtime(), metadata.mtime_nsec()).1 {
+        let (modify_time, is_exact) = convert_time(metadata.mtime(), metadata.mtime_nsec());
+        if !is_exact {
             omissions.push("the modification time, which is outside the years 1678 to 2261".into());
         }
-        let permissions = Permissions { mode, uid: metadata.uid(), gid: metadata.gid() };
-        Self { path, metadata, permissions, special_file, xattrs, omissions }
+        Self {
+            path,
+            origin: Origin::Local((&metadata).into()),
+            is_directory: metadata.is_dir(),
+            link_count: metadata.nlink(),
+            size: metadata.len(),
+            access_time: convert_time(metadata.atime(), metadata.atime_nsec()).0,
+            modify_time,
+            change_time: get_local_version(&metadata).2,
+            permissions: Permissions { mode, uid: metadata.uid(), gid: metadata.gid() },
+            special_file,
+            xattrs,
+            omissions,
+        }
     }
 
-    pub(super) fn get_identity(&self) -> InodeIdentity {
-        (&self.metadata).into()
+    /// Reads the rest of the inode with `attributes` from `client`, which reads a snapshot.
+    pub(super) async fn read_in_snapshot(
+        client: &Client,
+        path: &Path,
+        attributes: Attributes,
+    ) -> anyhow::Result<Arc<Self>> {
+        let Attributes { node, device, .. } = attributes;
+        let special_file = match node {
+            Node::Directory(_) => None,
+            Node::File(file) => match file.kind {
+                FileKind::Regular => None,
+                FileKind::Symlink => {
+                    Some(NewFile::Symlink { target: client.readlink_of(file).await? })
+                }
+                FileKind::Fifo => Some(NewFile::Fifo),
+                FileKind::Socket => Some(NewFile::Socket),
+                FileKind::CharacterDevice => Some(NewFile::CharacterDevice { device }),
+                FileKind::BlockDevice => Some(NewFile::BlockDevice { device }),
+            },
+        };
+        let mut xattrs = Xattrs::new();
+        for name in
+            client.list_xattrs_of(node).await?.into_iter().filter(|it| !is_placement_xattr(it))
+        {
+            let value = client.get_xattr_of(node, &name).await?;
+            xattrs.push((name, value));
+        }
+        Ok(Arc::new(Self {
+            path: path.into(),
+            origin: Origin::Snapshot(client.clone(), node),
+            is_directory: node.is_directory(),
+            link_count: attributes.link_count.into(),
+            size: attributes.size,
+            access_time: attributes.access_time,
+            modify_time: attributes.modify_time,
+            change_time: attributes.change_time,
+            permissions: attributes.permissions,
+            special_file,
+            xattrs,
+            omissions: Vec::new(),
+        }))
+    }
+
+    pub(super) fn get_version(&self) -> InodeVersion {
+        let identity = match self.origin {
+            Origin::Local(identity) => SourceIdentity::Local(identity),
+            Origin::Snapshot(_, node) => SourceIdentity::Snapshot(node.get_inode()),
+        };
+        (identity, self.size, self.change_time)
+    }
+
+    pub(super) fn is_symlink(&self) -> bool {
+        matches!(self.special_file, Some(NewFile::Symlink { .. }))
+    }
+
+    /// A striped directory of a snapshot keeps its stripe count.
+    pub(super) fn get_layout(&self) -> LayoutRequest {
+        match self.origin {
+            Origin::Snapshot(_, Node::Directory(directory))
+                if directory.get_layout_kind() == LayoutKind::Striped =>
+            {
+                LayoutRequest::StripeCount(directory.shards.len() as i16)
+            }
+            _ => LayoutRequest::Default,
+        }
     }
 
     /// Returns each name in this directory, and whether it is a directory.
     pub(super) async fn list_entries(&self) -> anyhow::Result<Vec<(Name, bool)>> {
-        let (path, identity) = (self.path.clone(), self.get_identity());
+        let (path, identity) = match self.origin {
+            Origin::Local(identity) => (self.path.clone(), identity),
+            Origin::Snapshot(ref client, Node::Directory(directory)) => {
+                let entries = client.read_directory_of(directory).await?.collect_entries().await?;
+                return Ok(entries
+                    .into_iter()
+                    .map(|it| (it.name, it.node.is_directory()))
+                    .collect());
+            }
+            Origin::Snapshot(..) => bail!(Errno::ENOTDIR),
+        };
         let describe_entry = |entry: fs::DirEntry| {
             Ok((Name::new(entry.file_name().as_bytes())?, entry.file_type()?.is_dir()))
         };
@@ -104,14 +223,6 @@ impl Source {
                 .collect()
         };
         spawn_blocking(list_entries).await?
-    }
-
-    pub(super) fn get_change_time(&self) -> Timestamp {
-        convert_time(self.metadata.ctime(), self.metadata.ctime_nsec()).0
-    }
-
-    pub(super) fn get_modify_time(&self) -> Timestamp {
-        convert_time(self.metadata.mtime(), self.metadata.mtime_nsec()).0
     }
 
     /// Gives `node` every attribute that it can have, and then fails if one is missing.
@@ -127,7 +238,7 @@ impl Source {
         let xattr_changes = self.plan_xattr_changes(client, old_attributes.map(|_| node)).await?;
         let is_current = xattr_changes.is_empty()
             && old_attributes.is_some_and(|old| {
-                (old.permissions, old.modify_time) == (self.permissions, self.get_modify_time())
+                (old.permissions, old.modify_time) == (self.permissions, self.modify_time)
             });
         if !is_current {
             // Even the owner needs write permission to change `user.` attributes.
@@ -191,13 +302,12 @@ impl Source {
         omissions: &mut Vec<String>,
     ) -> Result<(), Error> {
         let set_attributes = async |Permissions { mode, uid, gid }| {
-            let (access_time, _) = convert_time(self.metadata.atime(), self.metadata.atime_nsec());
             let changes = AttributeChanges {
-                mode: (!self.metadata.is_symlink()).then_some(mode),
+                mode: (!self.is_symlink()).then_some(mode),
                 uid: Some(uid),
                 gid: Some(gid),
-                access_time: Some(TimeChange::At(access_time)),
-                modify_time: Some(TimeChange::At(self.get_modify_time())),
+                access_time: Some(TimeChange::At(self.access_time)),
+                modify_time: Some(TimeChange::At(self.modify_time)),
                 ..Default::default()
             };
             client.set_attributes_of(node, changes).await.map(drop)

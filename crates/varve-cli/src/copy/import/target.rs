@@ -6,11 +6,12 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{
-    AttributeChanges, Attributes, Change, DirectoryHandle, Errno, FileHandle, FileKind,
-    LayoutRequest, LinkSource, Name, Node, Permissions, Preconditions,
+    AttributeChanges, Attributes, Change, DirectoryHandle, Errno, FileHandle, FileKind, LinkSource,
+    Name, Node, Preconditions,
 };
 
 use super::is_within;
+use super::source::Source;
 use crate::client::find_client_error;
 use crate::operand::OperandResolver;
 use crate::tree::{Directory, RemovalOutcome};
@@ -97,17 +98,18 @@ impl Target {
     }
 
     /// Returns a directory that its owner may write, and in which other users have no more access
-    /// than `permissions` gives them.
+    /// than `source` gives them.
     pub(super) async fn ensure_directory(
         &self,
         client: &Client,
-        permissions: Permissions,
+        source: &Source,
     ) -> Result<DirectoryHandle, Error> {
+        let permissions = source.permissions;
         let Some(node @ Node::Directory(directory)) = self.old_node else {
             self.remove_old_node(client).await?;
             let name = self.name.clone();
             return Ok(client
-                .mkdir_at(self.parent.handle, name, 0o700, LayoutRequest::Default)
+                .mkdir_at(self.parent.handle, name, 0o700, source.get_layout())
                 .await?
                 .handle);
         };
