@@ -29,7 +29,8 @@ pub struct ClientOptions {
     /// How long a connection attempt, or a probe of an unresponsive server, may go unanswered before the
     /// connection is replaced. A handshake continues while the server's machine responds.
     pub silence_timeout: Duration,
-    /// Maximum count of cached entries, inodes and stripes. 0 disables the cache and leases.
+    /// Maximum count of cached entries, inodes and stripes. The cache of file contents has 2 KiB for
+    /// each. 0 disables both caches, and leases.
     pub cache_capacity: usize,
     /// How long a call may wait for others to share its frame while its server has many requests
     /// from this client in progress. It waits over 2 ms only if all replies of that server are

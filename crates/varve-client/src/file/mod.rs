@@ -190,7 +190,7 @@ impl FileBackend for InProcessFile {
         let start = offset.min(MAX_FILE_BYTES);
         let end = offset.saturating_add(length as u64).min(MAX_FILE_BYTES);
         let window_bytes = self.read_pattern.lock().record_read(start, end - start);
-        let bytes = self.shared.read_range(&self.client, start..end, window_bytes).await?;
+        let bytes = self.shared.read_range(&self.client, start..end, Some(window_bytes)).await?;
         if bytes.is_empty() {
             // Under a lease, a caller that polls the end of the file would never let a recall run.
             yield_once().await;

@@ -50,17 +50,26 @@ impl ReadPlan {
     }
 }
 
+/// What the client already has of a read's bytes.
+#[derive(Default)]
+struct ReadSource {
+    cached_parts: Option<Vec<(u64, Bytes)>>,
+    units: Option<Vec<UnitRead>>,
+    /// Present if the result belongs in the block cache.
+    cache_change_count: Option<u64>,
+}
+
 fn limit_range(range: &Range<u64>, size: u64) -> Range<u64> {
     range.start..size.clamp(range.start, range.end)
 }
 
 impl OpenFile {
-    /// Reads `range`, up to the end of the file.
+    /// Reads `range`, up to the end of the file. Without `window_bytes`, it uses no cached bytes.
     pub(super) async fn read_range(
         self: &Arc<Self>,
         client: &Client,
         range: Range<u64>,
-        window_bytes: u64,
+        window_bytes: Option<u64>,
     ) -> Result<Bytes, Error> {
         let deadline = client.compute_deadline();
         let mut validation_failure_count = 0;
@@ -68,20 +77,19 @@ impl OpenFile {
         loop {
             let plan_read = |mode, state: &mut State| {
                 let plan = ReadPlan::new(state, &range);
-                let units = (matches!(mode, AccessMode::ReadOnly | AccessMode::Exclusive)
-                    && window_bytes > 0)
-                    .then(|| self.start_read_ahead(client, state, &plan.range, window_bytes));
-                (mode, plan, units.flatten())
+                let source = self.choose_source(client, (mode, state), &plan, window_bytes);
+                (mode, plan, source)
             };
-            let (mode, plan, units) =
+            let (mode, plan, source) =
                 self.gain_access(client, FileIntent::Read, deadline, plan_read).await?;
+            let cache_change_count = source.cache_change_count;
             let data = plan.data.clone();
             starvation_guard.record_attempt(self.get_owner_shard(client), &data).await;
             let result = match mode {
                 AccessMode::Shared => {
                     Box::pin(self.read_shared(client, plan, &range, deadline)).await
                 }
-                _ => self.read_cached(client, plan, units, deadline).await,
+                _ => self.read_cached(client, plan, source, deadline).await,
             };
             if mode == AccessMode::ReadOnly
                 && validation_failure_count < MAX_VALIDATION_FAILURE_COUNT
@@ -91,12 +99,49 @@ impl OpenFile {
             } else if let Some(bytes) = result? {
                 // A reclaimed object reads as a hole, so the open lease must outlast the read.
                 self.ensure_open_lease(client).await?;
+                if let Some(change_count) = cache_change_count
+                    && validation_failure_count < MAX_VALIDATION_FAILURE_COUNT
+                {
+                    // `bytes` may be part of a larger buffer.
+                    let copy = Bytes::copy_from_slice(&bytes);
+                    self.state.lock().blocks.insert_bytes(range.start, copy, change_count);
+                }
                 return Ok(bytes);
             } else {
                 self.expire_state();
             }
             self.get_owner_shard(client).check_deadline(deadline)?;
         }
+    }
+
+    fn choose_source(
+        self: &Arc<Self>,
+        client: &Client,
+        (mode, state): (AccessMode, &mut State),
+        ReadPlan { data, range, .. }: &ReadPlan,
+        window_bytes: Option<u64>,
+    ) -> ReadSource {
+        let mut source = ReadSource::default();
+        let (AccessMode::ReadOnly | AccessMode::Exclusive, Some(window_bytes)) =
+            (mode, window_bytes)
+        else {
+            return source;
+        };
+        let is_cacheable = !range.is_empty()
+            && data.uses_objects(state.cache.get_size())
+            && (mode == AccessMode::Exclusive || data.lease.sharing == Sharing::None);
+        source.cached_parts = is_cacheable.then(|| state.blocks.find_parts(range)).flatten();
+        if source.cached_parts.is_some() {
+            return source;
+        }
+        // A sequential reader of a large file would displace everything, and have no hit itself.
+        let byte_count = if window_bytes > 0 { state.get_size() } else { range.end - range.start };
+        source.cache_change_count = (is_cacheable && state.blocks.admits_bytes(byte_count))
+            .then(|| state.blocks.get_change_count());
+        if window_bytes > 0 {
+            source.units = self.start_read_ahead(client, state, range, window_bytes);
+        }
+        source
     }
 
     /// Starts reading the window's units. Returns those of `range`, if memory allows.
@@ -126,15 +171,17 @@ impl OpenFile {
         reads
     }
 
-    /// Reads from `units` if they succeed. Returns `None` if it must be repeated.
+    /// Reads from `source` if it can. Returns `None` if it must be repeated.
     async fn read_cached(
         &self,
         client: &Client,
         plan: ReadPlan,
-        units: Option<Vec<UnitRead>>,
+        source: ReadSource,
         deadline: MonotonicTime,
     ) -> Result<Option<Bytes>, Error> {
-        if let Some(units) = units {
+        if let Some(parts) = source.cached_parts {
+            return Ok(Some(assemble_parts(plan.range.start, plan.range.end, parts)));
+        } else if let Some(units) = source.units {
             let collect = collect_units(units, &plan.range);
             if let Some(Some(bytes)) = self.service.engine.run_until(deadline, collect).await {
                 return Ok(Some(bytes));

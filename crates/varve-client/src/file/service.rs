@@ -16,6 +16,7 @@ use varve_proto::{ClientId, DataServerStatus, FileState, InodeId, MonotonicTime,
 use super::hold::renew_open_leases;
 use super::open_file::OpenFile;
 use super::recall::PendingCreates;
+use super::state::block_cache::{BlockCache, FileBlocks};
 use super::state::buffer::BufferUsage;
 use super::state::{QueryStart, State};
 use super::subscription::Subscriptions;
@@ -24,6 +25,8 @@ use crate::{Client, Error};
 
 /// Stripe units that one client reads ahead, over all files.
 const MAX_READ_AHEAD_UNIT_COUNT: usize = 256;
+/// The block cache has this much for each unit of `ClientOptions::cache_capacity`.
+const BLOCK_CACHE_BYTES_PER_ENTRY: usize = 2 << 10;
 /// Age at which writes are flushed without a sync.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
 
@@ -43,6 +46,7 @@ pub struct DataService {
     pub(crate) unreported_loss: Arc<Mutex<Option<Error>>>,
     /// A shard has sent `Notice::ByteLimits`.
     pub(super) has_byte_limits: Arc<AtomicBool>,
+    block_cache: Arc<Mutex<BlockCache>>,
     last_sequence: AtomicU64,
     files: Mutex<FxHashMap<InodeId, Weak<OpenFile>>>,
     maintenance_start: Once,
@@ -56,6 +60,10 @@ impl DataService {
         let service = Arc::new(DataService {
             holder: engine.get_config().holder,
             lease_term: client.get_config().lease_term,
+            block_cache: BlockCache::new(
+                BLOCK_CACHE_BYTES_PER_ENTRY
+                    .saturating_mul(engine.get_config().options.cache_capacity),
+            ),
             engine,
             buffer_usage: Arc::default(),
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
@@ -158,7 +166,10 @@ impl DataService {
             file.state.lock().merge_file_state(file_state, QueryStart::default());
             return file.clone();
         }
-        let mut state = State::new(self.holder, file_state, link_time + self.get_open_lease_term());
+        let expiry = link_time + self.get_open_lease_term();
+        let mut state = State::new(self.holder, file_state, expiry, |version| {
+            FileBlocks::open_file(&self.block_cache, inode, version)
+        });
         state.losses.client_loss = self.unreported_loss.clone();
         let file = Arc::new(OpenFile {
             inode,

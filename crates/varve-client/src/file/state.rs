@@ -1,6 +1,7 @@
 //! What a client knows about one open file. Each part owns its transitions, and [`State`] owns those
 //! that involve several parts.
 
+pub(super) mod block_cache;
 pub(super) mod buffer;
 mod errors;
 mod flush_queue;
@@ -20,6 +21,7 @@ use varve_proto::{
     MonotonicTime, Sharing, Timestamp, WriteReport,
 };
 
+use self::block_cache::FileBlocks;
 use self::buffer::{BufferUsage, WriteBuffer};
 pub(super) use self::errors::ErrorSequence;
 use self::errors::LossLog;
@@ -74,6 +76,7 @@ pub(super) struct State {
     pub(super) read_ahead: ReadAheadUnits,
     /// The size that quotas permit while the file has this generation.
     pub(super) allowance: (FileGeneration, u64),
+    pub(super) blocks: FileBlocks,
     /// This client.
     holder: ClientId,
     lease: Option<ExclusiveLease>,
@@ -83,16 +86,26 @@ pub(super) struct State {
     has_seen_other_writer: bool,
 }
 
+impl Drop for State {
+    fn drop(&mut self) {
+        if !self.cache.is_expired() && !self.open_lease.is_stale() {
+            self.blocks.close_file(self.cache.get_data(), self.cache.get_size());
+        }
+    }
+}
+
 impl State {
     pub(super) fn new(
         holder: ClientId,
         file_state: FileState,
         open_lease_expiry: MonotonicTime,
+        open_blocks: impl FnOnce((&DataState, u64)) -> FileBlocks,
     ) -> Self {
         let mut cache = InodeCache::default();
         cache.merge_file_state(file_state, QueryStart::default());
         Self {
             open_lease: OpenLease::new(open_lease_expiry, cache.get_data().lease.eviction_count),
+            blocks: open_blocks((cache.get_data(), cache.get_size())),
             cache,
             allowance: Default::default(),
             page_hold: None,
@@ -214,13 +227,18 @@ impl State {
         let generation = self.get_data().lease.generation;
         let lease_generation = self.lease.as_ref().map(ExclusiveLease::get_generation);
         if generation > known_generation {
-            self.read_ahead.clear();
+            self.discard_read_bytes(0..u64::MAX);
             self.has_seen_other_writer |= lease_generation != Some(generation);
         }
         // The flush learns the outcome of a lease that is ending.
         if lease_generation.is_some_and(|it| it < generation) && !self.is_lease_ending() {
             self.lose_lease();
         }
+    }
+
+    fn discard_read_bytes(&mut self, range: Range<u64>) {
+        self.read_ahead.remove_range(range.clone());
+        self.blocks.remove_range(range);
     }
 
     /// Records that a modification time has replaced the times of all writes up to `time_floor`.
@@ -356,7 +374,7 @@ impl State {
         (now, wall_time): (MonotonicTime, Timestamp),
         usage: &Arc<BufferUsage>,
     ) {
-        self.read_ahead.remove_range(offset..offset + data.len() as u64);
+        self.discard_read_bytes(offset..offset + data.len() as u64);
         let lease = self.lease.as_mut().expect("buffering requires the lease");
         lease.idle_time = None;
         lease.buffer_write(offset, data, self.cache.assign_write_time(wall_time), usage);
@@ -384,7 +402,7 @@ impl State {
         if byte_count == 0 {
             return;
         }
-        self.read_ahead.clear();
+        self.discard_read_bytes(0..u64::MAX);
         if let Some(error) = self.lease.as_mut().and_then(|lease| lease.start_abort(error)) {
             tracing::warn!(byte_count, %error, "discarding writes that were not synced");
             self.losses.record_loss(error);
@@ -393,7 +411,7 @@ impl State {
 
     pub(super) fn mark_stale(&mut self) {
         self.open_lease.mark_stale();
-        self.read_ahead.clear();
+        self.discard_read_bytes(0..u64::MAX);
         self.discard_writes(Errno::ESTALE.into());
         self.release_lease();
     }

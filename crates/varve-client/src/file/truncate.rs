@@ -137,7 +137,7 @@ impl OpenFile {
                 .any(|copy| usize::from(copy.stripe_index) == stripe_index);
         if lacks_copy && is_connected(engine, &data.layout).await {
             // A block that no copy has must not prevent the truncation.
-            if let Err(error) = Box::pin(self.read_range(client, size - 1..size, 0)).await
+            if let Err(error) = Box::pin(self.read_range(client, size - 1..size, None)).await
                 && error.is_retryable()
             {
                 return Err(error);
