@@ -30,7 +30,7 @@ pub struct ClientOptions {
     /// connection is replaced. A handshake continues while the server's machine responds.
     pub silence_timeout: Duration,
     /// Maximum count of cached entries, inodes and stripes. The cache of file contents has 2 KiB for
-    /// each. 0 disables both caches, and leases.
+    /// each, up to 128 MiB. 0 disables both caches, and leases.
     pub cache_capacity: usize,
     /// How long a call may wait for others to share its frame while its server has many requests
     /// from this client in progress. It waits over 2 ms only if all replies of that server are

@@ -29,6 +29,7 @@ const SERVER_LIST_LIFETIME: Duration = Duration::from_secs(10);
 const PROGRESS_BYTES: usize = 8 << 10;
 /// The transfer of a smaller payload takes too little time to repay another message.
 const MIN_STAGED_BYTES: usize = 32 << 10;
+const MIN_APPEND_STREAK: u32 = 32;
 
 /// After this many consecutive timeouts of one TCP segment, which take 1.4 s or more, requests do not
 /// reach the server, although its heartbeats may arrive. An MTU mismatch causes that.
@@ -51,8 +52,13 @@ pub(crate) fn create_data_engine(
         timer_task: OnceLock::new(),
     });
     let inline_file_bytes = connector.get_cluster_config().get_inline_file_bytes();
-    let config =
-        DataEngineConfig { holder, inline_file_bytes, min_staged_bytes: MIN_STAGED_BYTES, options };
+    let config = DataEngineConfig {
+        holder,
+        inline_file_bytes,
+        min_staged_bytes: MIN_STAGED_BYTES,
+        min_append_streak: MIN_APPEND_STREAK,
+        options,
+    };
     let engine = DataEngine::new(config, driver.clone());
     driver.engine.get_or_init(|| Arc::downgrade(&engine));
     engine

@@ -32,13 +32,20 @@ pub(crate) const MIN_TIMER_DELAY: Duration = Duration::from_millis(10);
 /// Distinguishes the tag of a query's `RecallLease` from that of its `RequestReport`.
 const RECALL_TAG_BIT: u64 = 1;
 
+/// The fields of a `Notice::RecallLease`.
+#[derive(Clone, Copy)]
+struct Recall {
+    generation: FileGeneration,
+    read_end: Option<u64>,
+}
+
 struct WaitingQuery {
     origin: Origin,
     inode: InodeId,
     /// `None` for `Query::ProbeHolder`.
     file_use: Option<Box<FileUse>>,
-    /// The lease to recall, or `None` for a stat.
-    recalled_generation: Option<FileGeneration>,
+    /// `None` for a stat.
+    recall: Option<Recall>,
     may_have_subscribers: bool,
     /// `SendPolicy` of the query that read the inode.
     policy: SendPolicy,
@@ -123,13 +130,15 @@ impl Recalls {
         };
         self.record_contact(context, client);
         let data = file_use.state.data.as_ref().expect("`use_file` requires a data state");
-        let recalled_generation = (intent != FileIntent::Stat).then_some(data.lease.generation);
+        let read_end = if let FileIntent::ReadBelow { end } = intent { Some(end) } else { None };
+        let recall = (intent != FileIntent::Stat)
+            .then_some(Recall { generation: data.lease.generation, read_end });
         let holder = match data.lease.sharing {
             Sharing::Exclusive(holder) if holder != client || intent == FileIntent::Stat => holder,
             _ => return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy),
         };
         // A writer waits here even for an unresponsive holder, which limits the rate of its queries.
-        let is_unresponsive = intent != FileIntent::Write && self.is_unresponsive(context, holder);
+        let is_unresponsive = !intent.is_write() && self.is_unresponsive(context, holder);
         let is_expired = is_unresponsive && !is_holder_alive(context, holder);
         if file_use.can_end_writing
             || is_expired
@@ -139,12 +148,7 @@ impl Recalls {
             file_use.is_holder_expired = is_expired;
             return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy);
         }
-        let subject = (
-            inode,
-            Some(file_use),
-            recalled_generation,
-            subscriptions.has_subscribers(inode, holder),
-        );
+        let subject = (inode, Some(file_use), recall, subscriptions.has_subscribers(inode, holder));
         self.start_wait(context, origin, holder, subject, policy);
     }
 
@@ -169,10 +173,10 @@ impl Recalls {
         context: &mut Context,
         origin: Origin,
         holder: ClientId,
-        (inode, file_use, recalled_generation, may_have_subscribers): (
+        (inode, file_use, recall, may_have_subscribers): (
             InodeId,
             Option<Box<FileUse>>,
-            Option<FileGeneration>,
+            Option<Recall>,
             bool,
         ),
         policy: SendPolicy,
@@ -183,7 +187,7 @@ impl Recalls {
             origin,
             inode,
             file_use,
-            recalled_generation,
+            recall,
             may_have_subscribers,
             policy,
             connection: None,
@@ -257,7 +261,7 @@ impl Recalls {
         let key = (holder, tag & !RECALL_TAG_BIT);
         let Some(query) = self.queries.get_mut(&key) else { return };
         query.is_acknowledged = true;
-        if query.recalled_generation.is_some() && tag & RECALL_TAG_BIT == 0 {
+        if query.recall.is_some() && tag & RECALL_TAG_BIT == 0 {
             return;
         }
         let mut query = self.queries.remove(&key).expect("the query was found above");
@@ -334,10 +338,10 @@ impl WaitingQuery {
             Notice::RequestReport { inode, tag, may_have_subscribers },
             SendPolicy::Immediate,
         );
-        if let Some(generation) = self.recalled_generation {
+        if let Some(Recall { generation, read_end }) = self.recall {
             // This notice must not name a lease that a crash could undo.
             let tag = tag | RECALL_TAG_BIT;
-            send_notice(Notice::RecallLease { inode, generation, tag }, self.policy);
+            send_notice(Notice::RecallLease { inode, generation, tag, read_end }, self.policy);
         }
     }
 

@@ -196,6 +196,18 @@ pub enum FileIntent {
     Stat,
     Read,
     Write,
+    /// Like `Read`, of bytes below `end`. A holder that only appends may keep its lease.
+    ReadBelow {
+        end: u64,
+    },
+    /// Like `Write`, by a client that keeps appending. It needs write-sharing only beside other writers.
+    KeepAppending,
+}
+
+impl FileIntent {
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Write | Self::KeepAppending)
+    }
 }
 
 /// What a running call asks the file's owner shard to wait for. The owner shard does not store it durably.
@@ -279,8 +291,9 @@ impl QueueReason {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
     /// The client commits its writes, releases its exclusive lease of `generation`, and then sends
-    /// `Query::ReportWrites` with `tag`.
-    RecallLease { inode: InodeId, generation: FileGeneration, tag: u64 },
+    /// `Query::ReportWrites` with `tag`. With a `read_end`, it may instead keep the lease and send a
+    /// report, once the bytes below that offset are committed and cannot change in the present epoch.
+    RecallLease { inode: InodeId, generation: FileGeneration, tag: u64, read_end: Option<u64> },
     /// The client sends `Query::ReportWrites` with `tag` at once.
     /// With `may_have_subscribers`, the holder's next write sends `Query::PublishChange`.
     RequestReport { inode: InodeId, tag: u64, may_have_subscribers: bool },

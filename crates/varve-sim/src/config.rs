@@ -28,6 +28,8 @@ pub struct ClusterConfig {
     pub data_replica_count: u8,
     /// The default is 0, so that small writes reach the data servers.
     pub inline_file_bytes: u64,
+    /// See `DataEngineConfig`.
+    pub min_append_streak: u32,
     pub settings: Settings,
     pub host_settings: HostSettings,
     /// One for each client.
@@ -61,6 +63,7 @@ impl ClusterConfig {
             data_server_count: 0,
             data_replica_count: 1,
             inline_file_bytes: 0,
+            min_append_streak: 32,
             settings: Settings::default(),
             host_settings: HostSettings::default(),
             client_options: vec![ClientOptions::default(); 2],

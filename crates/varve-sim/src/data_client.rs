@@ -127,6 +127,7 @@ impl DataClient {
             inline_file_bytes: config.inline_file_bytes,
             // Most simulated writes are small. The clients cover both ways to send a payload.
             min_staged_bytes: if index.is_multiple_of(2) { 1 } else { usize::MAX },
+            min_append_streak: config.min_append_streak,
             options: config.client_options[index].clone(),
         };
         let engine = DataEngine::new(config, Arc::new(driver));

@@ -113,6 +113,9 @@ impl FileRun {
     fn start_run(seed: u64, is_tracing: bool) -> Self {
         let mut random = Rng::with_seed(seed);
         let mut config = ClusterConfig { is_tracing, ..draw_config(&mut random) };
+        if seed.is_multiple_of(3) {
+            config.min_append_streak = 1;
+        }
         let mut is_mirrored = seed >= FIRST_MIRROR_SEED;
         if seed >= FIRST_INLINE_SEED {
             if seed < FIRST_SNAPSHOT_SEED || random.bool() {

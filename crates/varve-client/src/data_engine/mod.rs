@@ -83,6 +83,8 @@ pub struct DataEngineConfig {
     pub inline_file_bytes: u64,
     /// A shared write of this size or more sends its payload to all copies at once.
     pub min_staged_bytes: usize,
+    /// After this many successive appends, a client keeps its exclusive lease beside readers.
+    pub min_append_streak: u32,
     pub options: ClientOptions,
 }
 

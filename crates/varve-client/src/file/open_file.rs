@@ -30,6 +30,24 @@ pub(super) enum LeasePurpose {
     Pages,
 }
 
+/// Another client's exclusive lease, in spite of which one read may proceed.
+#[derive(Clone, Copy)]
+struct ForeignLease {
+    generation: FileGeneration,
+    /// In this epoch, the holder only appends. `None` if it is unresponsive.
+    append_epoch: Option<DataEpoch>,
+}
+
+impl ForeignLease {
+    fn find_access_mode(self, data: &DataState) -> Option<AccessMode> {
+        match self.append_epoch {
+            _ if self.generation != data.lease.generation => None,
+            Some(epoch) => (epoch == data.fencing.epoch).then_some(AccessMode::BesideAppender),
+            None => Some(AccessMode::UnresponsiveHolder),
+        }
+    }
+}
+
 pub(super) struct OpenFile {
     pub(super) inode: InodeId,
     pub(super) service: Arc<DataService>,
@@ -111,31 +129,28 @@ impl OpenFile {
         deadline: MonotonicTime,
         use_state: impl FnOnce(AccessMode, &mut State) -> T,
     ) -> Result<T, Error> {
-        let mut unresponsive_generation = None;
+        let mut foreign_lease = None::<ForeignLease>;
         loop {
             {
                 let mut state = self.state.lock();
-                let mode = state.get_access_mode(intent, self.get_time()).or_else(|| {
-                    (unresponsive_generation == Some(state.get_data().lease.generation))
-                        .then_some(AccessMode::UnresponsiveHolder)
-                });
+                let mode = state.get_access_mode(intent, self.get_time());
+                let mode = mode.or_else(|| foreign_lease?.find_access_mode(state.get_data()));
                 if let Some(mode) = mode {
                     return Ok(use_state(mode, &mut state));
                 }
             }
             self.get_owner_shard(client).check_deadline(deadline)?;
-            unresponsive_generation =
-                Box::pin(self.request_access(client, intent, deadline)).await?;
+            foreign_lease = Box::pin(self.request_access(client, intent, deadline)).await?;
         }
     }
 
-    /// Returns the generation of an unresponsive client's lease, if the file may be read in spite of that.
+    /// Returns another client's lease, if the file may be read in spite of that.
     async fn request_access(
         self: &Arc<Self>,
         client: &Client,
         intent: FileIntent,
         deadline: MonotonicTime,
-    ) -> Result<Option<FileGeneration>, Error> {
+    ) -> Result<Option<ForeignLease>, Error> {
         if !self.state.lock().has_open_lease(self.get_time()) {
             self.ensure_open_lease(client).await?;
             return Ok(None);
@@ -144,13 +159,23 @@ impl OpenFile {
             return Ok(None);
         }
         let start = self.start_query();
+        let keeps_appending = intent.is_write() && self.keeps_appending(&self.state.lock());
+        let intent = if keeps_appending { FileIntent::KeepAppending } else { intent };
         let reply =
             use_file(self.get_owner_shard(client), intent, self.requires_sharing(), deadline).await;
-        let data = self.merge_reply(reply, start)?;
+        let has_appender = reply.as_ref().is_ok_and(|reply| reply.has_appender);
+        let data = self.merge_reply(reply.map(|reply| reply.state), start)?;
         if data.lease.sharing.is_shared() {
             self.state.lock().cache.record_usage_report(intent, self.get_time());
         }
-        Ok(self.get_owner_shard(client).has_foreign_lease(&data).then_some(data.lease.generation))
+        let append_epoch = has_appender.then_some(data.fencing.epoch);
+        let lease = ForeignLease { generation: data.lease.generation, append_epoch };
+        Ok(self.get_owner_shard(client).has_foreign_lease(&data).then_some(lease))
+    }
+
+    pub(super) fn keeps_appending(&self, state: &State) -> bool {
+        state.append_streak.get_length(self.get_time())
+            >= self.service.engine.get_config().min_append_streak
     }
 
     /// Waits until an unresponsive client's exclusive lease has ended. It leaves that of a running client,
@@ -189,7 +214,7 @@ impl OpenFile {
             let start = self.start_query();
             let reply =
                 use_file(owner_shard, FileIntent::Read, true, client.compute_deadline()).await;
-            self.merge_reply(reply, start)?;
+            self.merge_reply(reply.map(|reply| reply.state), start)?;
         }
         Ok(())
     }

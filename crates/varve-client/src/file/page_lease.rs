@@ -98,8 +98,8 @@ impl OpenFile {
                         continue;
                     }
                 }
-                AccessMode::UnresponsiveHolder => {
-                    unreachable!("a writer waits for an unresponsive holder")
+                AccessMode::UnresponsiveHolder | AccessMode::BesideAppender => {
+                    unreachable!("a writer waits for the end of another client's lease")
                 }
             }
             owner_shard.check_deadline(deadline)?;

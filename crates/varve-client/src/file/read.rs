@@ -34,8 +34,8 @@ struct ReadPlan {
     committed_size: u64,
     /// With their offsets. What leaves the buffers later is on the data servers by then.
     buffered_parts: Vec<(u64, Bytes)>,
-    /// This client has the exclusive lease of `data`.
-    holds_lease: bool,
+    /// The holder of the exclusive lease of `data` is this client, or changes no committed byte.
+    knows_writes: bool,
 }
 
 impl ReadPlan {
@@ -43,10 +43,10 @@ impl ReadPlan {
         let range = limit_range(range, state.get_size());
         let parts = state.get_buffers().flat_map(|it| it.find_extents(range.start, range.end));
         let data = state.get_data().clone();
-        let holds_lease =
+        let knows_writes =
             state.get_lease().is_some_and(|it| it.get_generation() == data.lease.generation);
         let committed_size = state.cache.get_size();
-        Self { data, buffered_parts: parts.collect(), range, committed_size, holds_lease }
+        Self { data, buffered_parts: parts.collect(), range, committed_size, knows_writes }
     }
 }
 
@@ -76,12 +76,14 @@ impl OpenFile {
         let mut starvation_guard = StarvationGuard::default();
         loop {
             let plan_read = |mode, state: &mut State| {
-                let plan = ReadPlan::new(state, &range);
+                let mut plan = ReadPlan::new(state, &range);
+                plan.knows_writes |= mode == AccessMode::BesideAppender;
                 let source = self.choose_source(client, (mode, state), &plan, window_bytes);
                 (mode, plan, source)
             };
-            let (mode, plan, source) =
-                self.gain_access(client, FileIntent::Read, deadline, plan_read).await?;
+            let (mode, plan, source) = self
+                .gain_access(client, FileIntent::ReadBelow { end: range.end }, deadline, plan_read)
+                .await?;
             let cache_change_count = source.cache_change_count;
             let data = plan.data.clone();
             starvation_guard.record_attempt(self.get_owner_shard(client), &data).await;
@@ -305,7 +307,7 @@ impl OpenFile {
         let read_unit = |(offset, length): (u64, usize)| {
             let (stripe_index, offset) = data.layout.locate_offset(offset);
             let range = ObjectRange { offset, length: length as u32 };
-            io.read_range(stripe_index, range, plan.holds_lease)
+            io.read_range(stripe_index, range, plan.knows_writes)
         };
         let list_units = || split_into_units(plan.range.start, plan.range.end);
         let results = try_join_all(Vec::from_iter(list_units().map(read_unit))).await?;

@@ -1,6 +1,7 @@
 //! The holder's side of an exclusive lease: answering the owner shard's notices, and staying reachable.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -57,6 +58,25 @@ impl PendingCreates {
 }
 
 impl super::OpenFile {
+    /// Lets another client read the bytes below `end`, while this one keeps appending under its lease
+    /// of `generation`. Returns `None` if the lease has to end instead.
+    async fn commit_appends(
+        self: &Arc<Self>,
+        client: &Client,
+        generation: FileGeneration,
+        end: u64,
+    ) -> Option<WriteReport> {
+        let committed_size = {
+            let mut state = self.state.lock();
+            (self.keeps_appending(&state) && state.try_fence_overwrites(generation))
+                .then(|| state.cache.get_size())?
+        };
+        if end > committed_size {
+            self.wait_for_flush(client).await.ok()?;
+        }
+        self.state.lock().get_write_report().filter(|report| report.generation == generation)
+    }
+
     /// Discards the buffered writes of a client that is closing, and ends its exclusive lease. Other
     /// clients would otherwise wait for these writes for the open lease term.
     pub(super) async fn abort_lease(&self, client: &Client) {
@@ -72,7 +92,7 @@ impl super::OpenFile {
 impl DataService {
     /// Handles a `notice` from `shard`, or with `None` the end of the connection to it.
     pub(super) async fn handle_notice(
-        self: &std::sync::Arc<Self>,
+        self: &Arc<Self>,
         client: &Client,
         shard: ShardId,
         notice: Option<Notice>,
@@ -95,11 +115,18 @@ impl DataService {
                     self.find_file(inode).and_then(|it| it.state.lock().get_write_report());
                 self.send_report(client, shard, tag, report).await;
             }
-            Some(Notice::RecallLease { inode, generation, tag }) => {
+            Some(Notice::RecallLease { inode, generation, tag, read_end }) => {
                 let deadline = self.engine.get_time() + RECALL_TIMEOUT;
-                let release = self.return_lease(client, inode, generation);
-                if self.engine.run_until(deadline, release).await == Some(true) {
-                    self.send_report(client, shard, tag, None).await;
+                let recall = async {
+                    if let (Some(file), Some(end)) = (self.find_file(inode), read_end)
+                        && let Some(report) = file.commit_appends(client, generation, end).await
+                    {
+                        return Some(Some(report));
+                    }
+                    self.return_lease(client, inode, generation).await.then_some(None)
+                };
+                if let Some(Some(report)) = self.engine.run_until(deadline, recall).await {
+                    self.send_report(client, shard, tag, report).await;
                 }
             }
         }

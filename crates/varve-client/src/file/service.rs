@@ -27,6 +27,7 @@ use crate::{Client, Error};
 const MAX_READ_AHEAD_UNIT_COUNT: usize = 256;
 /// The block cache has this much for each unit of `ClientOptions::cache_capacity`.
 const BLOCK_CACHE_BYTES_PER_ENTRY: usize = 2 << 10;
+const MAX_BLOCK_CACHE_BYTES: usize = 128 << 20;
 /// Age at which writes are flushed without a sync.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
 
@@ -62,7 +63,8 @@ impl DataService {
             lease_term: client.get_config().lease_term,
             block_cache: BlockCache::new(
                 BLOCK_CACHE_BYTES_PER_ENTRY
-                    .saturating_mul(engine.get_config().options.cache_capacity),
+                    .saturating_mul(engine.get_config().options.cache_capacity)
+                    .min(MAX_BLOCK_CACHE_BYTES),
             ),
             engine,
             buffer_usage: Arc::default(),

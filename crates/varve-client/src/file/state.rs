@@ -1,6 +1,7 @@
 //! What a client knows about one open file. Each part owns its transitions, and [`State`] owns those
 //! that involve several parts.
 
+mod append_streak;
 pub(super) mod block_cache;
 pub(super) mod buffer;
 mod errors;
@@ -21,6 +22,7 @@ use varve_proto::{
     MonotonicTime, Sharing, Timestamp, WriteReport,
 };
 
+use self::append_streak::AppendStreak;
 use self::block_cache::FileBlocks;
 use self::buffer::{BufferUsage, WriteBuffer};
 pub(super) use self::errors::ErrorSequence;
@@ -53,6 +55,8 @@ pub(super) enum AccessMode {
     /// Another client has the exclusive lease, and has expired or has no buffered writes. Each read asks
     /// the owner shard, and reads up to the committed size.
     UnresponsiveHolder,
+    /// Like that, but the holder only appends. It commits what a read needs, and all copies have those bytes.
+    BesideAppender,
 }
 
 /// The state that a file's [`super::PageLease`]s share.
@@ -77,6 +81,7 @@ pub(super) struct State {
     /// The size that quotas permit while the file has this generation.
     pub(super) allowance: (FileGeneration, u64),
     pub(super) blocks: FileBlocks,
+    pub(super) append_streak: AppendStreak,
     /// This client.
     holder: ClientId,
     lease: Option<ExclusiveLease>,
@@ -113,6 +118,7 @@ impl State {
             flush_queue: FlushQueue::default(),
             losses: LossLog::default(),
             read_ahead: ReadAheadUnits::default(),
+            append_streak: AppendStreak::default(),
             holder,
             lease: None,
             writer_count: 0,
@@ -178,6 +184,20 @@ impl State {
         let is_held =
             |it: &ExclusiveLease| it.get_generation() == hold.generation && it.get_end().is_none();
         hold.is_truncating || self.lease.as_ref().is_some_and(is_held)
+    }
+
+    /// Makes the next overwrite under the lease of `generation` start an epoch, so that another client
+    /// may read the committed bytes. Returns false if one has been made, or the lease must end anyway.
+    pub(super) fn try_fence_overwrites(&mut self, generation: FileGeneration) -> bool {
+        let lease = self.lease.as_mut().filter(|lease| {
+            lease.get_generation() == generation
+                && lease.get_end().is_none()
+                && !lease.has_overwritten
+        });
+        lease
+            .filter(|_| self.page_hold.is_none())
+            .map(|lease| lease.permits_overwrites = false)
+            .is_some()
     }
 
     pub(super) fn is_lease_ending(&self) -> bool {
@@ -375,7 +395,10 @@ impl State {
         usage: &Arc<BufferUsage>,
     ) {
         self.discard_read_bytes(offset..offset + data.len() as u64);
+        let is_append = offset >= self.get_size();
+        self.append_streak.record_write(is_append, now);
         let lease = self.lease.as_mut().expect("buffering requires the lease");
+        lease.has_overwritten |= !is_append;
         lease.idle_time = None;
         lease.buffer_write(offset, data, self.cache.assign_write_time(wall_time), usage);
         self.flush_queue.add_write(caller, now);

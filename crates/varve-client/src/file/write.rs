@@ -149,6 +149,11 @@ impl OpenFile {
         loop {
             let (mode, data) = self.gain_write_access(client, deadline).await?;
             starvation_guard.record_attempt(self.get_owner_shard(client), &data).await;
+            if mode == AccessMode::Shared {
+                let mut state = self.state.lock();
+                let is_append = offset.is_none_or(|offset| offset >= state.get_size());
+                state.append_streak.record_write(is_append, self.get_time());
+            }
             let written_offset = match (mode, offset) {
                 (AccessMode::ReadOnly, _) if self.requires_layout(&data, offset, bytes.len()) => {
                     self.assign_layout(client).await?;
@@ -189,8 +194,8 @@ impl OpenFile {
                     let append = SharedWrite::append(self, client, bytes, prefix_bytes);
                     Box::pin(append).await.map_err(Error::into_outcome_unknown)?
                 }
-                (AccessMode::UnresponsiveHolder, _) => {
-                    unreachable!("a writer waits for an unresponsive holder")
+                (AccessMode::UnresponsiveHolder | AccessMode::BesideAppender, _) => {
+                    unreachable!("a writer waits for the end of another client's lease")
                 }
             };
             match written_offset {

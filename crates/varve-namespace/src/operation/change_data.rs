@@ -112,10 +112,10 @@ impl Namespace {
         let can_end_writing = match data.lease.sharing {
             Sharing::None | Sharing::Ending => false,
             // Only a writer evicts, so that reading a paused job's output does not end the job.
-            Sharing::Exclusive(_) if intent != FileIntent::Write => false,
+            Sharing::Exclusive(_) if !intent.is_write() => false,
             Sharing::Exclusive(holder) => is_foreign && !self.holds.is_holder_alive(holder),
             _ if data.lease.pending_appends.iter().any(|append| append.holder != client) => false,
-            _ if intent == FileIntent::Write => !self.file_usage.is_contended(id, client, now),
+            _ if intent.is_write() => !self.file_usage.is_contended(id, client, now),
             _ => !self.file_usage.has_writer(id, now),
         };
         Ok(FileUse {

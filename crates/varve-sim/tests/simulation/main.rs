@@ -1,6 +1,7 @@
 //! Seeded runs and scripted scenarios on the simulator.
 
 mod admission;
+mod cached_blocks;
 mod contended_names;
 mod contention;
 mod copies;
@@ -13,6 +14,7 @@ mod exchange;
 mod file_attributes;
 mod file_support;
 mod files;
+mod followed_files;
 mod full_data_disks;
 mod fuzzing;
 mod inline_files;

@@ -30,7 +30,7 @@ pub async fn seal_contents(
         }
     };
     if !try_seal(None).await? {
-        let state = use_file(owner_shard, FileIntent::Read, true, deadline).await?;
+        let state = use_file(owner_shard, FileIntent::Read, true, deadline).await?.state;
         let data = get_data(&state)?;
         let generation = owner_shard.has_foreign_lease(data).then_some(data.lease.generation);
         if !try_seal(generation).await? {

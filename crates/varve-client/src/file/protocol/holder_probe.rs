@@ -38,7 +38,7 @@ pub(crate) async fn query_confirmed_use(
         }
         let file_use = result?;
         let is_blocked = file_use.is_holder_unresponsive
-            && intent != FileIntent::Write
+            && !intent.is_write()
             && holder_wait == HolderWait::Wait;
         let Some(holder) = find_foreign_holder(owner_shard, &file_use.state).filter(|_| is_blocked)
         else {

@@ -15,30 +15,39 @@ use crate::{Cause, Error};
 /// Bound on the time from the start of a data server until waiting appends have been repeated.
 const APPEND_RETRY_MILLISECONDS: u64 = 2000;
 
-/// Returns a current state in which the file has no barrier and no other client's exclusive lease.
-/// For a read, the lease of an unresponsive client may remain: see [`HolderWait::Wait`].
+/// A current state in which the file has no barrier, and may be used as the caller intends.
+pub(crate) struct UsableState {
+    pub(crate) state: FileState,
+    /// Another client keeps its exclusive lease, and changes no committed byte in the state's epoch.
+    pub(crate) has_appender: bool,
+}
+
+/// Waits until the file has no other client's exclusive lease. For a read, that of an appender may remain,
+/// or that of an unresponsive client: see [`HolderWait::Wait`].
 pub(crate) async fn use_file(
     owner_shard: OwnerShard<'_>,
     intent: FileIntent,
     keeps_sharing: bool,
     deadline: MonotonicTime,
-) -> Result<FileState, Error> {
+) -> Result<UsableState, Error> {
     let mut starvation_guard = StarvationGuard::default();
     loop {
-        let FileUse { state, is_holder_unresponsive, .. } =
+        let FileUse { state, is_holder_unresponsive, report, .. } =
             query_file_use(owner_shard, intent, keeps_sharing, HolderWait::Wait, deadline).await?;
         let data = get_data(&state)?;
         if !owner_shard.has_foreign_lease(data) {
-            return Ok(state);
+            return Ok(UsableState { state, has_appender: false });
         }
-        if is_holder_unresponsive && intent == FileIntent::Read {
-            // `state` precedes the recall timeout, during which the holder may have committed.
+        let has_appender = report.is_some();
+        if has_appender || (is_holder_unresponsive && !intent.is_write()) {
+            // `state` precedes the notice, since which the holder may have committed.
             let current_state = owner_shard.get_state().await?;
             let current_data = get_data(&current_state)?;
             if current_data.lease.generation == data.lease.generation
                 && current_data.fencing.barrier.is_none()
+                && (!has_appender || current_data.fencing.epoch == data.fencing.epoch)
             {
-                return Ok(current_state);
+                return Ok(UsableState { state: current_state, has_appender });
             }
         }
         starvation_guard.record_attempt(owner_shard, data).await;

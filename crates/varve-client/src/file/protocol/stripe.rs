@@ -84,15 +84,15 @@ impl<'a> StripeIo<'a> {
     }
 
     /// Reads `range`, which lies in one unit. The bytes are short if the unit ends inside it.
-    /// With `holds_lease`, the caller's buffers have every write that only some copies have.
+    /// With `knows_writes`, the caller's buffers have every write to `range` that only some copies have.
     pub(crate) async fn read_range(
         self,
         stripe_index: usize,
         range: ObjectRange,
-        holds_lease: bool,
+        knows_writes: bool,
     ) -> Result<Option<(Bytes, WriteSummary)>, Error> {
         let stripe = self.open_stripe(stripe_index);
-        let has_other_writer = self.data.lease.sharing != Sharing::None && !holds_lease;
+        let has_other_writer = self.data.lease.sharing != Sharing::None && !knows_writes;
         // What a read has returned must survive the loss of any copy, and of the write's client.
         let read = async {
             match self.data.may_differ || has_other_writer {

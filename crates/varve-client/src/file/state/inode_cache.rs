@@ -90,15 +90,12 @@ impl InodeCache {
     }
 
     pub(super) fn is_usage_report_due(&self, intent: FileIntent, now: MonotonicTime) -> bool {
-        now >= match intent {
-            FileIntent::Write => self.write_report_time,
-            FileIntent::Read | FileIntent::Stat => self.read_report_time,
-        }
+        now >= if intent.is_write() { self.write_report_time } else { self.read_report_time }
     }
 
     pub(crate) fn record_usage_report(&mut self, intent: FileIntent, now: MonotonicTime) {
         self.read_report_time = now + USAGE_REPORT_PERIOD;
-        if intent == FileIntent::Write {
+        if intent.is_write() {
             self.write_report_time = self.read_report_time;
         }
     }

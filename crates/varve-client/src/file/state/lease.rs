@@ -39,6 +39,8 @@ pub(crate) struct ExclusiveLease {
     pub(crate) permits_holes: bool,
     /// No state of the inode from before this lease has the present epoch.
     pub(crate) permits_overwrites: bool,
+    /// A write under this lease began below the file's size.
+    pub(super) has_overwritten: bool,
     /// The lease serves only to move inline contents to the data servers.
     is_for_move: bool,
     /// Since then, no write has been buffered.
@@ -59,6 +61,7 @@ impl ExclusiveLease {
             // Only a create grants the first generation.
             permits_holes: generation == FileGeneration(0),
             permits_overwrites: generation == FileGeneration(0),
+            has_overwritten: false,
             is_for_move: false,
             idle_time: None,
         }
