@@ -579,7 +579,12 @@ impl Coordinator {
                 PeerMessage::LeaseRequest(ForwardedLeaseRequest { sequence, client, request }),
             ))
         });
-        context.outbox.ship_transaction(record, messages);
+        let (engine, outbox) = (&mut context.database.engine, &mut context.outbox);
+        let is_tentative = outbox.is_shipping_tentative && engine.reserve_next_id(outbox);
+        outbox.ship_transaction(record, is_tentative, messages);
+        if is_tentative {
+            engine.send_proof(&record.header, outbox);
+        }
     }
 
     /// Ends a change with `errno`, which is logged like a success so that a retry gets it too.

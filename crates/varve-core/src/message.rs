@@ -49,6 +49,8 @@ pub struct ForwardedLeaseRequest {
 pub enum PeerMessage {
     /// Must stay the first variant: see `TransactionRecord::append_tagged`.
     Prepare(TransactionRecord),
+    /// A record that may not be durable on its coordinator yet. Must stay the second variant.
+    TentativePrepare(TransactionRecord),
     Engine(EngineMessage),
     /// The *aborted* vote on a transaction of the receiver.
     Refusal {

@@ -159,6 +159,8 @@ pub(crate) struct Outbox {
     /// The prefixes of `held` and `held_bytes` that `take_early_frames` has scanned.
     scanned_message_count: usize,
     scanned_byte_count: usize,
+    /// See [`crate::ShardStateMachine::set_shipping_tentative`].
+    pub(crate) is_shipping_tentative: bool,
     pub(crate) update_request_count: u64,
     pub(crate) shipped_record_count: u64,
 }
@@ -184,6 +186,7 @@ impl Outbox {
             held_bytes: Vec::new(),
             scanned_message_count: 0,
             scanned_byte_count: 0,
+            is_shipping_tentative: false,
             update_request_count: 0,
             shipped_record_count: 0,
         }
@@ -225,9 +228,11 @@ impl Outbox {
         append_encoded(record, &mut self.batch);
     }
 
+    /// `message` is an encoded `PeerMessage::Prepare` or `PeerMessage::TentativePrepare`.
     #[inline]
-    pub(crate) fn append_encoded_record(&mut self, bytes: &[u8]) {
-        self.batch.extend_from_slice(bytes);
+    pub(crate) fn append_received_transaction(&mut self, message: &[u8]) {
+        self.batch.push(TransactionRecord::TAG);
+        self.batch.extend_from_slice(&message[1..]);
     }
 
     #[inline]
@@ -235,23 +240,33 @@ impl Outbox {
         record.append_tagged(&mut self.batch);
     }
 
-    /// Appends this coordinator's record, and ships it to the other participants once it is
-    /// durable. A record in any participant's log thus proves that the coordinator has it.
+    /// Appends this coordinator's record, and ships it to the other participants: at once if it
+    /// `is_tentative`, and otherwise once it is durable, so that it proves that the coordinator has it.
     /// Each of `preceding_messages` travels directly before it.
     #[inline]
     pub(crate) fn ship_transaction(
         &mut self,
         record: &TransactionRecord,
+        is_tentative: bool,
         preceding_messages: impl Iterator<Item = (ShardId, PeerMessage)>,
     ) {
         let start = self.batch.len();
         self.append_transaction(record);
+        let policy =
+            if is_tentative { SendPolicy::Immediate } else { SendPolicy::DeliverAfterSync };
         for (peer, message) in preceding_messages {
-            self.send_to_peers(peer, &message, SendPolicy::DeliverAfterSync);
+            self.send_to_peers(peer, &message, policy);
         }
-        self.held_bytes.extend_from_slice(&self.batch[start..]);
         let voters = Recipients::Voters(record.header.get_voters());
-        self.hold_message(voters, self.batch.len() - start, SendPolicy::DeliverAfterSync);
+        let bytes = &mut self.batch[start..];
+        if is_tentative {
+            bytes[0] = TransactionRecord::TENTATIVE_TAG;
+            self.queues.push_bytes(voters, bytes);
+            bytes[0] = TransactionRecord::TAG;
+        } else {
+            self.held_bytes.extend_from_slice(bytes);
+            self.hold_message(voters, self.batch.len() - start, policy);
+        }
     }
 
     /// Makes the records appended so far due for a flush.

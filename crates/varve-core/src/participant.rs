@@ -22,6 +22,7 @@ const OVERLOAD_BACKLOG_FACTOR: u64 = 4;
 /// A received transaction record on which this shard has not voted.
 pub(crate) struct PrepareTask {
     pub(crate) record: TransactionRecord,
+    is_tentative: bool,
     arrival_time: MonotonicTime,
     lease: Option<ForwardedLeaseRequest>,
 }
@@ -63,6 +64,7 @@ impl PrepareTask {
         context: &Context,
         peer: ShardId,
         record: TransactionRecord,
+        is_tentative: bool,
         lease: Option<ForwardedLeaseRequest>,
     ) -> Result<Self, ProtocolError> {
         let header = record.header;
@@ -85,10 +87,10 @@ impl PrepareTask {
         {
             return Err(ProtocolError::CoordinatorOnlyStep { id: header.id, step_index });
         }
-        Ok(Self { record, arrival_time: context.now.monotonic, lease })
+        Ok(Self { record, is_tentative, arrival_time: context.now.monotonic, lease })
     }
 
-    /// Votes, or suspends the task. `encoded_record` is the record in its log encoding.
+    /// Votes, or suspends the task. `encoded_record` is the record's message.
     #[inline]
     pub(crate) fn attempt_prepare(
         self,
@@ -107,8 +109,11 @@ impl PrepareTask {
         }
         match self.check_record(context, checkpointer, &locks) {
             Ok(()) => {
+                if self.is_tentative {
+                    context.database.engine.mark_tentative(id, &mut context.outbox);
+                }
                 match encoded_record {
-                    Some(bytes) => context.outbox.append_encoded_record(bytes),
+                    Some(bytes) => context.outbox.append_received_transaction(bytes),
                     None => context.outbox.append_transaction(&self.record),
                 }
                 context.counters.prepare_count += 1;
@@ -161,6 +166,11 @@ impl PrepareTask {
         // An unreachable coordinator sends no outcome, so the keys would stay locked until recovery.
         if !context.membership.is_reachable(self.record.header.id.coordinator) {
             record_mark("refused_for_dead_coordinator");
+            return Err(PrepareError::Abort(AbortReason::Busy { shard: context.id }));
+        }
+        // If a later refusal is lost, the next incarnation may commit the record. Leases that were
+        // granted after the refusal must have ended by then.
+        if self.is_tentative && !context.leases.registry.is_disabled() {
             return Err(PrepareError::Abort(AbortReason::Busy { shard: context.id }));
         }
         if !accept_record_epoch(context, &self.record) {

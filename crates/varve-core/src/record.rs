@@ -36,6 +36,11 @@ pub struct TransactionRecord {
 }
 
 impl TransactionRecord {
+    /// The first byte of `LogRecord::Transaction` and of `PeerMessage::Prepare`.
+    pub(crate) const TAG: u8 = 0;
+    /// The first byte of `PeerMessage::TentativePrepare`.
+    pub(crate) const TENTATIVE_TAG: u8 = 1;
+
     /// A one-shard transaction is committed by its own record.
     pub fn is_local(&self) -> bool {
         self.header.participants.len() == 1
@@ -91,7 +96,7 @@ impl TransactionRecord {
     /// Appends bytes that decode both as `LogRecord::Transaction` and as `PeerMessage::Prepare`,
     /// so that one encoding serves the coordinator's log, the wire and the participants' logs.
     pub(crate) fn append_tagged(&self, output: &mut Vec<u8>) {
-        output.push(0);
+        output.push(Self::TAG);
         append_encoded(self, output);
     }
 }

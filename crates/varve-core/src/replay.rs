@@ -134,7 +134,9 @@ impl Replay {
             LogRecord::Engine(
                 EngineRecord::Outcome { id, .. }
                 | EngineRecord::Promised { id, .. }
-                | EngineRecord::Accepted { id, .. },
+                | EngineRecord::Accepted { id, .. }
+                | EngineRecord::Tentative { id }
+                | EngineRecord::Proven { id },
             ) => (id, false),
             LogRecord::Engine(EngineRecord::Settled { coordinator, ref announcement }) => {
                 let id = TransactionId { coordinator, sequence: announcement.start };

@@ -98,7 +98,7 @@ impl ShardStateMachine {
         if context.discarded_ranges.has_lost_locks() {
             context.database.namespace.holds.track_lost_locks();
         }
-        context.database.engine.start_incarnation(incarnation);
+        context.database.engine.start_incarnation(incarnation, &mut context.outbox);
         context.tasks.start_incarnation(incarnation);
         context.leases.start_incarnation(context.id, ShardIncarnation(incarnation));
         if context.membership.get_incarnations().has_history() {
@@ -148,6 +148,12 @@ impl ShardStateMachine {
     /// Each later incarnation must start after such a wait too.
     pub fn skip_restart_wait(&mut self) {
         self.context.leases.registry.disable_registration();
+    }
+
+    /// Sets whether this shard ships records before they are durable. Their participants then depend
+    /// on it for some outcomes, so it should have at least three copies, all in sync.
+    pub fn set_shipping_tentative(&mut self, is_enabled: bool) {
+        self.context.outbox.is_shipping_tentative = is_enabled;
     }
 
     /// Returns when `handle_tick` is due or, if that is earlier, when `is_log_flush_due` becomes true.

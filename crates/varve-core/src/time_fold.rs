@@ -53,7 +53,7 @@ impl TimeFoldTask {
         }
         record_mark("time_fold_started");
         record.set_epoch(context.database.namespace.get_snapshot_epoch());
-        context.outbox.ship_transaction(&record, std::iter::empty());
+        context.outbox.ship_transaction(&record, false, std::iter::empty());
         context.database.add_prepared(record, locks, None, &mut context.outbox);
     }
 }

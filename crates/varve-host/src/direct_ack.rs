@@ -15,7 +15,7 @@ use varve_replica::{Member, SyncReport};
 
 pub(crate) use self::held_frames::HeldFrames;
 pub(crate) use self::reporter::SyncReporter;
-pub(crate) use self::sender::{EarlySender, send_early_frame};
+pub(crate) use self::sender::{EarlySender, choose_send_mode, send_early_frame};
 
 /// The log of the leader of `shard` in `epoch`, up to `position`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

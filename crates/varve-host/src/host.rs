@@ -21,7 +21,9 @@ pub use self::recovery::RejectedCopy;
 use crate::client_router::ClientRouter;
 use crate::client_window::ClientWindow;
 use crate::context::Context;
-use crate::direct_ack::{DirectAckMessage, LogPrefix, SyncReporter, send_early_frame};
+use crate::direct_ack::{
+    DirectAckMessage, LogPrefix, SyncReporter, choose_send_mode, send_early_frame,
+};
 use crate::empty_disk::{self, EmptyDisk};
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::{LedShard, LedShards};
@@ -225,9 +227,7 @@ impl Host {
                 durable_prefixes.push(durable);
             }
             led.update_progress(position, context.logs.get_lease(shard));
-            let (replicator, group) = (&context.logs.replicator, to_group(shard));
-            let has_follower = replicator.iterate_awaited(group, led.epoch).count() > 1;
-            led.set_early_sending(has_follower && !replicator.awaits_watermarks(group));
+            led.set_send_mode(choose_send_mode(Leadership { shard, epoch: led.epoch }, context));
         }
         for durable in durable_prefixes {
             peers.handle_durable_prefix(durable, shards);

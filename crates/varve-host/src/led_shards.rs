@@ -7,7 +7,7 @@ use varve_core::{Reachability, ShardReport, ShardStateMachine};
 use varve_proto::{LeaderEpoch, LogPosition, MonotonicTime, ShardId};
 
 use crate::direct_ack::EarlySender;
-use crate::shard::{ChannelId, ClientEvent, Input, LeaderLease, MessageBatch};
+use crate::shard::{ChannelId, ClientEvent, Input, LeaderLease, MessageBatch, SendMode};
 use crate::{Conditions, Leadership};
 
 /// A shorter extension of the lease is not worth an iteration of the shard.
@@ -33,7 +33,7 @@ pub(crate) struct LedShard {
     pub(crate) reachability: Reachability,
     pub(crate) durable_position: LogPosition,
     pub(crate) lease: LeaderLease,
-    is_sending_early: bool,
+    send_mode: SendMode,
 }
 
 impl LedShard {
@@ -53,7 +53,7 @@ impl LedShard {
             durable_position: log_end,
             lease: LeaderLease::default(),
             early_sender: EarlySender::default(),
-            is_sending_early: false,
+            send_mode: SendMode::Durable,
         }
     }
 
@@ -72,9 +72,9 @@ impl LedShard {
         self.input.push_payload(Input::Client(channel, event), frame);
     }
 
-    pub(crate) fn set_early_sending(&mut self, is_enabled: bool) {
-        if std::mem::replace(&mut self.is_sending_early, is_enabled) != is_enabled {
-            self.input.push_message(Input::SetEarlySending(is_enabled));
+    pub(crate) fn set_send_mode(&mut self, mode: SendMode) {
+        if std::mem::replace(&mut self.send_mode, mode) != mode {
+            self.input.push_message(Input::SetSendMode(mode));
         }
     }
 

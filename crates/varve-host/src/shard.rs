@@ -16,7 +16,7 @@ use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{LeaderEpoch, MonotonicTime, ShardId};
 
 pub(crate) use self::message::{
-    ChannelId, ClientEvent, Input, LeaderLease, LinkId, MessageBatch, Output,
+    ChannelId, ClientEvent, Input, LeaderLease, LinkId, MessageBatch, Output, SendMode,
 };
 pub use self::message::{ServerCall, ShardInput, ShardOutput};
 
@@ -201,7 +201,10 @@ impl Shard {
                 self.server.record_lease_renewal(lease.output_end);
                 self.server.set_leader_lease(lease.grant_end);
             }
-            Input::SetEarlySending(is_enabled) => self.is_sending_early = is_enabled,
+            Input::SetSendMode(mode) => {
+                self.is_sending_early = mode != SendMode::Durable;
+                self.server.set_shipping_tentative(mode == SendMode::Tentative);
+            }
             Input::StoreResult(result) => self.server.handle_store_result(result),
             Input::Call(call) => call(&mut self.server),
         }

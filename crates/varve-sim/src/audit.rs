@@ -1,6 +1,6 @@
 //! Checks of all shards' logs against each other, as their records become durable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use varve_check::history::Recorder;
 use varve_core::{LogRecord, TransactionRecord};
@@ -19,8 +19,10 @@ pub struct LoggedTransaction {
     /// The shards that have logged the outcome.
     pub decided: ShardSet,
     pub outcome: Option<Outcome>,
+    /// The participants whose logs have no proof of it, each with its count of starts at that time.
+    unproven: BTreeMap<ShardId, u64>,
     /// The coordinator's count of starts when it logged the record.
-    coordinator_start_count: u64,
+    coordinator_start_count: Option<u64>,
     /// When the last of `prepared` logged it, on the history's clock.
     prepare_time: u64,
 }
@@ -43,6 +45,12 @@ impl Answers {
 #[derive(Default)]
 pub struct LogAudit {
     transactions: BTreeMap<TransactionId, LoggedTransaction>,
+    /// The marks of tentative records that are yet to follow, each with its shard.
+    tentative_marks: BTreeSet<(TransactionId, ShardId)>,
+    /// The shards that aborted a transaction before any log had its record.
+    early_aborts: BTreeMap<TransactionId, ShardSet>,
+    /// The end of each coordinator's reserved sequence numbers.
+    reservations: BTreeMap<ShardId, u64>,
     answers: Answers,
     /// Its clock dates the commits.
     pub(crate) recorder: Option<Recorder>,
@@ -65,6 +73,8 @@ impl LogAudit {
         for record in decode_all(records) {
             match record {
                 LogRecord::Transaction(record) if record.is_local() => {
+                    let id = record.header.id;
+                    assert!(!self.transactions.contains_key(&id), "the ID {id} was reused");
                     self.answers.observe_commit(&record, time);
                 }
                 LogRecord::Transaction(record) => self.observe_prepare(shard, record, time),
@@ -74,29 +84,54 @@ impl LogAudit {
                 LogRecord::Engine(EngineRecord::Accepted { .. }) => {
                     self.last_acceptor = Some(shard.to_unreplicated_server())
                 }
+                LogRecord::Engine(EngineRecord::Reserved { end }) => {
+                    self.reservations.insert(shard, end);
+                }
+                LogRecord::Engine(EngineRecord::Tentative { id }) => {
+                    self.tentative_marks.insert((id, shard));
+                }
+                LogRecord::Engine(EngineRecord::Proven { id }) => {
+                    let transaction = self.transactions.get_mut(&id).expect("it has a record");
+                    let has_record = transaction.prepared.contains(id.coordinator);
+                    assert!(has_record, "shard {shard} has a false proof for {id}");
+                    transaction.unproven.remove(&shard);
+                }
                 _ => {}
             }
         }
     }
 
+    fn is_reserved(&self, id: TransactionId) -> bool {
+        self.reservations.get(&id.coordinator).is_some_and(|end| id.sequence < *end)
+    }
+
     fn observe_prepare(&mut self, shard: ShardId, record: TransactionRecord, time: u64) {
         let id = record.header.id;
-        let Some(transaction) = self.transactions.get_mut(&id) else {
-            assert_eq!(
-                shard, id.coordinator,
-                "transaction {id} was not logged by its coordinator first"
-            );
-            let transaction = LoggedTransaction {
-                record,
-                prepared: shard.into(),
-                decided: ShardSet::EMPTY,
-                outcome: None,
-                coordinator_start_count: self.start_counts[&shard],
+        let is_tentative = self.tentative_marks.remove(&(id, shard));
+        let is_reserved = self.is_reserved(id);
+        let transaction = self.transactions.entry(id).or_insert_with(|| {
+            let aborted = self.early_aborts.remove(&id);
+            LoggedTransaction {
+                record: record.clone(),
+                prepared: ShardSet::EMPTY,
+                decided: aborted.unwrap_or_default(),
+                outcome: aborted.map(|_| Outcome::Abort),
+                unproven: BTreeMap::new(),
+                coordinator_start_count: None,
                 prepare_time: time,
-            };
-            self.transactions.insert(id, transaction);
-            return;
-        };
+            }
+        });
+        if shard == id.coordinator {
+            transaction.coordinator_start_count.get_or_insert(self.start_counts[&shard]);
+        } else if is_tentative {
+            assert!(is_reserved, "transaction {id} was shipped without a durable reservation");
+            if !transaction.prepared.contains(shard) {
+                transaction.unproven.insert(shard, self.start_counts[&shard]);
+            }
+        } else {
+            let has_record = transaction.prepared.contains(id.coordinator);
+            assert!(has_record, "transaction {id} was not logged by its coordinator first");
+        }
         assert!(transaction.record == record, "two different records have the ID {id}");
         assert!(
             !(transaction.decided - transaction.prepared).contains(shard),
@@ -109,8 +144,13 @@ impl LogAudit {
     }
 
     fn observe_outcome(&mut self, shard: ShardId, id: TransactionId, outcome: Outcome) {
+        let is_reserved = self.is_reserved(id);
         let Some(transaction) = self.transactions.get_mut(&id) else {
-            panic!("shard {shard} logged an outcome of {id}, which its coordinator has not logged");
+            assert!(
+                is_reserved && outcome == Outcome::Abort,
+                "shard {shard} logged an outcome of {id}, which its coordinator has not logged"
+            );
+            return self.early_aborts.entry(id).or_default().insert(shard);
         };
         let first_outcome = *transaction.outcome.get_or_insert(outcome);
         assert_eq!(
@@ -149,11 +189,14 @@ impl LogAudit {
             count => (acceptors & live_shards).len() > count / 2,
         };
         let is_unacknowledged = live_shards.contains(id.coordinator)
-            && self.start_counts[&id.coordinator] == transaction.coordinator_start_count;
+            && Some(self.start_counts[&id.coordinator]) == transaction.coordinator_start_count;
         let knowing_shards = transaction.decided | (participants - transaction.prepared);
+        // A participant that has not restarted has a proof in memory, or else refuses.
+        let has_proof = (transaction.prepared & live_shards).iter().any(|shard| {
+            transaction.unproven.get(&shard).is_none_or(|count| *count == self.start_counts[&shard])
+        });
+        let has_all_voters = live_shards.contains_all(participants - id.coordinator.into());
         !(knowing_shards & live_shards).is_empty()
-            || has_quorum
-                && (is_unacknowledged
-                    || live_shards.contains_all(participants - id.coordinator.into()))
+            || has_quorum && (is_unacknowledged || has_all_voters && has_proof)
     }
 }

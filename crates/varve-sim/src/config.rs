@@ -44,6 +44,8 @@ pub struct ClusterConfig {
     /// Bound on the error of each machine's clock rate, in parts per million.
     pub max_drift_ppm: i32,
     pub segment_bytes: u32,
+    /// Shards without replicas ship tentative records too. No client may have a cache.
+    pub forces_late_votes: bool,
     /// Whether logs are checked against each other, which a test that forges messages turns off.
     pub is_auditing: bool,
     pub is_tracing: bool,
@@ -72,6 +74,7 @@ impl ClusterConfig {
             pacing_delay: Duration::ZERO,
             max_drift_ppm: 0,
             segment_bytes: 16 << 10,
+            forces_late_votes: false,
             colocated_client: None,
             is_auditing: true,
             is_tracing: false,
@@ -145,7 +148,14 @@ impl ClusterConfig {
             // Shards then often count healthy peers as down.
             config.host_settings.replication.failure_timeout = config.settings.report_interval * 2;
         }
+        config.settings.engine.reserved_id_count = [2, 16, 16_384][(config.seed % 3) as usize];
         config
+    }
+
+    /// Runs late votes without replicas, where a shard can stay dead and each restart may lose records.
+    pub fn force_late_votes(&mut self) {
+        self.forces_late_votes = true;
+        self.client_options.iter_mut().for_each(|options| options.cache_capacity = 0);
     }
 
     /// Gives a configuration from [`Self::draw_config`] replicas, and perhaps several shards per server.

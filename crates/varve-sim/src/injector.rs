@@ -37,6 +37,8 @@ enum FaultKind {
     BrokenConnection,
     ClientPause,
     ClientDeath,
+    /// A server has a slow disk and reaches only some others. Then it fails, and so do some of those.
+    LostAppend,
 }
 
 const FAULT_KINDS: [FaultKind; 16] = {
@@ -113,6 +115,12 @@ impl Injector {
         }
     }
 
+    /// Makes at least half of the faults a [`FaultKind::LostAppend`].
+    pub(crate) fn favor_lost_appends(&mut self) {
+        self.kinds.resize((self.kinds.len() * 2).max(1), FaultKind::LostAppend);
+        self.remaining_count = self.remaining_count.max(8);
+    }
+
     pub(crate) fn can_fill_disks(&self) -> bool {
         self.kinds.contains(&FaultKind::FullDisk)
     }
@@ -185,7 +193,17 @@ impl Injector {
         let max_delay = (config.disk_latency + config.network_latency) * 4;
         let start = cluster.get_time() + self.random.draw_duration(max_delay / 32, max_delay);
         let end = start + self.draw_fault_duration();
-        for (fault, repair) in self.draw_faults(cluster, target) {
+        let faults = self.draw_faults(cluster, target);
+        // The slow disk and the blocked links of a `LostAppend` precede its failures.
+        let mut delay = Duration::ZERO;
+        let mut is_append_delayed = false;
+        for (fault, repair) in faults {
+            if matches!(fault, Fault::SetLinkBlocked { .. } | Fault::SetDiskLatency(..)) {
+                is_append_delayed = true;
+            } else if std::mem::take(&mut is_append_delayed) {
+                delay = self.random.draw_duration(max_delay, max_delay * 8);
+            }
+            let (start, end) = (start + delay, end + delay);
             self.schedule_fault(start, fault, false);
             if let Some(repair) = repair {
                 // Repairs are staggered, so that links and servers return in any order.
@@ -270,6 +288,9 @@ impl Injector {
             }
             FaultKind::BlockedLink => block_link(source, destination),
             FaultKind::Partition => return draw_partition(&machines, random),
+            FaultKind::LostAppend => {
+                return draw_lost_append(id, cluster, random);
+            }
             FaultKind::BrokenConnection => (Fault::BreakConnections(source, destination), None),
             FaultKind::ClientPause => {
                 (Fault::PauseClient(client), Some(Fault::ResumeClient(client)))
@@ -295,6 +316,29 @@ fn take_exited_servers(cluster: &mut Cluster) -> MetadataServerSet {
 pub(crate) fn block_link(source: Machine, destination: Machine) -> (Fault, Option<Fault>) {
     let set_blocked = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
     (set_blocked(true), Some(set_blocked(false)))
+}
+
+fn draw_lost_append(
+    id: MetadataServerId,
+    cluster: &Cluster,
+    random: &mut Rng,
+) -> Vec<(Fault, Option<Fault>)> {
+    let config = cluster.get_config();
+    let (blocked, reached): (Vec<_>, Vec<_>) = (cluster.get_all_servers() - id.into())
+        .iter()
+        .partition(|_| config.replica_count > 1 && !random.draw_one_in(3));
+    let block_server = |other| block_link(Machine::Server(id), Machine::Server(other));
+    let mut faults = Vec::from_iter(blocked.into_iter().map(block_server));
+    let set_latency = |latency| Fault::SetDiskLatency(id, latency);
+    faults.push((set_latency(config.disk_latency * 100), Some(set_latency(config.disk_latency))));
+    let others = Vec::from_iter(reached.into_iter().filter(|_| !random.draw_one_in(3)));
+    for id in [id].into_iter().chain(others) {
+        faults.push(match random.draw_one_in(4) {
+            true => (Fault::PauseServer(id), Some(Fault::ResumeServer(id))),
+            false => (Fault::CutPower(id), Some(Fault::StartServer(id))),
+        });
+    }
+    faults
 }
 
 fn draw_partition(machines: &[Machine], random: &mut Rng) -> Vec<(Fault, Option<Fault>)> {

@@ -30,8 +30,12 @@ use crate::random::RandomExt;
 use crate::scheduler::trace;
 use crate::snapshot_load::{SNAPSHOT_SEED_OFFSET, SnapshotLoad};
 
+/// Seeds from this one on have late votes without replicas.
+pub const FIRST_LATE_VOTE_SEED: u64 = 500_000_000_000;
 /// Seeds from this one on have clusters with replicas.
 pub const FIRST_REPLICATED_SEED: u64 = 1_000_000_000_000;
+/// Seeds from this one on have three replicas, and leaders that fail with records that others hold.
+pub const FIRST_ORPHAN_SEED: u64 = 1_125_000_000_000;
 
 /// The seeds at these offsets from 0 and from [`FIRST_REPLICATED_SEED`] have quotas, project IDs and
 /// immutable inodes.
@@ -89,6 +93,10 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
         return run.create_report(operation_count);
     }
     let mut injector = Injector::new(run.random.fork(), &mut run.cluster);
+    if seed >= FIRST_ORPHAN_SEED || run.cluster.get_config().forces_late_votes && run.random.bool()
+    {
+        injector.favor_lost_appends();
+    }
 
     let backup_server = run.draw_server();
     let backup = run.cluster.get_disk(backup_server).copy_disk();
@@ -113,11 +121,15 @@ impl Run {
         let mut config = ClusterConfig { is_tracing, ..ClusterConfig::draw_config(&mut random) };
         if seed >= FIRST_REPLICATED_SEED {
             config.draw_replication(&mut random);
+        } else if seed >= FIRST_LATE_VOTE_SEED {
+            config.force_late_votes();
         }
         if seed >= FIRST_STORAGE_SEED {
             storage::draw_storage_settings(&mut config, &mut random);
         } else if seed >= FIRST_ADMINISTRATION_SEED {
             administration::draw_first_servers(&mut config, &mut random);
+        } else if seed >= FIRST_ORPHAN_SEED {
+            config.replica_count = 3;
         }
         if is_tracing {
             println!("{config:#?}");

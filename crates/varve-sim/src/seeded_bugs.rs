@@ -9,8 +9,8 @@ use std::process::{Command, Output};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use varve_sim::{
-    FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED,
-    SNAPSHOT_SEED_OFFSET,
+    FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_LATE_VOTE_SEED, FIRST_MIRROR_SEED,
+    FIRST_SNAPSHOT_SEED, SNAPSHOT_SEED_OFFSET,
 };
 
 /// Characters of a failure's cause that the report shows.
@@ -91,6 +91,9 @@ fn load_bugs() -> Result<Vec<SeededBug>> {
     bugs.extend(
         snapshot_bugs.into_iter().map(|bug| SeededBug { first_seed: SNAPSHOT_SEED_OFFSET, ..bug }),
     );
+    let late_vote_table = include_str!("../seeded-late-vote-bugs.toml");
+    let late_vote_bugs = toml::from_str::<Table>(late_vote_table)?.bug.into_iter();
+    bugs.extend(late_vote_bugs.map(|bug| SeededBug { first_seed: FIRST_LATE_VOTE_SEED, ..bug }));
     let overload_bugs = toml::from_str::<Table>(include_str!("../seeded-overload-bugs.toml"))?.bug;
     bugs.extend(
         overload_bugs.into_iter().map(|bug| SeededBug { own_tests: Some(OVERLOAD_TESTS), ..bug }),

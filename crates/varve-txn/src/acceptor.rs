@@ -16,8 +16,10 @@ impl<P> Engine<P> {
         effects: &mut impl Effects,
     ) {
         if self.is_forgotten(id) {
+            self.report_forgotten(sender, id, effects);
             return record_mark("covered_query");
         }
+        self.resolve_tentative(id, effects);
         if !is_witness && self.is_vote_open(id) {
             record_mark("aborted_on_query");
             self.log_refusal(id, effects);
@@ -31,11 +33,13 @@ impl<P> Engine<P> {
             }
             let transaction = self.get_or_create_transaction(id);
             let accepted = transaction.recovery.as_ref().and_then(|state| state.accepted);
+            let is_prepared = matches!(transaction.phase, Phase::Prepared { .. });
             EngineMessage::Promise {
                 id,
                 ballot,
                 accepted,
                 is_unacknowledged: transaction.is_created_here,
+                is_proven: is_prepared && !transaction.proof.is_missing(),
             }
         });
         effects.send_engine_message(sender.into(), reply, SendPolicy::AfterSync);

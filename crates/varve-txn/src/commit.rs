@@ -4,6 +4,7 @@ use varve_proto::{MonotonicTime, ShardId, ShardSet, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::engine::{Phase, Transaction};
+use crate::late_vote::Proof;
 use crate::{
     Ballot, Decision, Effects, Engine, EngineMessage, EngineRecord, Header, Outcome, SendPolicy,
 };
@@ -59,23 +60,23 @@ impl<P> Engine<P> {
     }
 
     /// Enters a transaction whose record the caller has just appended. A participant votes; on the
-    /// coordinator, the caller ships the record once it is durable.
+    /// coordinator, the caller ships the record.
     #[inline]
     pub fn add_prepared(&mut self, header: Header, payload: P, effects: &mut impl Effects) {
-        self.insert_prepared(header, payload, true);
+        let proof = self.insert_prepared(header, payload, true);
         self.schedule_tick();
         let TransactionId { coordinator, sequence } = header.id;
         if coordinator != self.shard {
-            effects.send_engine_message(
-                coordinator.into(),
-                EngineMessage::Prepared { sequence },
-                SendPolicy::DeliverAfterSync,
-            );
+            let vote = match proof.is_missing() {
+                true => EngineMessage::Appended { sequence },
+                false => EngineMessage::Prepared { sequence },
+            };
+            effects.send_engine_message(coordinator.into(), vote, SendPolicy::DeliverAfterSync);
         }
     }
 
     #[inline]
-    fn insert_prepared(&mut self, header: Header, payload: P, is_live: bool) {
+    fn insert_prepared(&mut self, header: Header, payload: P, is_live: bool) -> Proof {
         let is_coordinator = header.id.coordinator == self.shard;
         let now = self.now;
         if is_coordinator {
@@ -97,6 +98,7 @@ impl<P> Engine<P> {
             transaction.is_created_here = is_coordinator;
             (transaction.wait_start, transaction.deadline) = (now, MonotonicTime::NEVER);
         }
+        transaction.proof
     }
 
     /// Returns, by shard index, the count of this coordinator's transactions that wait for a peer.
@@ -157,6 +159,7 @@ impl<P> Engine<P> {
     ) {
         let id = TransactionId { coordinator: self.shard, sequence };
         let Some(transaction) = self.mark_prepared(sender, id) else { return };
+        // A vote also shows that this shard's own append is durable.
         if !transaction.awaited.is_empty() {
             return;
         }
@@ -192,10 +195,13 @@ impl<P> Engine<P> {
         let (shard, now) = (self.shard, self.now);
         let transaction = self.get_or_create_transaction(id);
         if let Phase::Decided(known_outcome) = transaction.phase {
-            if known_outcome != outcome {
+            if known_outcome != outcome && transaction.proof != Proof::Abandoned {
                 self.conflicting_outcome = Some(id);
             }
             return None;
+        }
+        if transaction.proof != Proof::Abandoned {
+            transaction.proof = Proof::Logged;
         }
         let is_normal_commit = transaction.recovery.take().is_none() && outcome == Outcome::Commit;
         let latency = (is_normal_commit && transaction.wait_start <= now)

@@ -7,7 +7,8 @@ use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{MonotonicTime, ShardId, ShardSet, TransactionId};
 
 use crate::coverage::record_mark;
-use crate::proposer::Proposer;
+use crate::late_vote::{Proof, Reservation, VotePart};
+use crate::proposer::{Promise, Proposer};
 use crate::settlement::{SettlementPublisher, Watermark};
 use crate::timeout::DecisionTimeout;
 use crate::{
@@ -35,6 +36,8 @@ pub struct EngineSettings {
     /// Messages per tick that start or repeat recovery. Without a bound, a backlog that exceeds
     /// `decision_timeout` makes more work than it gets done, and never ends.
     pub recovery_message_count: usize,
+    /// Sequence numbers that a coordinator reserves at once for tentative records.
+    pub reserved_id_count: u64,
 }
 
 impl Default for EngineSettings {
@@ -46,6 +49,7 @@ impl Default for EngineSettings {
             window_size: 16_384,
             total_window_size: 65_536,
             recovery_message_count: 8192,
+            reserved_id_count: 16_384,
         }
     }
 }
@@ -93,6 +97,9 @@ pub(crate) struct Transaction<P> {
     pub(crate) phase: Phase<P>,
     /// On the coordinator: peers whose vote, and later whose confirmation, is missing.
     pub(crate) awaited: ShardSet,
+    /// On the coordinator: the peers that have sent each [`VotePart`].
+    pub(crate) vote_parts: [ShardSet; 2],
+    pub(crate) proof: Proof,
     /// This incarnation coordinates the transaction, so it knows whether it replied.
     pub(crate) is_created_here: bool,
     /// Since when it has waited for its outcome or confirmations. It is overdue one timeout later,
@@ -109,6 +116,8 @@ impl<P> Transaction<P> {
         Self {
             phase,
             awaited: ShardSet::EMPTY,
+            vote_parts: [ShardSet::EMPTY; 2],
+            proof: Proof::default(),
             is_created_here: false,
             wait_start: MonotonicTime::NEVER,
             deadline,
@@ -139,6 +148,7 @@ pub struct Engine<P> {
     pub(crate) random: fastrand::Rng,
     pub(crate) timeout: DecisionTimeout,
     pub(crate) next_sequence: u64,
+    pub(crate) reservation: Reservation,
     pub(crate) tables: Vec<CoordinatorTable<P>>,
     /// Includes this shard.
     pub(crate) reachable: ShardSet,
@@ -173,6 +183,7 @@ impl<P> Engine<P> {
             now: MonotonicTime::default(),
             random: fastrand::Rng::with_seed(0),
             next_sequence: 1,
+            reservation: Reservation::default(),
             tables: (0..MAX_SHARD_COUNT).map(create_table).collect(),
             reachable: shard.into(),
             lost: ShardSet::EMPTY,
@@ -188,7 +199,8 @@ impl<P> Engine<P> {
     }
 
     /// Ends replay. Replayed transactions are overdue, so the next tick recovers them.
-    pub fn start_incarnation(&mut self, incarnation: u64) {
+    pub fn start_incarnation(&mut self, incarnation: u64, effects: &mut impl Effects) {
+        self.skip_reserved_ids(effects);
         self.incarnation = incarnation;
         self.random = fastrand::Rng::with_seed(incarnation);
         // A checkpoint omits settled transactions, whether they were announced or not.
@@ -239,7 +251,7 @@ impl<P> Engine<P> {
     #[inline]
     pub(crate) fn is_forgotten(&self, id: TransactionId) -> bool {
         let Some(table) = self.tables.get(id.coordinator.to_index()) else { return true };
-        // A coordinator logs a record before anyone else hears of it.
+        // A coordinator has an entry before anyone else hears of it, unless a restart has lost it.
         (id.coordinator == self.shard || table.watermark.covers(id.sequence))
             && !table.transactions.contains_key(&id.sequence)
     }
@@ -289,11 +301,30 @@ impl<P> Engine<P> {
         message: EngineMessage,
         effects: &mut impl Effects,
     ) {
-        if matches!(message, EngineMessage::Prepared { .. } | EngineMessage::Outcome { .. }) {
+        if matches!(
+            message,
+            EngineMessage::Prepared { .. }
+                | EngineMessage::Appended { .. }
+                | EngineMessage::Outcome { .. }
+        ) {
             self.progress_times[sender.to_index()] = self.now;
         }
         match message {
             EngineMessage::Prepared { sequence } => self.handle_vote(sender, sequence, effects),
+            EngineMessage::Appended { sequence } => {
+                self.handle_vote_part(sender, sequence, VotePart::Appended, effects)
+            }
+            EngineMessage::Proven { sequence } => {
+                self.handle_vote_part(sender, sequence, VotePart::Proven, effects)
+            }
+            EngineMessage::RecordDurable { sequence } => {
+                self.handle_proof(TransactionId { coordinator: sender, sequence }, effects)
+            }
+            EngineMessage::Forgotten { id } => self.handle_forgotten(id, effects),
+            EngineMessage::ReservationDurable { end } if sender == self.shard => {
+                self.reservation.durable_end = end
+            }
+            EngineMessage::ReservationDurable { .. } => {}
             EngineMessage::Outcome { id, outcome } => {
                 self.handle_outcome(sender, id, outcome, effects)
             }
@@ -305,8 +336,9 @@ impl<P> Engine<P> {
             EngineMessage::Query { id, ballot, is_witness } => {
                 self.handle_query(sender, id, ballot, is_witness, effects);
             }
-            EngineMessage::Promise { id, ballot, accepted, is_unacknowledged } => {
-                self.handle_promise(sender, id, ballot, accepted, is_unacknowledged, effects);
+            EngineMessage::Promise { id, ballot, accepted, is_unacknowledged, is_proven } => {
+                let promise = Promise { accepted, is_unacknowledged, is_proven };
+                self.handle_promise(sender, id, ballot, promise, effects);
             }
             EngineMessage::Accept { id, ballot, outcome } => {
                 self.handle_accept(sender, id, ballot, outcome, effects);
@@ -351,6 +383,11 @@ impl<P> Engine<P> {
             EngineRecord::NextSequence(sequence) => {
                 self.next_sequence = self.next_sequence.max(sequence)
             }
+            EngineRecord::Reserved { end } => self.reservation.logged_end = end,
+            EngineRecord::Tentative { id } => {
+                self.get_or_create_transaction(id).proof = Proof::Unknown
+            }
+            EngineRecord::Proven { id } => self.get_or_create_transaction(id).proof = Proof::Logged,
         }
     }
 
@@ -363,12 +400,18 @@ impl<P> Engine<P> {
     /// [`Engine::iterate_prepared`].
     pub fn export_records(&self, mut emit: impl FnMut(EngineRecord)) {
         emit(EngineRecord::NextSequence(self.next_sequence));
+        if self.reservation.logged_end > self.next_sequence {
+            emit(EngineRecord::Reserved { end: self.reservation.logged_end });
+        }
         for (index, table) in self.tables.iter().enumerate() {
             if let Some(announcement) = table.watermark.to_announcement() {
                 emit(EngineRecord::Settled { coordinator: ShardId(index as u8), announcement });
             }
         }
         for (id, transaction) in self.iterate_transactions() {
+            if transaction.proof.is_missing() {
+                emit(EngineRecord::Tentative { id });
+            }
             if let Phase::Decided(outcome) = transaction.phase {
                 emit(EngineRecord::Decided { id, outcome, unconfirmed: transaction.awaited });
             } else if let Some(recovery) = &transaction.recovery {
@@ -503,6 +546,8 @@ impl<P> Engine<P> {
                     .iter()
                     .take_while(|&other| other != shard)
                     .count();
+                // A refusal needs no ballot.
+                let order = if transaction.proof == Proof::Awaited { 0 } else { order };
                 let delay = self.settings.retry_interval * order.min(4) as u32;
                 transaction.deadline = transaction.deadline.min(self.now + delay);
                 if let Some(recovery) = &mut transaction.recovery {

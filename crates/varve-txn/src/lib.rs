@@ -7,6 +7,7 @@ mod acceptor;
 mod commit;
 pub mod coverage;
 mod engine;
+mod late_vote;
 mod lock;
 mod message;
 mod proposer;

@@ -58,6 +58,13 @@ pub struct SettledRange {
     pub exceptions: Vec<u64>,
 }
 
+impl SettledRange {
+    pub(crate) fn covers(&self, sequence: u64) -> bool {
+        (self.start..self.end).contains(&sequence)
+            && self.exceptions.binary_search(&sequence).is_err()
+    }
+}
+
 /// A protocol message. A bare `sequence` belongs to the receiver, which is the coordinator.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EngineMessage {
@@ -85,6 +92,8 @@ pub enum EngineMessage {
         accepted: Option<(Ballot, Outcome)>,
         /// The sender is the coordinator, and knows that it never reported a commit.
         is_unacknowledged: bool,
+        /// The sender is the coordinator, or knows that the coordinator's append is durable.
+        is_proven: bool,
     },
     Accept {
         id: TransactionId,
@@ -102,6 +111,26 @@ pub enum EngineMessage {
     },
     /// From a witness that holds Paxos state. Answered by `Settled`, if the witness lacks any.
     SettlementRequest,
+    /// The *proof*: the sender's append of its own tentative record is durable.
+    RecordDurable {
+        sequence: u64,
+    },
+    /// One part of a late vote: the sender's append of the tentative record is durable.
+    Appended {
+        sequence: u64,
+    },
+    /// The other part: the sender has the proof, and will not refuse the record.
+    Proven {
+        sequence: u64,
+    },
+    /// Answers a query: the transaction is settled, or its coordinator has lost the record.
+    Forgotten {
+        id: TransactionId,
+    },
+    /// From a shard to itself, once its `EngineRecord::Reserved` is durable.
+    ReservationDurable {
+        end: u64,
+    },
 }
 
 /// A log record of the protocol, other than the transaction record itself.
@@ -131,8 +160,20 @@ pub enum EngineRecord {
         outcome: Outcome,
         unconfirmed: ShardSet,
     },
-    /// In checkpoints only: the lowest sequence number that this shard has not used.
+    /// The lowest sequence number that this shard has not used.
     NextSequence(u64),
+    /// This shard may ship records with sequence numbers below `end` before they are durable.
+    Reserved {
+        end: u64,
+    },
+    /// The record of `id` does not prove that its coordinator has it. In a log, this precedes it.
+    Tentative {
+        id: TransactionId,
+    },
+    /// Cancels `Tentative`.
+    Proven {
+        id: TransactionId,
+    },
 }
 
 /// When a message may leave the shard.

@@ -8,13 +8,31 @@ use crate::coverage::record_mark;
 use crate::engine::{Phase, Recovery};
 use crate::{Ballot, Effects, Engine, EngineMessage, Header, Outcome, SendPolicy};
 
+/// What the acceptors report in [`EngineMessage::Promise`].
+#[derive(Default)]
+pub(crate) struct Promise {
+    pub(crate) accepted: Option<(Ballot, Outcome)>,
+    pub(crate) is_unacknowledged: bool,
+    pub(crate) is_proven: bool,
+}
+
+impl Promise {
+    fn merge(&mut self, other: Self) {
+        self.is_unacknowledged |= other.is_unacknowledged;
+        self.is_proven |= other.is_proven;
+        if other.accepted.map(|(ballot, _)| ballot) > self.accepted.map(|(ballot, _)| ballot) {
+            self.accepted = other.accepted;
+        }
+    }
+}
+
 /// One ballot of this shard. It is volatile.
 pub(crate) struct Proposer {
     ballot: Ballot,
     /// Who has promised or, once `proposal` is set, accepted.
     responders: ShardSet,
-    highest_accepted: Option<(Ballot, Outcome)>,
-    is_unacknowledged: bool,
+    /// All promises so far, merged.
+    promise: Promise,
     proposal: Option<Outcome>,
 }
 
@@ -35,14 +53,14 @@ impl Proposer {
     fn choose_outcome(&self, header: &Header, lost: ShardSet) -> Option<Outcome> {
         if !self.has_quorum(header, lost) {
             None
-        } else if let Some((_, outcome)) = self.highest_accepted {
+        } else if let Some((_, outcome)) = self.promise.accepted {
             record_mark("chose_accepted_value");
             Some(outcome)
-        } else if self.responders.contains_all(header.get_voters()) {
-            // A participant promises only if it is prepared, and its record proves the coordinator's.
+        } else if self.responders.contains_all(header.get_voters()) && self.promise.is_proven {
+            // A participant promises only if it is prepared, and will not refuse.
             record_mark("chose_commit");
             Some(Outcome::Commit)
-        } else if self.is_unacknowledged {
+        } else if self.promise.is_unacknowledged {
             record_mark("chose_abort");
             Some(Outcome::Abort)
         } else if self.has_all_survivors(header, lost) {
@@ -102,6 +120,7 @@ impl<P> Engine<P> {
 
     /// Starts a ballot, or repeats the messages of the current one.
     pub(crate) fn continue_recovery(&mut self, id: TransactionId, effects: &mut impl Effects) {
+        self.resolve_tentative(id, effects);
         if self.poll_while_deferring(id, effects) {
             return;
         }
@@ -120,8 +139,7 @@ impl<P> Engine<P> {
             Proposer {
                 ballot: Ballot { round: recovery.highest_round, shard, incarnation },
                 responders: ShardSet::EMPTY,
-                highest_accepted: None,
-                is_unacknowledged: false,
+                promise: Promise::default(),
                 proposal: None,
             }
         });
@@ -148,8 +166,7 @@ impl<P> Engine<P> {
         sender: ShardId,
         id: TransactionId,
         ballot: Ballot,
-        accepted: Option<(Ballot, Outcome)>,
-        is_unacknowledged: bool,
+        promise: Promise,
         effects: &mut impl Effects,
     ) {
         // A restarted coordinator receives no votes. A participant's promise says the same.
@@ -160,11 +177,7 @@ impl<P> Engine<P> {
             return;
         }
         proposer.responders.insert(sender);
-        proposer.is_unacknowledged |= is_unacknowledged;
-        if accepted.map(|(ballot, _)| ballot) > proposer.highest_accepted.map(|(ballot, _)| ballot)
-        {
-            proposer.highest_accepted = accepted;
-        }
+        proposer.promise.merge(promise);
         let Some(outcome) = proposer.choose_outcome(&header, lost) else { return };
         proposer.proposal = Some(outcome);
         proposer.responders = ShardSet::EMPTY;
@@ -302,7 +315,7 @@ mod tests {
     /// Returns shard 2 at 60 s, in round 21 after a long duel. Its own query is yet to reach it.
     fn start_late_ballot() -> Engine<()> {
         let mut engine = Engine::new(ShardId(2), EngineSettings::default());
-        engine.start_incarnation(5);
+        engine.start_incarnation(5, &mut LastQuery(Ballot::default()));
         let header = Header { id: ID, participants: ShardSet::from_count(3), witness: None };
         engine.restore_prepared(header, ());
         for round in 1..=20 {

@@ -200,6 +200,7 @@ impl<P> Engine<P> {
         // After a gap, the whole watermark follows: its sender has seen this shard come up.
         let is_contiguous = announcement.start <= self.tables[coordinator.to_index()].watermark.end;
         if is_contiguous && announcement.start < announcement.end {
+            self.abort_covered_orphans(coordinator, &announcement, effects);
             self.log_record(EngineRecord::Settled { coordinator, announcement }, effects);
         }
     }

@@ -64,6 +64,11 @@ impl HolderRegistry {
         self.is_disabled = true;
     }
 
+    #[inline]
+    pub(crate) fn is_disabled(&self) -> bool {
+        self.is_disabled
+    }
+
     /// A client attaches only after it has dropped the leases of its previous connection.
     pub(super) fn mark_attached(&mut self, client: ClientId) {
         self.awaited_clients.remove(&client);

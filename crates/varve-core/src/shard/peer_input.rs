@@ -31,6 +31,7 @@ impl PeerInput {
         message: PeerMessage,
         encoded_message: &[u8],
     ) -> Result<(), ProtocolError> {
+        let is_tentative = matches!(message, PeerMessage::TentativePrepare(_));
         match message {
             PeerMessage::Handshake(_)
             | PeerMessage::SnapshotMarker { .. }
@@ -41,14 +42,14 @@ impl PeerInput {
             }
             PeerMessage::Engine(_) | PeerMessage::Refusal { .. }
                 if self.is_withholding_outcomes => {}
-            PeerMessage::Prepare(record) => {
+            PeerMessage::Prepare(record) | PeerMessage::TentativePrepare(record) => {
                 let lease = self.lease_requests.take_request(record.header.id);
-                let task = PrepareTask::new(context, peer, record, lease)?;
+                let task = PrepareTask::new(context, peer, record, is_tentative, lease)?;
                 task.attempt_prepare(context, &executor.checkpointer, Some(encoded_message));
             }
             PeerMessage::Engine(message) => {
                 match message {
-                    EngineMessage::Prepared { sequence } => {
+                    EngineMessage::Prepared { sequence } | EngineMessage::Appended { sequence } => {
                         executor.coordinator.record_vote(context, peer, sequence);
                     }
                     // A lost vote is not resent, and the outcome may wait for other servers. An

@@ -56,14 +56,17 @@ impl Prefetcher {
     #[inline]
     pub(super) fn add_peer_message(&mut self, shard: ShardId, message: &PeerMessage) {
         match *message {
-            PeerMessage::Prepare(ref record) => {
+            PeerMessage::Prepare(ref record) | PeerMessage::TentativePrepare(ref record) => {
                 self.transactions.push(record.header.id);
                 for (_, step) in record.iterate_steps(shard) {
                     self.keys.add_action(&step.action);
                 }
             }
             PeerMessage::Engine(
-                EngineMessage::Prepared { sequence } | EngineMessage::OutcomeLogged { sequence },
+                EngineMessage::Prepared { sequence }
+                | EngineMessage::Appended { sequence }
+                | EngineMessage::Proven { sequence }
+                | EngineMessage::OutcomeLogged { sequence },
             ) => self.transactions.push(TransactionId { coordinator: shard, sequence }),
             PeerMessage::Engine(EngineMessage::Outcome { id, .. }) => self.transactions.push(id),
             PeerMessage::LeaseRequest(ref lease) => self.add_released_grants(shard, &lease.request),

@@ -7,16 +7,35 @@ use smallvec::SmallVec;
 use varve_proto::MetadataServerSet;
 
 use super::{DirectAckMessage, LogPrefix, Stamp, SyncReporter};
-use crate::HostMessage;
 use crate::context::Context;
 use crate::led_shards::LedShards;
 use crate::peer_router::PeerRouter;
-use crate::shard::LinkId;
+use crate::shard::{LinkId, SendMode};
 use crate::shard_logs::to_group;
+use crate::{HostMessage, Leadership};
 
 /// How long an announcement waits for another frame to share its packet. Its receiver needs it only
 /// if a report is lost or late.
 const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(10);
+
+/// With fewer copies, one or two failures can stop a coordinator whose participants depend on it.
+const MIN_TENTATIVE_MEMBER_COUNT: usize = 3;
+
+pub(crate) fn choose_send_mode(leadership: Leadership, context: &Context) -> SendMode {
+    let (replicator, group) = (&context.logs.replicator, to_group(leadership.shard));
+    let has_follower = replicator.iterate_awaited(group, leadership.epoch).count() > 1;
+    let required_count = MIN_TENTATIVE_MEMBER_COUNT.max(replicator.get_map().replica_count);
+    if !has_follower || replicator.awaits_watermarks(group) {
+        SendMode::Durable
+    } else if context
+        .find_entry(leadership.shard)
+        .is_some_and(|it| it.members.len() >= required_count)
+    {
+        SendMode::Tentative
+    } else {
+        SendMode::Early
+    }
+}
 
 /// Sends a `frame` that depends on `prefix`, which the leader has appended.
 #[inline]

@@ -34,6 +34,17 @@ pub(crate) struct LeaderLease {
     pub(crate) grant_end: MonotonicTime,
 }
 
+/// When a shard's transaction records and votes leave.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SendMode {
+    /// Once they are durable.
+    Durable,
+    /// In early frames. They save a hop only if the shard has followers.
+    Early,
+    /// The same, but participants receive a record at once, as tentative.
+    Tentative,
+}
+
 /// Runs on a shard's thread, so it must be short.
 pub type ServerCall = Box<dyn FnOnce(&mut ShardStateMachine) + Send>;
 
@@ -67,8 +78,7 @@ pub(crate) enum Input {
     /// The log is on every in-sync replica up to this position.
     LogDurable(LogPosition),
     SetLease(LeaderLease),
-    /// Whether the shard should output early frames. They save a hop only if it has followers.
-    SetEarlySending(bool),
+    SetSendMode(SendMode),
     StoreResult(StoreResult),
     Call(ServerCall),
 }

@@ -113,7 +113,13 @@ impl JobRunner {
                     .apply_batches(store)
                     .and_then(|replay| LogReplay::start_shard(replay, now, incarnation, store));
                 match result.inspect_err(|error| check_replay_error(error, environment)) {
-                    Ok(shard) => return Completion::Started(leadership, id, shard.into()),
+                    Ok(mut shard) => {
+                        if environment.config.forces_late_votes {
+                            shard.get_state_machine_mut().skip_restart_wait();
+                            shard.get_state_machine_mut().set_shipping_tentative(true);
+                        }
+                        return Completion::Started(leadership, id, shard.into());
+                    }
                     Err(error) => JobResult::from_start_error(leadership, id, &error),
                 }
             }

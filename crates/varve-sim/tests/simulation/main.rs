@@ -19,6 +19,7 @@ mod full_data_disks;
 mod fuzzing;
 mod inline_files;
 mod isolation;
+mod late_vote;
 mod leader_changes;
 mod leases;
 mod links;
