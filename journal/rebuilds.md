@@ -35,7 +35,7 @@ snapshot through the last therefore makes the store consistent. The sources keep
 | What names an attempt? | A new ID, not the store's. Otherwise a late `Opened` of the previous attempt would pass for the new one's |
 
 With a SIGKILL of all four servers after 8 s, the copy above took 14.5 s. `interrupted_copy_resumes_while_its_keys_change` restarts the receiver, the leader, both sources or all servers
-about once a second, while files are removed and created. The simulator compares the result's digest with the other replicas'. Its random runs have small stores, and only about 1 in 250 resumes a copy.
+about once a second, while files are removed and created. The simulator compares the result's digest with the other replicas'. The test first waited for the erased server's own copy, and failed at seed 93, where a substitute finished first and that copy was rightly cancelled. It now accepts either copy, and passes 360 seeds. Its random runs have small stores, and only about 1 in 250 resumes a copy.
 
 **A wasted copy.** One storage seed of 2,500 copied a store twice. The source had told the receiver that its log continued the copy, just after a checkpoint. The pin of that log took effect only with
 the next checkpoint, and the next tick freed it. It now takes effect at once. Test: `log_continues_a_copy_that_ends_just_after_a_checkpoint`.

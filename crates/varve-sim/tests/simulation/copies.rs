@@ -96,8 +96,9 @@ fn shard_with_one_copy_precedes_the_copies_that_have_started_before() {
 /// The simulator compares the digest of the new store with the other replicas'.
 #[test]
 fn interrupted_copy_resumes_while_its_keys_change() {
-    let seed_count = std::env::var("VARVE_COPY_SEEDS").map_or(24, |text| text.parse().unwrap());
-    for seed in 0..seed_count {
+    let seeds = std::env::var("VARVE_COPY_SEEDS").unwrap_or("0..24".into());
+    let (first_seed, end_seed) = seeds.split_once("..").expect("the format is FIRST..END");
+    for seed in first_seed.parse::<u64>().unwrap()..end_seed.parse().unwrap() {
         let mut cluster = start_filled_cluster(ClusterConfig::new(4, seed), &[0]);
         let ([leader, follower, receiver], read_time) =
             (get_targets(&cluster), compute_read_time(&cluster));
@@ -112,8 +113,9 @@ fn interrupted_copy_resumes_while_its_keys_change() {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut names = Vec::from_iter(0..FILE_COUNT);
         let mut restart_count = 0;
-        // The receiver may be too unstable to join.
-        while find_copy(&cluster, receiver).is_none() {
+        // The receiver may be too unstable to join, and a substitute may finish before it.
+        let receivers = cluster.get_all_servers() - [leader, follower].into_iter().collect();
+        while receivers.iter().all(|server| find_copy(&cluster, server).is_none()) {
             // No run between two restarts is long enough for a whole copy.
             for _ in 0..random.usize(5..=10) {
                 let name = random.choice(&mut names).unwrap();
