@@ -78,7 +78,7 @@ enum Command {
     Find(tree::find::FindArgs),
     /// Sum the sizes and count the inodes of trees, in parallel
     Du(tree::du::DuArgs),
-    /// Take, list and delete snapshots of the file system
+    /// Take, list, compare and delete snapshots of the file system
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
     /// Set or show the limits and the usage of users, groups and projects

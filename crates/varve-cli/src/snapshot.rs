@@ -3,13 +3,15 @@
 use std::num::NonZeroUsize;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, json};
-use varve_client::{Client, Error};
+use varve_client::{Client, DiffPaths, Error, SnapshotChange, SnapshotChangeKind};
 use varve_proto::{Errno, MAX_SNAPSHOT_COUNT, Snapshot, SnapshotName};
 
 use crate::client::ClientArgs;
-use crate::text::{align_columns, format_time, write_json, write_stdout};
+use crate::text::{
+    align_columns, describe_type, escape_bytes, format_time, write_json, write_stdout,
+};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum SnapshotCommand {
@@ -35,6 +37,16 @@ pub(crate) enum SnapshotCommand {
         keep: NonZeroUsize,
         #[command(flatten)]
         client: ClientArgs,
+    },
+    /// List what was added (+), removed (-), renamed (R) and modified (M) between two snapshots
+    Diff {
+        old: SnapshotName,
+        new: SnapshotName,
+        /// Print #INODE for a file that is only modified, which saves a scan of all names
+        #[arg(long)]
+        inodes: bool,
+        #[command(flatten)]
+        output: OutputArgs,
     },
 }
 
@@ -125,6 +137,54 @@ fn print_snapshots(snapshots: &[Snapshot]) -> Result<()> {
     write_stdout(align_columns(&String::from_iter(snapshots.iter().map(format_line))))
 }
 
+async fn diff_snapshots(
+    client: &Client,
+    old: &SnapshotName,
+    new: &SnapshotName,
+    paths: DiffPaths,
+) -> Result<Vec<SnapshotChange>> {
+    let find_cut = async |name| {
+        let result =
+            client.find_snapshot(name).await.and_then(|it| Ok(it.cut.ok_or(Errno::EBUSY)?));
+        result.map_err(explain_error).with_context(|| format!("cannot read snapshot \"{name}\""))
+    };
+    let (old_cut, new_cut) = (find_cut(old).await?, find_cut(new).await?);
+    ensure!(
+        old_cut.epoch <= new_cut.epoch,
+        "snapshot \"{old}\" is later than \"{new}\": name the earlier one first"
+    );
+    let result = client.diff_snapshots(old_cut, new_cut, paths).await.map_err(explain_error);
+    result.with_context(|| format!("cannot compare snapshot \"{old}\" with \"{new}\""))
+}
+
+fn describe_kind(kind: SnapshotChangeKind) -> (char, &'static str) {
+    match kind {
+        SnapshotChangeKind::Added => ('+', "added"),
+        SnapshotChangeKind::Removed => ('-', "removed"),
+        SnapshotChangeKind::Renamed => ('R', "renamed"),
+        SnapshotChangeKind::Modified => ('M', "modified"),
+    }
+}
+
+fn format_change(change: &SnapshotChange) -> String {
+    let mut paths =
+        Vec::from_iter(change.old_path.iter().chain(&change.new_path).map(|it| escape_bytes(it)));
+    if paths.is_empty() {
+        paths.push(format!("#{}", change.node.get_inode()));
+    }
+    format!("{}\t{}\n", describe_kind(change.kind).0, paths.join("\t"))
+}
+
+fn encode_change(change: &SnapshotChange) -> Value {
+    json!({
+        "change": describe_kind(change.kind).1,
+        "type": describe_type(change.node).1,
+        "inode": change.node.get_inode(),
+        "old_path": change.old_path.as_deref().map(escape_bytes),
+        "new_path": change.new_path.as_deref().map(escape_bytes),
+    })
+}
+
 pub(crate) fn run_snapshot(command: SnapshotCommand) -> Result<()> {
     match command {
         SnapshotCommand::Create { name, output: OutputArgs { json, client } } => {
@@ -139,6 +199,17 @@ pub(crate) fn run_snapshot(command: SnapshotCommand) -> Result<()> {
                 return print_snapshots(&snapshots);
             }
             write_json(&json!({"snapshots": Vec::from_iter(snapshots.iter().map(encode_snapshot))}))
+        }
+        SnapshotCommand::Diff { old, new, inodes, output: OutputArgs { json, client } } => {
+            let paths = if inodes { DiffPaths::WithoutScan } else { DiffPaths::All };
+            let changes =
+                client.run_with_client(async |it| diff_snapshots(it, &old, &new, paths).await)?;
+            if json {
+                return write_json(
+                    &json!({"changes": Vec::from_iter(changes.iter().map(encode_change))}),
+                );
+            }
+            write_stdout(String::from_iter(changes.iter().map(format_change)))
         }
         SnapshotCommand::Delete { name, client } => {
             client.run_with_client(async |client| delete_snapshot(client, &name).await)

@@ -65,6 +65,7 @@ pub use path_change::PathChange;
 pub use proxy::SOCKET_XATTR_NAME;
 pub use proxy::connector::MountConnector;
 pub use request::Request;
+pub use snapshot::{DiffPaths, SnapshotChange, SnapshotChangeKind};
 pub use status::FileSystemStatistics;
 pub use transport::{BootClock, Connector};
 pub use varve_proto as proto;

@@ -1,6 +1,7 @@
 //! Snapshots: the calls that manage them, and the client that reads one.
 
 mod backend;
+mod diff;
 mod file;
 
 use std::convert::Infallible;
@@ -13,6 +14,7 @@ use varve_proto::{
 };
 
 pub(crate) use self::backend::create_snapshot_client;
+pub use self::diff::{DiffPaths, SnapshotChange, SnapshotChangeKind};
 use crate::{Client, Error};
 
 const CONTACT_INTERVAL: Duration = Duration::from_millis(500);

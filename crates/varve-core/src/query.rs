@@ -429,6 +429,7 @@ impl Reads {
                 locks.insert(get_position_lock(*inode), LockMode::Read);
                 read_inode(&mut context.database.namespace, caller, &task.query)?
             }
+            Query::Diff(_) => return Err(Errno::EINVAL.into()),
             Query::Catalog(_) | Query::AtSnapshot { .. } | Query::Quota { .. } => QueryOutput::Done,
             Query::GetStatus { .. }
             | Query::GetActivity { .. }

@@ -6,6 +6,7 @@
 mod catalog;
 mod cleanup;
 mod cut;
+mod diff;
 mod driver;
 mod read;
 mod seal;

@@ -229,7 +229,7 @@ pub fn scan_history_index(
 }
 
 /// Like `StoreReader::scan_range`, but ends at the first error of `visit`.
-fn scan_fallibly(
+pub fn scan_fallibly(
     store: &dyn StoreReader,
     start: &[u8],
     end: &[u8],

@@ -39,7 +39,9 @@ pub use action::{
 pub use apply::ApplyError;
 pub use cache::{CacheLimits, Generation, LoadedValue};
 pub use file_locks::FileLockChange;
-pub use history::{HistoryKey, HistoryRow, Retention, SnapshotReader, scan_history_index};
+pub use history::{
+    HistoryKey, HistoryRow, Retention, SnapshotReader, scan_fallibly, scan_history_index,
+};
 pub use hold::OpenFileLeases;
 pub use key::StoreKey;
 pub use listing::StripeSnapshot;

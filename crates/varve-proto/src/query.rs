@@ -184,6 +184,8 @@ pub enum Query {
         #[serde(with = "serde_bytes")]
         query: Vec<u8>,
     },
+    /// Only within `AtSnapshot`. Returns `DiffPage`.
+    Diff(Box<crate::DiffRequest>),
     Quota {
         shard: ShardId,
         query: Box<crate::QuotaQuery>,
@@ -224,6 +226,7 @@ impl Query {
             | Self::ConfirmChange { inode, .. }
             | Self::LocateDirectory { inode } => inode.get_owner_shard().into(),
             Self::GetPreferredLeaders { shards } | Self::AtSnapshot { shards, .. } => *shards,
+            Self::Diff(request) => request.shard.into(),
             Self::Catalog(_) => CATALOG_SHARD.into(),
             Self::GetStatus { shard }
             | Self::Quota { shard, .. }
@@ -284,6 +287,7 @@ pub enum QueryOutput {
     },
     Snapshots(Vec<Snapshot>),
     SnapshotStripe(Box<SnapshotStripe>),
+    DiffPage(Box<crate::DiffPage>),
     Quotas(Vec<(crate::QuotaId, crate::Quota)>),
     AllowedSize(u64),
 }

@@ -13,9 +13,11 @@ use std::time::Duration;
 use fastrand::Rng;
 use varve_check::history::Recorder;
 use varve_check::workload::Namespace;
-use varve_client::{Client, Error};
+use varve_client::{Client, DiffPaths, Error, SnapshotChange, SnapshotChangeKind};
 use varve_core::{StoreKey, StoreReader};
-use varve_proto::{Attributes, Credentials, Errno, HistorySize, Node, Query, SnapshotName};
+use varve_proto::{
+    Attributes, Credentials, Errno, HistorySize, Node, Query, Snapshot, SnapshotName,
+};
 use varve_txn::coverage::record_mark;
 
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
@@ -101,6 +103,47 @@ async fn check_snapshot(client: &Client, state: &RefCell<State>, index: usize) -
     );
     record_mark("snapshot_checked");
     Some(tree)
+}
+
+/// Returns each entry of `tree` as its directory, name and node, with its path.
+fn list_entries(tree: &Tree) -> BTreeMap<(Option<Node>, &str, Node), &str> {
+    let entries = tree.iter().map(|(path, attributes)| {
+        let (parent, name) = path.rsplit_once('/').expect("the path is absolute");
+        ((tree.get(parent).map(|it| it.node), name, attributes.node), path.as_str())
+    });
+    entries.collect()
+}
+
+/// Panics unless `changes` are the differences between `old` and `new`.
+fn check_diff(old: &Tree, new: &Tree, changes: &[SnapshotChange]) {
+    let (old_entries, new_entries) = (list_entries(old), list_entries(new));
+    let (mut removed, mut added, mut modified) =
+        (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    for SnapshotChange { kind, old_path, new_path, .. } in changes {
+        let new_paths =
+            if *kind == SnapshotChangeKind::Modified { &mut modified } else { &mut added };
+        for (path, paths) in [(old_path, &mut removed), (new_path, new_paths)] {
+            let is_new = path.iter().all(|path| paths.insert(path.escape_ascii().to_string()));
+            assert!(is_new, "the diff repeats a path: {changes:?}");
+        }
+    }
+    for (actual, entries, others) in
+        [(removed, &old_entries, &new_entries), (added, &new_entries, &old_entries)]
+    {
+        let expected =
+            entries.iter().filter(|it| !others.contains_key(it.0)).map(|it| it.1.to_string());
+        assert_eq!(actual, expected.collect(), "the diff has other entries");
+    }
+    let old_nodes = BTreeMap::from_iter(old.values().map(|it| (it.node, it.permissions)));
+    for (path, attributes) in new {
+        let is_changed = old_nodes.get(&attributes.node).map(|it| *it != attributes.permissions);
+        // The trees lack extended attributes, which are modifications too.
+        let is_listed = modified.contains(path);
+        assert!(
+            is_changed.map_or(!is_listed, |it| is_listed || !it),
+            "the diff is wrong about {path}"
+        );
+    }
 }
 
 impl SnapshotLoad {
@@ -228,6 +271,20 @@ impl SnapshotLoad {
                     is_read || !must_exist,
                     "snapshot {index} is unreadable in a healthy cluster"
                 );
+            }
+            let find_tree = |snapshot: &Snapshot| {
+                let index: usize = snapshot.name.as_str().parse().ok()?;
+                let requested = state.borrow();
+                let requested = requested.snapshots.get(index).filter(|it| !it.may_be_deleted)?;
+                Some((snapshot.cut?, requested.tree.clone()?))
+            };
+            let trees = Vec::from_iter(listed.iter().filter_map(find_tree));
+            for (old, new) in
+                trees.iter().zip(trees.iter().skip(1)).chain(trees.first().zip(trees.last()))
+            {
+                let changes = client.diff_snapshots(old.0, new.0, DiffPaths::All).await;
+                check_diff(&old.1, &new.1, &changes.expect("the cluster is healthy"));
+                record_mark("snapshot_diff_checked");
             }
         });
         cluster.wait_until_settled();

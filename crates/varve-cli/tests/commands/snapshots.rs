@@ -63,3 +63,57 @@ fn rotation_deletes_only_the_oldest_of_its_series_and_nothing_in_an_outage() {
         assert_eq!((&new_states[..5], new_states.len()), (&states[..], 6));
     }
 }
+
+#[test]
+fn diff_lists_a_moved_tree_once_and_every_name_of_a_modified_file() {
+    let cluster = TestCluster::start(PROGRAM, 3, 1);
+    let source = cluster.get_scratch_path("source");
+    let write_file = |path: &str, contents: &str| {
+        std::fs::write(&source, contents).unwrap();
+        cluster.run_successfully(["cp", source.to_str().unwrap(), &format!("varve:{path}")]);
+    };
+    run_lines(
+        &cluster,
+        &["mkdir -p /scratch/run/a /scratch/old/b /archive", "touch /scratch/run/a/same"],
+    );
+    write_file("/scratch/run/a/output", "first");
+    run_lines(&cluster, &["ln /scratch/run/a/output /link", "snapshot create old"]);
+    write_file("/link", "other");
+    run_lines(
+        &cluster,
+        &[
+            "mv /scratch/run /archive/run",
+            "rm -r /scratch/old",
+            "mkdir -p /new/c",
+            "chmod 700 /archive",
+        ],
+    );
+    cluster.run_successfully(["touch", "/new/c/a\tb"]);
+    run_lines(&cluster, &["snapshot create new"]);
+    let expected = [
+        "M\t/archive",
+        "R\t/scratch/run\t/archive/run",
+        "M\t/archive/run/a/output",
+        "M\t/link",
+        "+\t/new",
+        "+\t/new/c",
+        "+\t/new/c/a\\tb",
+        "-\t/scratch/old",
+        "-\t/scratch/old/b",
+    ];
+    assert_eq!(
+        Vec::from_iter(run_line(&cluster, "snapshot diff old new").expect_success().lines()),
+        expected
+    );
+    let changes =
+        &run_line(&cluster, "snapshot diff old new --inodes --json").expect_json()["changes"];
+    assert_eq!(
+        (&changes[0]["change"], &changes[0]["new_path"]),
+        (&"modified".into(), &Value::Null)
+    );
+    assert_eq!(changes.as_array().unwrap().len(), expected.len() - 1);
+    assert_eq!(run_line(&cluster, "snapshot diff new new").expect_success(), "");
+    run_line(&cluster, "snapshot diff new old").expect_failure(1, &["earlier one first"]);
+    run_line(&cluster, "snapshot diff old absent")
+        .expect_failure(1, &["\"absent\"", "no such snapshot"]);
+}

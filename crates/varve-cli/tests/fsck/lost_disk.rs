@@ -12,7 +12,7 @@ use crate::fixture::*;
 use crate::load::Load;
 
 /// Kills the server, and returns where its directory was moved to.
-fn remove_disk(cluster: &TestCluster, index: u8) -> PathBuf {
+pub(crate) fn remove_disk(cluster: &TestCluster, index: u8) -> PathBuf {
     cluster.kill_server(MetadataServerId(index)).unwrap();
     let old_directory = cluster.get_scratch_path(format!("old-{index}"));
     std::fs::rename(cluster.get_server_directory(MetadataServerId(index)), &old_directory).unwrap();
@@ -27,7 +27,7 @@ fn run_replace_disk(cluster: &TestCluster, index: u8, options: &[&str]) -> Comma
 }
 
 /// The survivors may need a moment to notice that the old process has ended.
-fn replace_disk(cluster: &TestCluster, index: u8, options: &[&str]) {
+pub(crate) fn replace_disk(cluster: &TestCluster, index: u8, options: &[&str]) {
     wait_until("the disk is replaced", || {
         let output = run_replace_disk(cluster, index, options);
         assert!(output.exit_code == Some(0) || output.stderr.contains("is running"), "{output:#?}");

@@ -4,3 +4,4 @@ mod damage;
 mod fixture;
 mod load;
 mod lost_disk;
+mod snapshots;

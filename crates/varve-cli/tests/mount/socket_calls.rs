@@ -35,6 +35,29 @@ fn execute_only_file_is_not_readable_but_has_a_layout() {
 }
 
 #[test]
+fn user_without_credentials_reads_a_snapshot_with_the_permissions_of_its_time() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts
+        .run_script("mkdir open; mkdir -m 700 closed; printf before | tee open/file > closed/file");
+    mounts.cluster.run_successfully(["snapshot", "create", "a"]);
+    mounts.run_script("rm open/file; chmod 700 open; chmod 755 closed");
+    run_as_user(|| {
+        run_with_client(&mounts.first, async |client| {
+            let name = "a".parse().unwrap();
+            let snapshot = client.open_snapshot(&name).await.unwrap();
+            let file = snapshot.open("/open/file", OpenOptions::READ).await.unwrap();
+            assert_eq!(file.read_at(0, 100).await.unwrap(), &b"before"[..]);
+            assert_eq!(snapshot.stat("/closed/file").await, Err(Errno::EACCES.into()));
+            assert_eq!(snapshot.create("/new", 0o644).await, Err(Errno::EROFS.into()));
+            // A handle from the live namespace bypasses no directory of the snapshot.
+            let node = client.stat("/closed/file").await.unwrap().node;
+            assert!(snapshot.get_attributes_of(node).await.is_err());
+            assert_eq!(client.delete_snapshot(&name).await, Err(Errno::EPERM.into()));
+        });
+    });
+}
+
+#[test]
 fn cache_applies_root_squash_that_only_the_servers_are_configured_with() {
     let specification = ClusterSpecification {
         metadata_server_count: 1,

@@ -11,13 +11,14 @@ use varve_namespace::{
 };
 use varve_proto::codec::decode_value;
 use varve_proto::{
-    ACCESS_READ, ContentState, Credentials, Errno, Node, Query, QueryOutput, ShardId,
-    SnapshotEpoch, SnapshotStripe,
+    ACCESS_READ, CapabilitySet, ContentState, Credentials, Errno, Node, Query, QueryOutput,
+    ShardId, SnapshotEpoch, SnapshotStripe,
 };
 use varve_txn::SendPolicy;
 use varve_txn::coverage::record_mark;
 
 use super::SnapshotView;
+use super::diff::Comparison;
 use crate::context::Context;
 use crate::listing::Listings;
 use crate::message::ReadFailure;
@@ -44,80 +45,112 @@ impl LateWriteCache {
     }
 }
 
-/// Returns whether the store has this shard's part of `snapshot`, or else will have it soon.
-fn is_stored(context: &Context, snapshot: SnapshotEpoch) -> Result<bool, Errno> {
-    match context.snapshots.sealed_epochs.get(&snapshot) {
-        Some(position) => Ok(*position <= context.snapshots.stored_position),
-        None if !context.database.namespace.get_retention().includes_epoch(snapshot) => {
-            Err(Errno::ESTALE)
-        }
-        // A snapshot is complete only once all shards have durably sealed it.
-        None => Err(Errno::EIO),
-    }
+/// A snapshot that the store holds.
+struct StoredSnapshot {
+    epoch: SnapshotEpoch,
+    late_writes: LateWrites,
 }
 
-fn decode_query(shard: ShardId, encoded_query: &[u8]) -> Result<Query, Errno> {
-    let query: Query = decode_value(encoded_query).map_err(|_| Errno::EINVAL)?;
-    let shards = match query {
-        Query::OpenListing { directory }
-        | Query::GetAttributes { node: Node::Directory(directory) } => directory.shards,
-        _ => query.get_shards(),
-    };
-    if shards.contains(shard) { Ok(query) } else { Err(Errno::EINVAL) }
+impl StoredSnapshot {
+    /// Gives `EAGAIN` until a checkpoint has this shard's part of the snapshot `epoch`.
+    fn find_snapshot(context: &mut Context, epoch: SnapshotEpoch) -> Result<Self, Errno> {
+        match context.snapshots.sealed_epochs.get(&epoch) {
+            Some(position) if *position > context.snapshots.stored_position => Err(Errno::EAGAIN),
+            Some(_) => {
+                Ok(Self { epoch, late_writes: context.snapshots.late_writes.get_writes(epoch) })
+            }
+            None if !context.database.namespace.get_retention().includes_epoch(epoch) => {
+                Err(Errno::ESTALE)
+            }
+            // A snapshot is complete only once all shards have durably sealed it.
+            None => Err(Errno::EIO),
+        }
+    }
+
+    fn open_view<'a>(
+        &self,
+        shard: ShardId,
+        store: &'a dyn StoreReader,
+    ) -> io::Result<SnapshotView<'a>> {
+        if let Some(late_writes) = self.late_writes.get().cloned() {
+            return Ok(SnapshotView {
+                reader: SnapshotReader { store, snapshot: self.epoch },
+                late_writes,
+            });
+        }
+        let view = SnapshotView::open_view(shard, store, self.epoch)?;
+        _ = self.late_writes.set(view.late_writes.clone());
+        Ok(view)
+    }
 }
 
 /// `task` has a `Query::AtSnapshot`.
 pub(crate) fn start_snapshot_read(context: &mut Context, listings: &mut Listings, task: QueryTask) {
-    let Query::AtSnapshot { snapshot, ref query, .. } = task.query else {
-        unreachable!("the caller has matched the query")
-    };
     let now = context.now.monotonic;
-    let failure = match (decode_query(context.id, query), is_stored(context, snapshot)) {
-        (Err(errno), _) | (_, Err(errno)) => ReadFailure::Errno(errno),
-        (_, Ok(false)) if now >= task.deadline => ReadFailure::Unavailable(context.id),
-        (_, Ok(false)) => {
+    let failure = match SnapshotRead::new(context, &task) {
+        Ok(read) => return listings.start_query(context, task.origin, StoreQuery::Snapshot(read)),
+        Err(Errno::EAGAIN) if now >= task.deadline => ReadFailure::Unavailable(context.id),
+        Err(Errno::EAGAIN) => {
             record_mark("snapshot_read_waited_for_checkpoint");
             context.tasks.suspend_task(Task::Query(Box::new(task)), now + CHECKPOINT_POLL_INTERVAL);
             return;
         }
-        (Ok(query), Ok(true)) => {
-            let read = SnapshotRead {
-                shard: context.id,
-                snapshot,
-                late_writes: context.snapshots.late_writes.get_writes(snapshot),
-                caller: task.caller,
-                query,
-                page_entry_count: context.settings.page_entry_count,
-            };
-            return listings.start_query(context, task.origin, StoreQuery::Snapshot(read));
-        }
+        Err(errno) => ReadFailure::Errno(errno),
     };
     task.origin.send_response(context, Err(failure), SendPolicy::Immediate);
 }
 
 pub(crate) struct SnapshotRead {
     shard: ShardId,
-    snapshot: SnapshotEpoch,
-    late_writes: LateWrites,
+    snapshot: StoredSnapshot,
+    /// The earlier snapshot of a `Query::Diff`.
+    old_snapshot: Option<StoredSnapshot>,
     caller: Credentials,
     query: Query,
     page_entry_count: usize,
 }
 
 impl SnapshotRead {
+    fn new(context: &mut Context, task: &QueryTask) -> Result<Self, Errno> {
+        let Query::AtSnapshot { snapshot, query, .. } = &task.query else {
+            unreachable!("the caller has matched the query")
+        };
+        let query: Query = decode_value(query).map_err(|_| Errno::EINVAL)?;
+        let (shards, old_epoch) = match &query {
+            Query::OpenListing { directory }
+            | Query::GetAttributes { node: Node::Directory(directory) } => (directory.shards, None),
+            Query::Diff(_) if !task.caller.has_global_capability(CapabilitySet::SYS_ADMIN) => {
+                return Err(Errno::EPERM);
+            }
+            Query::Diff(request) => (query.get_shards(), request.old),
+            _ => (query.get_shards(), None),
+        };
+        if !shards.contains(context.id) {
+            return Err(Errno::EINVAL);
+        }
+        Ok(Self {
+            shard: context.id,
+            snapshot: StoredSnapshot::find_snapshot(context, *snapshot)?,
+            old_snapshot: old_epoch
+                .map(|it| StoredSnapshot::find_snapshot(context, it))
+                .transpose()?,
+            caller: task.caller.clone(),
+            query,
+            page_entry_count: context.settings.page_entry_count,
+        })
+    }
+
     pub(crate) fn execute(
         &self,
         store: &dyn StoreReader,
     ) -> io::Result<Result<QueryOutput, Errno>> {
-        let reader = SnapshotReader { store, snapshot: self.snapshot };
-        let late_writes = match self.late_writes.get() {
-            Some(writes) => writes,
-            None => {
-                let writes = SnapshotView::compute_late_writes(self.shard, reader)?;
-                self.late_writes.get_or_init(|| writes)
-            }
-        };
-        let view = SnapshotView { reader, late_writes: late_writes.clone() };
+        let view = self.snapshot.open_view(self.shard, store)?;
+        if let Query::Diff(request) = &self.query {
+            let old =
+                self.old_snapshot.as_ref().map(|it| it.open_view(self.shard, store)).transpose()?;
+            let page = Comparison { shard: self.shard, old, new: view }.read_page(request)?;
+            return Ok(Ok(QueryOutput::DiffPage(page.into())));
+        }
         let mut namespace = Namespace::new(self.shard, Default::default());
         let mut output = loop {
             match self.evaluate_query(&mut namespace) {
@@ -125,7 +158,7 @@ impl SnapshotRead {
                 Err(ReadError::Errno(errno)) => return Ok(Err(errno)),
                 Err(ReadError::Miss(StoreKey::Inode(id))) => {
                     let inode = view.read_inode(id)?;
-                    let inode = inode.map(|value| Versioned { value, epoch: self.snapshot });
+                    let inode = inode.map(|value| Versioned { value, epoch: self.snapshot.epoch });
                     namespace.insert_loaded(LoadedValue::Inode(id, inode), 0);
                 }
                 Err(ReadError::Miss(key)) => namespace.load_key(&key, &view)?,

@@ -16,7 +16,7 @@ use crate::{LogRecord, Settings, ShardState, StartError, TransactionRecord};
 /// Has the entries, inodes and stripes of a snapshot that the store's checkpoint has sealed.
 pub struct SnapshotView<'a> {
     pub reader: SnapshotReader<'a>,
-    /// From [`Self::compute_late_writes`].
+    /// The effects of the late records.
     pub late_writes: Arc<Writes>,
 }
 
@@ -31,10 +31,7 @@ impl<'a> SnapshotView<'a> {
     }
 
     /// Returns the effects of the late records. They are the same in every later checkpoint.
-    pub fn compute_late_writes(
-        shard: ShardId,
-        reader: SnapshotReader<'_>,
-    ) -> io::Result<Arc<Writes>> {
+    fn compute_late_writes(shard: ShardId, reader: SnapshotReader<'_>) -> io::Result<Arc<Writes>> {
         // No snapshot has counts, but removals decrease them.
         let counts = InodeCounts { file_count: u64::MAX / 2, directory_count: u64::MAX / 2 };
         let mut namespace = Namespace::new(shard, counts);

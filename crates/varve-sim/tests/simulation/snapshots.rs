@@ -1,6 +1,6 @@
 //! Snapshots of the namespace: what they hold, their catalog, and cuts under faults.
 
-use varve_client::{Client, Error, OpenOptions};
+use varve_client::{Client, DiffPaths, Error, OpenOptions, SnapshotChange, SnapshotChangeKind};
 use varve_proto::{
     AttributeChanges, Credentials, Errno, HistorySize, MAX_SNAPSHOT_COUNT, MetadataServerId, Node,
     ShardId, Snapshot, SnapshotName, XattrChange,
@@ -308,10 +308,46 @@ fn snapshot_seeds_pass_and_reach_every_branch_of_the_cut() {
         "seal_waited_for_transaction",
         "snapshot_checked",
         "snapshot_cut_repeated",
+        "snapshot_diff_checked",
         "snapshot_hold_expired",
         "snapshot_read_waited_for_checkpoint",
         "snapshot_waited_for_shard",
     ] {
         assert!(marks.contains(name), "no seed reached {name}");
     }
+}
+
+#[test]
+fn diff_of_directories_that_need_several_pages_lists_each_change_once() {
+    let mut cluster = start_cluster(2);
+    cluster.create_directory("/large", &[1]);
+    let change_files = |cluster: &mut Cluster, indexes: Vec<usize>, is_removal: bool| {
+        cluster.run_task(0, async move |client| {
+            let change_file = async |index| match is_removal {
+                true => client.unlink(format!("/large/{index}")).await.map(drop),
+                false => client.create(format!("/large/{index}"), 0o644).await.map(drop),
+            };
+            futures::future::try_join_all(indexes.into_iter().map(change_file)).await.unwrap();
+        })
+    };
+    change_files(&mut cluster, (0..10_000).collect(), false);
+    let old = create_snapshot(&mut cluster, "old").unwrap().cut.unwrap();
+    change_files(&mut cluster, (0..10_000).step_by(2).collect(), true);
+    change_files(&mut cluster, (10_000..16_000).collect(), false);
+    cluster.run_task(0, async |client| client.chmod("/large/1", 0o600).await.unwrap());
+    let new = create_snapshot(&mut cluster, "new").unwrap().cut.unwrap();
+    let changes = cluster
+        .run_task(0, async move |client| client.diff_snapshots(old, new, DiffPaths::All).await);
+    let describe = |it: SnapshotChange| {
+        (it.kind, String::from_utf8(it.new_path.or(it.old_path).unwrap()).unwrap())
+    };
+    let mut actual = Vec::from_iter(changes.unwrap().into_iter().map(describe));
+    let removed = (0..10_000).step_by(2).map(|index| (SnapshotChangeKind::Removed, index));
+    let added = (10_000..16_000).map(|index| (SnapshotChangeKind::Added, index));
+    let expected = removed.chain(added).chain([(SnapshotChangeKind::Modified, 1)]);
+    let mut expected =
+        Vec::from_iter(expected.map(|(kind, index)| (kind, format!("/large/{index}"))));
+    actual.sort();
+    expected.sort();
+    assert!(actual == expected, "{} changes, expected {}", actual.len(), expected.len());
 }

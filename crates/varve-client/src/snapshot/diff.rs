@@ -1,0 +1,339 @@
+//! Compares two snapshots. Shards name the changed stripes and inodes, and this finds their paths.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use varve_proto::{
+    ChangedEntry, DiffPage, DiffRequest, DiffTask, DirectoryHandle, Errno, InodeId, Name, Node,
+    Query, QueryOutput, ShardId, ShardSet, SnapshotCut,
+};
+
+use crate::{Client, Error};
+
+/// Requests in progress.
+const CONCURRENCY: usize = 128;
+/// Files whose names one scan looks for. Each of its requests lists them.
+const MAX_SCANNED_FILE_COUNT: usize = 1 << 19;
+
+/// Whether a comparison names the files that are modified, but not added or renamed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DiffPaths {
+    /// An inode does not record its names, so the shards scan their entries until all are found.
+    All,
+    /// Such a file has no path, and the time depends only on the changed directories and inodes.
+    WithoutScan,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SnapshotChangeKind {
+    Removed,
+    Added,
+    Renamed,
+    /// The contents, the modification time, the owner, the mode or an extended attribute.
+    Modified,
+}
+
+/// One difference between two snapshots. What is below a renamed directory is listed only if it has
+/// changed itself.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SnapshotChange {
+    pub kind: SnapshotChangeKind,
+    pub node: Node,
+    /// In the earlier snapshot, for `Removed` and `Renamed`.
+    pub old_path: Option<Vec<u8>>,
+    /// In the later snapshot. `None` for `Removed`, and see [`DiffPaths::WithoutScan`].
+    pub new_path: Option<Vec<u8>>,
+}
+
+/// The directory and the name of an entry.
+type Location = (InodeId, Name);
+
+/// The entries that a node has lost and gained.
+#[derive(Default)]
+struct Links {
+    removed: Vec<Location>,
+    added: Vec<Location>,
+}
+
+async fn run_concurrently<T, F: Future<Output = Result<T, Error>>>(
+    futures: impl IntoIterator<Item = F>,
+) -> Result<Vec<T>, Error> {
+    stream::iter(futures).buffer_unordered(CONCURRENCY).try_collect().await
+}
+
+/// The paths of directories in one snapshot.
+struct DirectoryPaths<'a> {
+    client: &'a Client,
+    locations: BTreeMap<InodeId, Location>,
+}
+
+impl DirectoryPaths<'_> {
+    /// Finds the locations of `directories` and of their ancestors, one level at a time.
+    async fn locate_directories(
+        &mut self,
+        mut directories: BTreeSet<InodeId>,
+    ) -> Result<(), Error> {
+        let client = self.client;
+        loop {
+            directories.retain(|it| *it != InodeId::ROOT && !self.locations.contains_key(it));
+            if directories.is_empty() {
+                return Ok(());
+            }
+            let locations =
+                run_concurrently(directories.iter().map(|it| client.locate_directory(*it)));
+            let parents =
+                BTreeSet::from_iter(locations.await?.into_iter().map(|(_, parent)| parent));
+            let listings =
+                parents.iter().map(|parent| list_subdirectories(client, *parent, &directories));
+            self.locations.extend(run_concurrently(listings).await?.into_iter().flatten());
+            if !directories.iter().all(|it| self.locations.contains_key(it)) {
+                return Err(Errno::EIO.into());
+            }
+            directories = parents;
+        }
+    }
+
+    fn build_path(&self, (directory, name): &Location) -> Vec<u8> {
+        let ancestors =
+            std::iter::successors(self.locations.get(directory), |it| self.locations.get(&it.0));
+        // Only damage makes a cycle.
+        let names = ancestors.take(self.locations.len()).map(|(_, name)| name);
+        let names = Vec::from_iter([name].into_iter().chain(names));
+        names.iter().rev().flat_map(|name| [b"/", name.as_bytes()]).flatten().copied().collect()
+    }
+}
+
+async fn list_subdirectories(
+    client: &Client,
+    parent: InodeId,
+    directories: &BTreeSet<InodeId>,
+) -> Result<Vec<(InodeId, Location)>, Error> {
+    let mut reader = client.read_directory_of(client.locate_directory(parent).await?.0).await?;
+    let mut locations = Vec::new();
+    while let Some(entry) = reader.read_entry().await? {
+        if directories.contains(&entry.node.get_inode()) {
+            locations.push((entry.node.get_inode(), (parent, entry.name)));
+        }
+    }
+    Ok(locations)
+}
+
+struct Comparison {
+    old: SnapshotCut,
+    new_client: Client,
+    shards: ShardSet,
+}
+
+impl Comparison {
+    async fn read_page(
+        &self,
+        shard: ShardId,
+        task: DiffTask,
+        cursor: Vec<u8>,
+    ) -> Result<DiffPage, Error> {
+        let old = (shard.to_index() < self.old.shard_count).then_some(self.old.epoch);
+        match self
+            .new_client
+            .query(Query::Diff(DiffRequest { shard, old, task, cursor }.into()))
+            .await?
+        {
+            QueryOutput::DiffPage(page) => Ok(*page),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+
+    async fn read_all_pages(
+        &self,
+        shard: ShardId,
+        task: DiffTask,
+    ) -> Result<(ShardId, DiffPage), Error> {
+        let mut result = DiffPage { next_cursor: Some(Vec::new()), ..DiffPage::default() };
+        while let Some(cursor) = result.next_cursor {
+            let page = self.read_page(shard, task.clone(), cursor).await?;
+            result.changed_directories.extend(page.changed_directories);
+            result.modified_nodes.extend(page.modified_nodes);
+            result.entries.extend(page.entries);
+            result.next_cursor = page.next_cursor;
+        }
+        Ok((shard, result))
+    }
+
+    /// Compares `stripes`, and then all directories that the later snapshot has added.
+    async fn compare_stripes(
+        &self,
+        mut stripes: Vec<(ShardId, InodeId)>,
+    ) -> Result<BTreeMap<Node, Links>, Error> {
+        let mut links = BTreeMap::<Node, Links>::new();
+        while !stripes.is_empty() {
+            let tasks = stripes
+                .iter()
+                .map(|&(shard, it)| self.read_all_pages(shard, DiffTask::CompareStripe(it)));
+            let mut added_directories = Vec::<DirectoryHandle>::new();
+            for (_, page) in run_concurrently(tasks).await? {
+                for ChangedEntry { directory, name, old, new } in page.entries {
+                    if let Some(node) = old {
+                        links.entry(node).or_default().removed.push((directory, name.clone()));
+                    }
+                    if let Some(node) = new {
+                        links.entry(node).or_default().added.push((directory, name));
+                    }
+                    if let Some(Node::Directory(directory)) = new {
+                        added_directories.push(directory);
+                    }
+                }
+            }
+            // The first round has found all removed entries, and so all directories that have moved.
+            added_directories.retain(|it| links[&Node::Directory(*it)].removed.is_empty());
+            let list_stripes =
+                |it: DirectoryHandle| it.shards.iter().map(move |shard| (shard, it.inode));
+            stripes = added_directories.into_iter().flat_map(list_stripes).collect();
+        }
+        Ok(links)
+    }
+
+    /// Returns the entries that name the sorted `files`, which have the given counts of names.
+    async fn find_entries(&self, files: &[(Node, u32)]) -> Result<Vec<ChangedEntry>, Error> {
+        let expected_count: usize = files.iter().map(|(_, count)| *count as usize).sum();
+        let files = Vec::from_iter(files.iter().map(|(node, _)| node.get_inode()));
+        let scans = self.shards.iter().flat_map(|shard| [(shard, false), (shard, true)]);
+        let mut pages = stream::select_all(scans.map(|(shard, is_in_large_stripes)| {
+            let files = &files;
+            Box::pin(stream::try_unfold(Some(Vec::new()), move |cursor| async move {
+                let Some(cursor) = cursor else { return Ok::<_, Error>(None) };
+                let task = DiffTask::FindEntries { files: files.clone(), is_in_large_stripes };
+                let page = self.read_page(shard, task, cursor).await?;
+                Ok(Some((page.entries, page.next_cursor)))
+            }))
+        }));
+        let mut entries = Vec::new();
+        while entries.len() < expected_count {
+            // Fewer entries than links are damage.
+            entries.extend(pages.try_next().await?.ok_or(Errno::EIO)?);
+        }
+        Ok(entries)
+    }
+
+    /// Returns the known entries of each of the modified `nodes`.
+    async fn locate_nodes(
+        &self,
+        nodes: Vec<(Node, u32)>,
+        links: &BTreeMap<Node, Links>,
+        paths: DiffPaths,
+    ) -> Result<BTreeMap<Node, Vec<Location>>, Error> {
+        let (mut locations, mut unnamed_files) = (BTreeMap::new(), Vec::new());
+        for (node, name_count) in nodes {
+            let mut added = links.get(&node).map_or(Vec::new(), |links| links.added.clone());
+            if paths == DiffPaths::All && !node.is_directory() && added.len() < name_count as usize
+            {
+                added.clear();
+                unnamed_files.push((node, name_count));
+            }
+            locations.insert(node, added);
+        }
+        unnamed_files.sort_unstable();
+        for files in unnamed_files.chunks(MAX_SCANNED_FILE_COUNT) {
+            for entry in self.find_entries(files).await? {
+                let node = entry.new.ok_or(Errno::EIO)?;
+                locations.entry(node).or_default().push((entry.directory, entry.name));
+            }
+        }
+        Ok(locations)
+    }
+}
+
+/// Pairs the removed and the added entries of `node`, in the order of their paths.
+fn list_link_changes(
+    node: Node,
+    mut paths: [Vec<Vec<u8>>; 2],
+) -> impl Iterator<Item = SnapshotChange> {
+    paths.iter_mut().for_each(|paths| paths.sort_unstable());
+    let [mut old_paths, mut new_paths] = paths.map(Vec::into_iter);
+    std::iter::from_fn(move || {
+        let (old_path, new_path) = (old_paths.next(), new_paths.next());
+        let kind = match (&old_path, &new_path) {
+            (None, None) => return None,
+            (Some(_), None) => SnapshotChangeKind::Removed,
+            (None, Some(_)) => SnapshotChangeKind::Added,
+            (Some(_), Some(_)) => SnapshotChangeKind::Renamed,
+        };
+        Some(SnapshotChange { kind, node, old_path, new_path })
+    })
+}
+
+impl Client {
+    /// Returns what has changed from the snapshot `old` to `new`, sorted by path. Requires root, and
+    /// the client credentials. Gives `EINVAL` if `old` is the later one.
+    pub async fn diff_snapshots(
+        &self,
+        old: SnapshotCut,
+        new: SnapshotCut,
+        paths: DiffPaths,
+    ) -> Result<Vec<SnapshotChange>, Error> {
+        if old.epoch > new.epoch {
+            return Err(Errno::EINVAL.into());
+        }
+        let (old_client, new_client) = (self.at_snapshot(old.epoch)?, self.at_snapshot(new.epoch)?);
+        let comparison =
+            Comparison { old, new_client, shards: ShardSet::from_count(new.shard_count) };
+        let (mut stripes, mut modified_nodes) = (Vec::new(), Vec::new());
+        let tasks =
+            comparison.shards.iter().map(|it| comparison.read_all_pages(it, DiffTask::ListChanges));
+        for (shard, page) in run_concurrently(tasks).await? {
+            stripes
+                .extend(page.changed_directories.into_iter().map(|directory| (shard, directory)));
+            modified_nodes.extend(page.modified_nodes);
+        }
+        let links = comparison.compare_stripes(stripes).await?;
+        let modified_nodes = comparison.locate_nodes(modified_nodes, &links, paths).await?;
+
+        let [mut old_paths, mut new_paths] = [&old_client, &comparison.new_client]
+            .map(|client| DirectoryPaths { client, locations: BTreeMap::new() });
+        for (node, links) in links.iter().filter(|(node, _)| node.is_directory()) {
+            old_paths
+                .locations
+                .extend(links.removed.iter().map(|it| (node.get_inode(), it.clone())));
+            new_paths.locations.extend(links.added.iter().map(|it| (node.get_inode(), it.clone())));
+        }
+        let old_parents = links.values().flat_map(|links| &links.removed).map(|it| it.0);
+        let new_locations = links.values().map(|links| &links.added).chain(modified_nodes.values());
+        let modified_directories =
+            modified_nodes.keys().filter(|it| it.is_directory()).map(Node::get_inode);
+        let new_parents = new_locations.flatten().map(|it| it.0).chain(modified_directories);
+        futures::try_join!(
+            old_paths.locate_directories(old_parents.collect()),
+            new_paths.locate_directories(new_parents.collect()),
+        )?;
+
+        let mut changes = Vec::new();
+        for (node, Links { removed, added }) in &links {
+            let paths = [(removed, &old_paths), (added, &new_paths)].map(|(locations, paths)| {
+                locations.iter().map(|it| paths.build_path(it)).collect()
+            });
+            changes.extend(list_link_changes(*node, paths));
+        }
+        for (node, locations) in modified_nodes {
+            let mut paths =
+                Vec::from_iter(locations.iter().map(|it| Some(new_paths.build_path(it))));
+            if paths.is_empty() {
+                let path =
+                    new_paths.locations.get(&node.get_inode()).map(|it| new_paths.build_path(it));
+                paths.push(path.or_else(|| node.is_directory().then(|| b"/".into())));
+            }
+            let (kind, old_path) = (SnapshotChangeKind::Modified, None);
+            changes.extend(paths.into_iter().map(|new_path| SnapshotChange {
+                kind,
+                node,
+                old_path: old_path.clone(),
+                new_path,
+            }));
+        }
+        changes.sort_by(|left, right| left.get_order().cmp(&right.get_order()));
+        Ok(changes)
+    }
+}
+
+impl SnapshotChange {
+    fn get_order(&self) -> (Option<&Vec<u8>>, SnapshotChangeKind) {
+        (self.new_path.as_ref().or(self.old_path.as_ref()), self.kind)
+    }
+}
