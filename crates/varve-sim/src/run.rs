@@ -35,7 +35,8 @@ pub const FIRST_LATE_VOTE_SEED: u64 = 500_000_000_000;
 /// Seeds from this one on have clusters with replicas.
 pub const FIRST_REPLICATED_SEED: u64 = 1_000_000_000_000;
 /// Seeds from this one on have three replicas, and leaders that fail with records that others hold.
-pub const FIRST_ORPHAN_SEED: u64 = 1_125_000_000_000;
+pub const FIRST_ORPHAN_SEED: u64 = 1_050_000_000_000;
+const ORPHAN_SEED_COUNT: u64 = 50_000_000_000;
 
 /// The seeds at these offsets from 0 and from [`FIRST_REPLICATED_SEED`] have quotas, project IDs and
 /// immutable inodes.
@@ -78,6 +79,11 @@ struct Run {
     has_quotas: bool,
 }
 
+fn is_orphan_seed(seed: u64) -> bool {
+    let first_seeds = [FIRST_ORPHAN_SEED, FIRST_ORPHAN_SEED + SNAPSHOT_SEED_OFFSET];
+    first_seeds.iter().any(|&first| (first..first + ORPHAN_SEED_COUNT).contains(&seed))
+}
+
 /// Runs `seed`, and panics on any violation.
 pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
     if seed >= FIRST_FILE_SEED {
@@ -93,8 +99,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
         return run.create_report(operation_count);
     }
     let mut injector = Injector::new(run.random.fork(), &mut run.cluster);
-    if seed >= FIRST_ORPHAN_SEED || run.cluster.get_config().forces_late_votes && run.random.bool()
-    {
+    if is_orphan_seed(seed) || run.cluster.get_config().forces_late_votes && run.random.bool() {
         injector.favor_lost_appends();
     }
 
@@ -128,7 +133,7 @@ impl Run {
             storage::draw_storage_settings(&mut config, &mut random);
         } else if seed >= FIRST_ADMINISTRATION_SEED {
             administration::draw_first_servers(&mut config, &mut random);
-        } else if seed >= FIRST_ORPHAN_SEED {
+        } else if is_orphan_seed(seed) {
             config.replica_count = 3;
         }
         if is_tracing {
