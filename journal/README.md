@@ -30,6 +30,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [mount-kernel-caching](mount-kernel-caching.md) | What may the kernel cache? |
 | | [mount-speed](mount-speed.md) | What limits a system call on a mount? |
 | | [coherent-files](coherent-files.md) | Who may buffer or cache a file? |
+| | [inode-state-machine](inode-state-machine.md) | When may the mount answer a request, if the kernel applies each reply at any later time? |
 | | [kernel-facts](kernel-facts.md) | What happens if a kernel function is renamed, `/proc` is hidden or a thread is delayed? |
 | | [direct-io](direct-io.md) | How does a mount keep the kernel's pages and size right? |
 | | [silent-nodes](silent-nodes.md) | What may others do with the file of a node that does not answer? |

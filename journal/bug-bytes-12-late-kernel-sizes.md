@@ -1,5 +1,7 @@
 # bytes-12: an `io_uring` append gave a false `EOPNOTSUPP`
 
+[The state machine](inode-state-machine.md) has replaced this code, and lists what remains of the races below.
+
 **Symptom.** `nodes_that_append_truncate_and_read_all_finish` failed in 4 of 40 runs, 20 at a time. An earlier series of 14 had passed, so the bug had been taken for fixed.
 
 **How it was found.** A temporary log of each change of `SizeHistory`, written out at the refusal. In four of five cases the append's offset was the end of the mount's previous write, which another node's

@@ -1,5 +1,7 @@
 # bytes-17: a `link` or `chmod` discarded synced stores
 
+[The state machine](inode-state-machine.md) has replaced this code, and lists what remains of the races below.
+
 **Found by.** A tester of the clients, a model.
 
 **Symptom.** 61 of 224 pages that `msync` had confirmed were zeros, while another node extended the file and a process of low priority linked it.

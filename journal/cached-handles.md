@@ -1,5 +1,7 @@
 # Cached handles, and writable mappings as an option
 
+[The state machine](inode-state-machine.md) has replaced this code, and lists what remains of the races below.
+
 **Problem.** [bytes-6](bug-bytes-6-last-page-and-pinned-pages.md) has no fix, so a default mount must refuse writable shared mappings, and keep read-only ones.
 `mmap` sends no request, and `FUSE_DIRECT_IO_ALLOW_MMAP` covers all direct handles or none.
 

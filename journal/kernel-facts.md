@@ -8,6 +8,8 @@ With it, the earlier mount kept 23 of 100 appends without `fuse_direct_IO`, spli
 
 ## Audit
 
+[The state machine](inode-state-machine.md) has since replaced `SizeHistory` and the timeouts on sizes.
+
 | Fact | Source | If it is renamed, hidden or late |
 |---|---|---|
 | A SETATTR is a rollback | `SizeHistory`. `ftruncate` or `O_TRUNC` in `/proc/TID/syscall` permits more | `EBUSY`, if the size may be the kernel's and is not the file's |
@@ -24,15 +26,12 @@ With it, the earlier mount kept 23 of 100 appends without `fuse_direct_IO`, spli
 | A path has `..` | The caller's memory | It may have one |
 | Groups, capabilities | `/proc/TID/status`, `capget` | `EAGAIN` |
 | A pending signal | `/proc/TID/status` | The call ends after 3 s, with `EINTR` or `EIO` |
-| An invalidation waits for a READ | A delay of 2 to 500 ms | The READ is admitted, and the invalidation is repeated |
 | A change has stalled | 1 s | The caller gets an alias of the inode |
 
 These still took a delay or a missing name for an answer at the time of this audit. Their own entries have later changes.
 
 | Fact | Guess | If it is wrong |
 |---|---|---|
-| A detached mount's notification has raised the size | 200 ms | The kernel has an older size than the mount expects |
-| A refresh is complete, at an open or for a [notice](subscriptions.md) | Timeouts of 1 and 6 s | The kernel keeps an old size until the next refresh |
 | A READ belongs to the caller's current call ([bytes-6](bug-bytes-6-last-page-and-pinned-pages.md)) | `/proc/TID/syscall` | A linked `io_uring` read into a writable mapping is not protected |
 | A LOOKUP's reply has been applied | Stack, 100 polls | `getcwd` is corrected later |
 | A `close` has returned | The thread's state and CPU time | A false `EAGAIN` for a lock |

@@ -192,8 +192,8 @@ impl Filesystem for Adapter {
         let page_cache = &self.file_system.files.page_cache;
         if let Some(entry) = page_cache.context.inode_directory.find_entry(parent, name, request.pid()) {
             return self.dispatcher.run_operation(request, MetadataRead, PermanentEntryReply(reply), async move {
-                let OwnEntry::File { number, is_discarded } = entry else { return Ok(InodeDirectory::get_attributes()) };
-                page_cache.read_own_attributes(number, is_discarded).await
+                let OwnEntry::File(number) = entry else { return Ok(InodeDirectory::get_attributes()) };
+                Ok(page_cache.answer_own_request(number, None)?)
             });
         } else if parent == InodeDirectory::NUMBER {
             return reply.send_errno(Errno::EACCES);
@@ -223,8 +223,7 @@ impl Filesystem for Adapter {
         } else if number == RequestLimit::PROBE_NUMBER {
             return reply.send_value(RequestLimit::get_probe_attributes());
         } else if is_own_thread(thread_id) && files.page_cache.find_open_file(number).is_some() {
-            let is_discarded = files.page_cache.context.inode_directory.is_discarding_thread(thread_id);
-            let operation = files.page_cache.read_own_attributes(number, is_discarded);
+            let operation = async move { Ok(files.page_cache.answer_own_request(number, Some(thread_id))?) };
             return self.dispatcher.run_operation(request, MetadataRead, reply, operation);
         }
         observe_request(thread_id);
@@ -232,14 +231,13 @@ impl Filesystem for Adapter {
             monitor.record_thread(thread_id);
         }
         let operation = namespace.get_attributes(request.into(), number);
-        self.run_attribute_query(request, RequestType::GetAttributes, number, reply, operation);
+        self.run_attribute_query(request, RequestType::GetAttributes(number), number, reply, operation);
     }
 
     fn setattr(
         &self, request: &Request, number: INodeNo, changes: SetAttr, handle: Option<HandleNumber>,
         is_unprivileged: bool, reply: ReplyAttr,
     ) {
-        self.file_system.files.page_cache.record_change_request(request.pid());
         let caller = self.end_lookups(request, number);
         // The kernel sends a size with no other change but the time, which truncation sets.
         let Some(size) = changes.size else {
@@ -294,7 +292,6 @@ impl Filesystem for Adapter {
     fn link(
         &self, request: &Request, number: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
-        self.file_system.files.page_cache.record_change_request(request.pid());
         let namespace = &self.file_system.namespace;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
@@ -455,7 +452,7 @@ impl Filesystem for Adapter {
         let lookup = namespace.end_lookups(caller, number);
         self.dispatcher.run_operation(request, MetadataRead, reply, async move {
             let file = namespace.get_file(number)?;
-            let open_file = |client| files.open_file(client, file, flags, lookup);
+            let open_file = |client| files.open_file(client, file, flags, caller.thread_id, lookup.map(|it| it.link_time));
             if flags.acc_mode() == OpenAccMode::O_RDONLY {
                 namespace.run_checked_read(caller, open_file).await
             } else {
@@ -468,7 +465,6 @@ impl Filesystem for Adapter {
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
         flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
-        self.file_system.files.page_cache.record_change_request(request.pid());
         let FileSystem { client, namespace, files, .. } = self.file_system;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
@@ -477,11 +473,11 @@ impl Filesystem for Adapter {
             let start_time = BootClock.get_time();
             let client = caller.create_client(client)?;
             let parent = namespace.get_directory(parent)?;
-            let create = files.create_file(client, parent, key.name.clone(), mode.bits(), flags);
+            let create = files.create_file(client, parent, key.name.clone(), mode.bits(), flags, caller.thread_id);
             let (attributes, opened) = create.await?;
-            let mut attributes = *namespace.register_creation(caller, key, attributes, start_time);
+            let attributes = *namespace.register_creation(caller, key, attributes, start_time);
             let open_file = files.handles.get_handle(opened.handle)?;
-            open_file.reference.file.record_new_size(&mut attributes, caller.thread_id);
+            open_file.reference.file.record_create_reply(&attributes);
             Ok((attributes, opened))
         });
     }
@@ -502,21 +498,8 @@ impl Filesystem for Adapter {
     ) {
         let files = &self.file_system.files;
         let mode = WriteMode::new(request.into(), flags, write_flags);
-        // `data` is borrowed, and is copied only for a write that has to wait.
-        let byte_count = data.len() as u32;
-        self.dispatcher.record_transfer(byte_count);
-        let mut unpublished_file = None;
-        let try_write = || {
-            let is_written = files.try_write_file(handle, offset, data, mode)?;
-            unpublished_file = files.find_unpublished_file(handle).filter(|_| is_written);
-            Ok((is_written && unpublished_file.is_none()).then_some(byte_count))
-        };
-        let Err(reply) = self.dispatcher.try_reply(request, DataChange, reply, try_write) else { return };
-        let write = match unpublished_file {
-            Some(file) => file.publish_buffered_write(request.pid(), byte_count).left_future(),
-            None => files.write_file(handle, offset, data.to_vec().into(), mode).right_future(),
-        };
-        self.dispatcher.run_operation(request, DataChange, reply, write);
+        self.dispatcher.record_transfer(data.len() as u32);
+        self.dispatcher.run_operation(request, DataChange, reply, files.write_file(handle, offset, data, mode));
     }
 
     fn fsync(

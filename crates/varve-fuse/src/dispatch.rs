@@ -96,24 +96,6 @@ impl Dispatcher {
         self.readers.end_request(true);
     }
 
-    /// Replies with the result of `try_operation`, or returns `reply` if it has none.
-    pub(crate) fn try_reply<R: Reply>(
-        &self,
-        request: &fuser::Request,
-        kind: RequestKind,
-        reply: R,
-        try_operation: impl FnOnce() -> Result<Option<R::Value>, Error>,
-    ) -> Result<(), R> {
-        self.readers.begin_request(request.pid());
-        let Some(result) = try_operation().transpose() else {
-            self.readers.end_request(false);
-            return Err(reply);
-        };
-        reply.send_result(kind, result);
-        self.readers.end_request(true);
-        Ok(())
-    }
-
     /// Call this at the start of each READ and WRITE.
     pub(crate) fn record_transfer(&self, byte_count: u32) {
         if byte_count >= MIN_BULK_TRANSFER_BYTES {

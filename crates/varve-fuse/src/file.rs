@@ -11,7 +11,7 @@ use fuser::{
 use varve_client::{Client, Error, File, FileSubscription, OpenOptions};
 use varve_proto::{
     AttributeChanges, Attributes, CapabilitySet, ContentState, Credentials, DirectoryHandle, Errno,
-    FileHandle, FileKind, Name, Node, Permissions, TimeChange,
+    FileHandle, FileKind, MonotonicTime, Name, Node, TimeChange,
 };
 
 use crate::attributes::read_attributes;
@@ -22,9 +22,9 @@ use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
 use crate::lock::{ReleaseDelay, track_close};
 use crate::page_cache::{
-    CachedFile, FileReference, MappingMode, OWN_HANDLE, PageCache, TruncationEffect, WriteRequest,
+    FileReference, MappingMode, OWN_HANDLE, PageCache, TruncationEffect, WriteCall, WriteRequest,
+    WrittenBytes,
 };
-use crate::recent_lookup::RecentInode;
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -34,6 +34,8 @@ const FINAL_SYNC_RETRY_DELAY: Duration = Duration::from_secs(5);
 pub(crate) struct OpenFile {
     pub(crate) file: Arc<File>,
     pub(crate) is_read_only: bool,
+    /// Its reads do not use the pages.
+    is_direct: bool,
     pub(crate) reference: FileReference,
     _subscription: FileSubscription,
     /// The failed write-backs that precede the open or the latest sync.
@@ -58,8 +60,19 @@ impl OpenFile {
         Ok(is_buffered)
     }
 
-    /// Returns the count of bytes that were written.
-    async fn write_prefix(&self, offset: u64, data: &[u8], mode: WriteMode) -> Result<u64, Error> {
+    /// Decides `mode.is_append`, and returns the count of bytes that were written.
+    async fn write_data(
+        &self,
+        call: &mut WriteCall,
+        offset: u64,
+        data: &[u8],
+        mode: &mut WriteMode,
+    ) -> Result<u64, Error> {
+        mode.is_append = call.choose_position(&self.file).await?;
+        if self.try_buffer_write(offset, data, *mode)? {
+            return Ok(data.len() as u64);
+        }
+        let _exclusion = call.exclude_all_pages().await?;
         self.record_unprivileged_write(mode.unprivileged_writer);
         let byte_count = match (mode.is_synchronous, (!mode.is_append).then_some(offset)) {
             (true, offset) => self.file.write_prefix_durably(offset, data).await?,
@@ -147,26 +160,29 @@ impl OpenFiles {
         file: Arc<File>,
         flags: OpenFlags,
         is_create: bool,
-        looked_up_permissions: Option<Permissions>,
+        thread_id: u32,
     ) -> Result<Opened, Error> {
         let options = convert_open_flags(flags);
-        let number = convert_inode(file.get_handle().inode);
-        let access = self.page_cache.get_access(&file, options.read, options.write);
-        let reference = self.page_cache.add_reference(number, access);
+        let reference = self.page_cache.add_handle(&file, options.read, options.write).await;
+        if is_create {
+            reference.file.begin_create(thread_id);
+        }
         let subscription = client.subscribe_to_file(file.get_handle().inode).await?;
         let is_read_only = flags.acc_mode() == OpenAccMode::O_RDONLY;
         let mut open_flags = self.page_cache.context.mapping_mode.get_open_flags(is_read_only);
-        let keeps_pages = reference.file.prepare_open(&file, is_create).await?;
-        reference.file.refresh_owner(looked_up_permissions).await?;
-        if options.write {
-            reference.file.record_writable_open();
-        } else if reference.file.has_unknowable_size() {
-            open_flags.insert(FopenFlags::FOPEN_DIRECT_IO);
+        // The reply to a create has the attributes.
+        if !is_create {
+            let (keeps_pages, has_unknowable_size) =
+                Box::pin(reference.file.prepare_open(thread_id)).await?;
+            open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
+            if has_unknowable_size {
+                open_flags.insert(FopenFlags::FOPEN_DIRECT_IO);
+            }
         }
-        open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
         let handle = self.handles.insert_handle(OpenFile {
             file,
             is_read_only,
+            is_direct: open_flags.contains(FopenFlags::FOPEN_DIRECT_IO),
             reported_failure_count: reference.file.get_failure_count().into(),
             reference,
             _subscription: subscription,
@@ -176,19 +192,18 @@ impl OpenFiles {
         Ok(Opened { handle, flags: open_flags })
     }
 
-    /// Opens `file` as `client`. `lookup` is the caller's lookup of it.
+    /// Opens `file` as `client`. `link_time` is the start of the lookup of it by `thread_id`.
     pub(crate) async fn open_file(
         &self,
         client: Client,
         file: FileHandle,
         flags: OpenFlags,
-        lookup: Option<RecentInode>,
+        thread_id: u32,
+        link_time: Option<MonotonicTime>,
     ) -> Result<Opened, Error> {
-        let link_time = lookup.map(|it| it.link_time);
         let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
         let file = result.map_err(report_stale_inode)?.into();
-        self.register_file(&client, file, flags, false, lookup.map(|it| it.attributes.permissions))
-            .await
+        self.register_file(&client, file, flags, false, thread_id).await
     }
 
     /// Creates and opens a file that the kernel has just found absent.
@@ -199,6 +214,7 @@ impl OpenFiles {
         name: Name,
         mode: u16,
         flags: OpenFlags,
+        thread_id: u32,
     ) -> Result<(Attributes, Opened), Error> {
         let options = convert_open_flags(flags);
         let (file, attributes) = loop {
@@ -215,10 +231,13 @@ impl OpenFiles {
                 };
                 // After a CREATE, the kernel skips its access check and `fs.protected_regular`.
                 // It also holds the directory's lock, so the open must not wait for an unresponsive writer.
-                if attributes.is_none_or(|found| {
-                    found.permissions.uid != client.get_credentials().uid
-                        || found.contents == ContentState::Provisional
-                }) {
+                // Its reply would replace the size of a file that is in use.
+                if self.page_cache.find_open_file(convert_inode(file.inode)).is_some()
+                    || attributes.is_none_or(|found| {
+                        found.permissions.uid != client.get_credentials().uid
+                            || found.contents == ContentState::Provisional
+                    })
+                {
                     return Ok(None);
                 }
                 let file = client.open_file(file, options).await?;
@@ -240,7 +259,7 @@ impl OpenFiles {
         };
         // The file exists by now, so an error must not be `EAGAIN`.
         let file = Arc::new(file);
-        let result = self.register_file(&client, file.clone(), flags, true, None).await;
+        let result = self.register_file(&client, file.clone(), flags, true, thread_id).await;
         let opened = result.map_err(|error| error.to_data_errno())?;
         // Without the lease of the create, another node may have written before the subscription.
         if file.needs_publication()
@@ -260,12 +279,12 @@ impl OpenFiles {
     ) -> Result<FileAttr, Error> {
         if handle == OWN_HANDLE {
             if let Some(file) = self.page_cache.find_open_file(number) {
-                file.record_idle_lock();
-                Box::pin(file.lower_excess_size()).await;
+                Box::pin(file.hold_lock()).await;
             }
             return Err(Errno::EBADF.into());
         }
-        self.handles.get_handle(handle)?.reference.file.prepare_cached_call(thread_id).await
+        let open_file = self.handles.get_handle(handle)?;
+        open_file.reference.file.prepare_cached_call(thread_id, open_file.is_direct).await
     }
 
     /// `is_unprivileged` says that `caller` lacks `CAP_FSETID`.
@@ -317,7 +336,7 @@ impl OpenFiles {
         match fills_pages {
             true => {
                 let _read = open_file.release_delay.begin_page_read();
-                let data = reference.file.read_pages(file, offset, length, thread_id).await?;
+                let data = reference.file.read_pages(file, offset, length).await?;
                 if self.page_cache.context.has_mapped_file() {
                     self.durability.require_sync()?;
                 }
@@ -332,90 +351,48 @@ impl OpenFiles {
         }
     }
 
-    /// Like [`Self::write_file`], but returns false and changes nothing if that would have to wait.
-    pub(crate) fn try_write_file(
-        &self,
+    /// Buffers `data` if that needs no wait, and otherwise copies it for the result.
+    pub(crate) fn write_file(
+        &'static self,
         handle: HandleNumber,
         offset: u64,
         data: &[u8],
-        mode: WriteMode,
-    ) -> Result<bool, Error> {
-        if !self.durability.buffers_writes() {
-            return Ok(false);
-        }
-        let open_file = self.handles.get_handle(handle)?;
-        // The kernel sends an append with its size. If that is right and no request follows, the call's
-        // own flags do not matter.
-        let is_unambiguous = |size| match offset == size {
-            true => (data.len() as u64) < self.page_cache.context.request_limit.get_page_count(),
-            false => !mode.is_append,
-        };
-        let settled_size = open_file.reference.file.find_settled_size(&open_file.file);
-        if mode.is_writeback || !settled_size.is_some_and(is_unambiguous) {
-            return Ok(false);
-        }
-        let write = || open_file.try_buffer_write(offset, data, mode);
-        // The slow path repeats a write that has failed, and records the failure.
-        let result =
-            open_file.reference.file.try_write(offset + data.len() as u64, mode.thread_id, write);
-        let is_written = result.unwrap_or(false);
-        if is_written {
-            self.durability.require_sync()?;
-        }
-        Ok(is_written)
-    }
-
-    /// Follows [`Self::try_write_file`]. Returns the file, if its change has to be published.
-    pub(crate) fn find_unpublished_file(&self, handle: HandleNumber) -> Option<Arc<CachedFile>> {
-        let open_file = self.handles.get_handle(handle).ok()?;
-        open_file.file.needs_publication().then(|| open_file.reference.file.clone())
-    }
-
-    pub(crate) async fn write_file(
-        &self,
-        handle: HandleNumber,
-        offset: u64,
-        data: Bytes,
         mut mode: WriteMode,
-    ) -> Result<u32, Error> {
-        let open_file = self.handles.get_handle(handle)?;
-        let (file, cached_file) = (&open_file.file, &open_file.reference.file);
+    ) -> impl Future<Output = Result<WrittenBytes, Error>> + use<> {
         mode.is_synchronous |= !self.durability.buffers_writes();
-        if mode.is_writeback {
-            return cached_file
-                .write_back_pages(file, offset, &data)
-                .await
-                .map(|()| data.len() as u32);
-        }
-        let range = offset..offset + data.len() as u64;
-        let _change = cached_file.begin_change();
-        let _request = cached_file.begin_write_request();
-        let (thread_id, byte_count) = (mode.thread_id, data.len() as u64);
-        let request = WriteRequest {
-            thread_id,
-            offset,
-            byte_count,
-            has_append_flag: mode.is_append,
-            is_direct: mode.is_direct,
-        };
-        let write = async {
-            let position = cached_file.choose_write_position(file, request).await?;
-            mode.is_append = position.is_append;
-            let try_buffer = || open_file.try_buffer_write(offset, &data, mode);
-            let write = open_file.write_prefix(offset, &data, mode);
-            let byte_count = cached_file
-                .run_write((range, mode.is_append), thread_id, try_buffer, write)
-                .await?;
-            position.finish_write(file, byte_count);
+        let byte_count = data.len() as u64;
+        let start = self.handles.get_handle(handle).map(|open_file| {
+            let WriteMode { thread_id, is_append: has_append_flag, is_direct, .. } = mode;
+            let request =
+                WriteRequest { thread_id, offset, byte_count, has_append_flag, is_direct };
+            let mut call = (!mode.is_writeback)
+                .then(|| open_file.reference.file.begin_write(&open_file.file, request));
+            let position = call.as_mut().and_then(|call| call.try_choose_position(&open_file.file));
+            // The second attempt reports a failure.
+            let is_buffered = position.is_some_and(|is_append| {
+                mode.is_append = is_append;
+                open_file.try_buffer_write(offset, data, mode).unwrap_or(false)
+            });
+            (open_file, call, (!is_buffered).then(|| Bytes::copy_from_slice(data)))
+        });
+        async move {
+            let (open_file, call, data) = start?;
+            let Some(mut call) = call else {
+                let (file, data) = (&open_file.reference.file, data.unwrap_or_default());
+                Box::pin(file.write_back_pages(&open_file.file, offset, &data)).await?;
+                return Ok((byte_count as u32).into());
+            };
+            let byte_count = match data {
+                Some(data) => {
+                    Box::pin(open_file.write_data(&mut call, offset, &data, &mut mode)).await?
+                }
+                None => byte_count,
+            };
             if !mode.is_synchronous {
                 self.durability.require_sync()?;
             }
-            if mode.is_append {
-                cached_file.correct_size_after_append(file).await;
-            }
-            cached_file.publish_change().await.map(|()| byte_count as u32)
-        };
-        cached_file.guard_against_rollback(thread_id, write).await
+            call.finish(&open_file.file, byte_count, mode.is_append).await
+        }
     }
 
     pub(crate) async fn sync_file(&self, handle: HandleNumber) -> Result<(), Error> {

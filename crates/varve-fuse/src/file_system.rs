@@ -16,7 +16,7 @@ use crate::file::OpenFiles;
 use crate::inode_table::DentryKey;
 use crate::namespace::Namespace;
 use crate::outage::OutageMonitor;
-use crate::page_cache::{PageAccess, WriteBackMode};
+use crate::page_cache::WriteBackMode;
 
 /// A change or sync of a file that has run for this long is taken to wait for an unreachable node.
 const STALLED_CHANGE_DURATION: Duration = Duration::from_secs(1);
@@ -115,9 +115,10 @@ impl FileSystem {
         is_unprivileged: bool,
     ) -> Result<FileAttr, Error> {
         let Self { client, namespace, files, .. } = self;
-        let reference = files.page_cache.add_reference(number, PageAccess::Clean);
-        let _change = reference.file.begin_truncation();
+        let reference = files.page_cache.add_reference(number);
+        let _change = reference.file.begin_truncation().await?;
         // `O_TRUNC` also comes with a read-only handle.
+        let mut opening_client = None;
         if let Some(handle) = handle
             && !files.handles.get_handle(handle)?.is_read_only
         {
@@ -127,22 +128,16 @@ impl FileSystem {
             let client = caller.create_client(client)?;
             let truncate = || client.truncate_file(file, size);
             namespace.change_found_inode(caller, &client, Node::File(file), truncate).await?;
+            opening_client = Some(client);
         }
-        reference.file.publish_change().await?;
-        let open_file = handle.and_then(|handle| files.handles.get_handle(handle).ok());
-        if let Some(open_file) = open_file.filter(|it| !it.is_read_only) {
-            Box::pin(reference.file.keep_lease_for_truncation(&open_file.file)).await;
-        }
-        let _order = reference.file.lock_truncation_reply().await;
-        let attributes = namespace.read_changed_attributes(caller, number).await?;
-        let attributes =
-            ReplyAttributes::from(match client.complete_attributes(attributes).await {
+        let read_attributes = async {
+            let attributes = namespace.read_changed_attributes(caller, number).await?;
+            let attributes = match client.complete_attributes(attributes).await {
                 Err(error) if error == Errno::ESTALE => attributes,
                 result => result.map_err(|_| Errno::EIO)?,
-            });
-        reference.file.prepare_truncation_reply(attributes.size).await?;
-        let mut attributes = *attributes;
-        reference.file.record_new_size(&mut attributes, caller.thread_id);
-        Ok(attributes)
+            };
+            Ok(*ReplyAttributes::from(attributes))
+        };
+        reference.file.finish_truncation(caller.thread_id, opening_client, read_attributes).await
     }
 }

@@ -7,10 +7,12 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::sync::{Arc, Barrier, OnceLock};
+use std::sync::{Arc, Barrier, OnceLock, mpsc};
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
+
+const MAX_IDLE_THREAD_COUNT: usize = 8;
 
 static THREAD_IDS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
@@ -80,7 +82,7 @@ pub(crate) fn run_with_descriptor<T: Send>(
 ) -> io::Result<T> {
     let run_call = || {
         unshare_descriptors(descriptor)?;
-        let thread_id = rustix::thread::gettid().as_raw_pid().cast_unsigned();
+        let thread_id = get_thread_id();
         THREAD_IDS.lock().insert(thread_id);
         let output = call(thread_id);
         THREAD_IDS.lock().remove(&thread_id);
@@ -90,6 +92,71 @@ pub(crate) fn run_with_descriptor<T: Send>(
         let thread = std::thread::Builder::new().spawn_scoped(scope, run_call)?;
         thread.join().expect("`call` does not panic")
     })
+}
+
+type PoolCall = Box<dyn FnOnce(u32, &dyn Fn()) + Send>;
+
+/// Reuses threads whose descriptor tables have only one descriptor. Each call starts at once.
+pub(crate) struct OwnThreadPool {
+    descriptor: RawFd,
+    idle_threads: Arc<Mutex<Vec<mpsc::Sender<PoolCall>>>>,
+}
+
+impl OwnThreadPool {
+    pub(crate) fn new(descriptor: RawFd) -> Self {
+        Self { descriptor, idle_threads: Arc::default() }
+    }
+
+    /// Returns the ID of the thread from the start of `call` on, and its result. That is missing if no thread
+    /// can be started. `call` must wake no task: the runtime's descriptors are not in its table.
+    pub(crate) fn start_call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> (Arc<OnceLock<u32>>, mpsc::Receiver<T>) {
+        let ((sender, receiver), thread_id) = (mpsc::channel(), Arc::<OnceLock<u32>>::default());
+        let shared_thread_id = thread_id.clone();
+        let call: PoolCall = Box::new(move |thread_id, become_idle| {
+            shared_thread_id.get_or_init(|| thread_id);
+            let output = call();
+            become_idle();
+            _ = sender.send(output);
+        });
+        let idle_thread = self.idle_threads.lock().pop();
+        match idle_thread {
+            Some(thread) => _ = thread.send(call),
+            None => self.start_thread(call),
+        }
+        (thread_id, receiver)
+    }
+
+    fn start_thread(&self, first_call: PoolCall) {
+        let (descriptor, idle_threads) = (self.descriptor, self.idle_threads.clone());
+        _ = std::thread::Builder::new().spawn(move || {
+            let thread_id = get_thread_id();
+            let mut next_call = unshare_descriptors(Some(descriptor)).is_ok().then_some(first_call);
+            while let Some(call) = next_call {
+                let (sender, receiver) = mpsc::channel();
+                call(thread_id, &|| {
+                    let mut idle_threads = idle_threads.lock();
+                    if idle_threads.len() < MAX_IDLE_THREAD_COUNT {
+                        idle_threads.push(sender.clone());
+                    }
+                });
+                drop(sender);
+                next_call = receiver.recv().ok();
+            }
+        });
+    }
+}
+
+/// Returns whether this process's `thread_id` sleeps in the system call `number`.
+pub(crate) fn is_blocked_in(thread_id: u32, number: i64) -> bool {
+    let text = std::fs::read_to_string(format!("/proc/self/task/{thread_id}/syscall"));
+    text.is_ok_and(|text| text.split(' ').next().and_then(|it| it.parse().ok()) == Some(number))
+}
+
+pub(crate) fn get_thread_id() -> u32 {
+    rustix::thread::gettid().as_raw_pid().cast_unsigned()
 }
 
 pub(crate) fn is_own_thread(thread_id: u32) -> bool {

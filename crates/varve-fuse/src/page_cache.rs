@@ -8,97 +8,106 @@
 //! - Other files' pages are dropped before another node's write returns. In case this node was
 //!   unresponsive then, they are also checked periodically, and at a read, open or lock.
 //!
-//! Page faults, `lseek`, appends and asynchronous I/O use the kernel's size. The kernel discards the
-//! attributes of a GETATTR or LOOKUP reply if a write, another reply or a notification has concerned
-//! the inode since the request, so only a `statx` by the mount can tell which size it has.
+//! Page faults, `lseek`, appends and asynchronous I/O use the kernel's size. All decisions are made in
+//! [`inode_state`]. The other modules report requests to it, and perform its actions.
 
-mod append_lease;
+mod actions;
+mod attribute_replies;
 mod cached_file;
-mod change_reply;
-mod excess_size;
-mod failed_write;
-mod foreign_change;
+mod closed_files;
 mod inode_directory;
-mod kernel_size;
-mod leased_pages;
-mod lock_probe;
+mod inode_state;
 mod mapped_buffer;
 mod mapping_mode;
 mod notifier;
-mod page_table;
-mod permission_refresh;
-mod publication;
+mod page_reads;
 mod range_set;
-mod recent_sizes;
 mod remaining_pages;
 mod request_limit;
-mod running_reads;
-mod size_change;
-mod size_history;
-mod size_refresh;
-mod truncation_lease;
+mod truncation;
 mod write_back;
-mod write_position;
+mod write_call;
 
-use std::sync::{Arc, Once};
-use std::time::Duration;
+use std::sync::{Arc, Once, Weak};
+use std::time::{Duration, Instant};
 
 use fuser::{FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use varve_client::{Client, Error, File};
-use varve_proto::Errno;
+use varve_proto::{Errno, InodeId};
 use varve_proxy::{PageAction, WriteGuard};
 
-pub(crate) use self::cached_file::{CachedFile, PageAccess};
-use self::change_reply::PendingChange;
-pub(crate) use self::failed_write::TruncationEffect;
+use self::attribute_replies::get_permissions;
+pub(crate) use self::attribute_replies::{AttributeRequest, RequestType};
+pub(crate) use self::cached_file::CachedFile;
+use self::closed_files::ClosedFiles;
 pub(crate) use self::inode_directory::{InodeDirectory, OwnEntry};
+use self::inode_state::{ALL_PAGES, Call, HandleKind, Sequence};
 pub(crate) use self::mapping_mode::MappingMode;
 use self::notifier::KernelNotifier;
-use self::recent_sizes::RecentSizes;
 pub(crate) use self::request_limit::RequestLimit;
-pub(crate) use self::size_refresh::{AttributeRequest, RequestType};
+pub(crate) use self::truncation::TruncationEffect;
 pub(crate) use self::write_back::{OWN_HANDLE, WriteBackMode};
-pub(crate) use self::write_position::WriteRequest;
+pub(crate) use self::write_call::{WriteCall, WriteRequest, WrittenBytes};
 use crate::attributes::ReplyAttributes;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
-/// Bound on the wait of a call that does not need the file's servers for the file's refresh.
-const OPTIONAL_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct FileTable {
-    /// Each with the count of its `FileReference`s.
+    /// Each with the count of its `FileReference`s. One without any stays until its actions have ended.
     open_files: FxHashMap<INodeNo, (Arc<CachedFile>, usize)>,
-    /// For all other files.
-    recent_sizes: RecentSizes,
+    closed_files: ClosedFiles,
+}
+
+impl FileTable {
+    fn try_close_file(&mut self, number: INodeNo) {
+        let Some((file, 0)) = self.open_files.get(&number) else { return };
+        let mut state = file.state.lock();
+        if state.running_action_count == 0 {
+            state.lease = None;
+            self.closed_files.record_close(
+                number,
+                state.inode.close(),
+                state.attributes.map(|it| it.ctime),
+            );
+            drop(state);
+            self.open_files.remove(&number);
+        }
+    }
 }
 
 /// What all files share.
 pub(crate) struct MountContext {
     client: Client,
+    runtime: Handle,
+    start_time: Instant,
     pub(crate) mapping_mode: MappingMode,
     pub(crate) notifier: KernelNotifier,
     pub(crate) inode_directory: InodeDirectory,
     pub(crate) request_limit: RequestLimit,
     /// Each file whose pages may become dirty has a clone.
     mapping_token: Arc<()>,
-    /// By thread ID, the file of the thread's latest `record_change_reply`.
-    changed_files: Mutex<FxHashMap<u32, INodeNo>>,
 }
 
 impl MountContext {
     pub(crate) fn has_mapped_file(&self) -> bool {
         Arc::strong_count(&self.mapping_token) > 1
     }
+
+    fn convert_time(&self, time: Instant) -> Sequence {
+        time.duration_since(self.start_time).as_nanos() as u64
+    }
 }
 
 pub(crate) struct PageCache {
     pub(crate) context: Arc<MountContext>,
     table: Mutex<FileTable>,
-    open_signal: Notify,
+    /// Wakes the periodic refresh.
+    work_signal: Notify,
     mapping_hint: Once,
 }
 
@@ -106,61 +115,87 @@ pub(crate) struct PageCache {
 pub(crate) struct FileReference {
     cache: Arc<PageCache>,
     pub(crate) file: Arc<CachedFile>,
-    access: PageAccess,
+    handle: Option<(HandleKind, Weak<File>)>,
 }
 
 impl Drop for FileReference {
     fn drop(&mut self) {
-        let number = self.file.number;
-        let table = &mut *self.cache.table.lock();
-        self.file.remove_handle(&self.access);
-        let (_, reference_count) = table.open_files.get_mut(&number).expect("the file is open");
-        *reference_count -= 1;
-        if *reference_count == 0 {
-            table.open_files.remove(&number);
-            let state = self.file.state.lock();
-            table.recent_sizes.record_close(number, &state.size, state.pending_change);
+        // The kernel has written a handle's mappings back before it releases that handle.
+        if let Some((kind, file)) = &self.handle {
+            self.file.update(|state| {
+                state.writable_files.retain(|other| !other.ptr_eq(file));
+                state.inode.count_handle(*kind, -1);
+            });
         }
+        let table = &mut *self.cache.table.lock();
+        table.open_files.get_mut(&self.file.number).expect("the file is open").1 -= 1;
+        table.try_close_file(self.file.number);
     }
 }
 
 impl PageCache {
+    /// Its actions run on the current runtime.
     pub(crate) fn new(client: Client, mapping_mode: MappingMode) -> Self {
-        let (notifier, inode_directory) = (KernelNotifier::default(), InodeDirectory::new());
         Self {
             context: Arc::new(MountContext {
                 client,
+                runtime: Handle::current(),
+                start_time: Instant::now(),
                 mapping_mode,
-                notifier,
-                inode_directory,
+                notifier: KernelNotifier::default(),
+                inode_directory: InodeDirectory::new(),
                 request_limit: RequestLimit::default(),
                 mapping_token: Arc::default(),
-                changed_files: Mutex::default(),
             }),
             table: Mutex::default(),
-            open_signal: Notify::new(),
+            work_signal: Notify::new(),
             mapping_hint: Once::new(),
         }
     }
 
-    /// Registers a handle or a change of the file `number`.
-    pub(crate) fn add_reference(
-        self: &Arc<Self>,
-        number: INodeNo,
-        access: PageAccess,
-    ) -> FileReference {
+    /// Registers a change of the file `number`.
+    pub(crate) fn add_reference(self: &Arc<Self>, number: INodeNo) -> FileReference {
         let table = &mut *self.table.lock();
         let (file, reference_count) = table.open_files.entry(number).or_insert_with(|| {
-            let change = table.recent_sizes.find_change(number).and_then(|change| *change);
-            let size = table.recent_sizes.take_size(number);
-            let file = CachedFile::new(number, self.context.clone(), size);
-            file.state.lock().pending_change = change;
-            (Arc::new(file), 0)
+            let closed = table.closed_files.take_state(number);
+            (Arc::new(CachedFile::new(number, self.context.clone(), closed)), 0)
         });
         *reference_count += 1;
-        file.add_handle(&access);
-        self.open_signal.notify_one();
-        FileReference { cache: self.clone(), file: file.clone(), access }
+        self.work_signal.notify_one();
+        FileReference { cache: self.clone(), file: file.clone(), handle: None }
+    }
+
+    /// Registers a handle of `file` that is open for reading or writing, or both.
+    pub(crate) async fn add_handle(
+        self: &Arc<Self>,
+        file: &Arc<File>,
+        is_readable: bool,
+        is_writable: bool,
+    ) -> FileReference {
+        let permits_stores = self.context.mapping_mode == MappingMode::Writable;
+        if is_readable && is_writable && !permits_stores {
+            // The kernel refuses such a mapping without a request, so the mount sees only the open.
+            self.mapping_hint.call_once(|| {
+                tracing::warn!(
+                    "a file is open with O_RDWR: mapping such a descriptor with MAP_SHARED gives ENODEV, \
+                     unless the mount has --writable-mappings"
+                );
+            });
+        }
+        let kind = HandleKind {
+            is_readable,
+            is_writable,
+            is_cached: !is_writable && !permits_stores,
+            dirties_pages: is_readable && is_writable && permits_stores,
+        };
+        let mut reference = self.add_reference(INodeNo(file.get_handle().inode.0));
+        reference.file.update(|state| {
+            state.writable_files.extend(is_writable.then(|| Arc::downgrade(file)));
+            state.inode.count_handle(kind, 1);
+        });
+        reference.handle = Some((kind, Arc::downgrade(file)));
+        self.context.inode_directory.hold_mount().await;
+        reference
     }
 
     pub(crate) fn list_open_files(&self) -> Vec<Arc<CachedFile>> {
@@ -171,58 +206,55 @@ impl PageCache {
         Some(self.table.lock().open_files.get(&number)?.0.clone())
     }
 
-    /// Notes a SETATTR, LINK or CREATE of `thread_id`, which has therefore applied its previous one.
-    pub(crate) fn record_change_request(&self, thread_id: u32) {
-        let Some(number) = self.context.changed_files.lock().remove(&thread_id) else { return };
-        let is_own_change = |change: &mut PendingChange| change.thread_id == thread_id;
-        let table = &mut *self.table.lock();
-        match table.open_files.get(&number) {
-            Some((file, _)) => file.state.lock().pending_change.take_if(is_own_change),
-            None => table.recent_sizes.find_change(number).and_then(|it| it.take_if(is_own_change)),
-        };
-    }
-
     /// Returns what the reply to `request` may carry, once the kernel is ready for it.
     pub(crate) async fn prepare_reply(
-        &self,
+        self: &Arc<Self>,
         request: AttributeRequest,
         reply: ReplyAttributes,
     ) -> FileAttr {
-        if reply.kind != FileType::RegularFile {
+        // The reply for an alias or a removed file reaches another inode of the kernel.
+        let is_other_inode =
+            matches!(request.kind, RequestType::GetAttributes(number) if number != reply.ino);
+        if reply.kind != FileType::RegularFile || is_other_inode {
             return *reply;
         }
-        let file = {
-            let mut table = self.table.lock();
-            let Some((file, _)) = table.open_files.get(&reply.ino) else {
-                table.recent_sizes.record_reply(reply.ino, reply.size, request.thread_id);
-                let change = table.recent_sizes.find_change(reply.ino).expect("it has a slot");
-                let mut attributes = *reply;
-                change.take_if(|change| change.thread_id == request.thread_id);
+        let reference = {
+            let table = &mut *self.table.lock();
+            let Some((file, reference_count)) = table.open_files.get_mut(&reply.ino) else {
+                let attributes = (reply.size, get_permissions(&reply));
+                table.closed_files.record_reply(
+                    reply.ino,
+                    attributes,
+                    reply.ctime,
+                    request.thread_id,
+                );
                 if request.kind == RequestType::Change {
-                    *change = Some(PendingChange::mark_reply(request.thread_id, &mut attributes));
-                    self.context.record_changed_file(request.thread_id, reply.ino);
+                    table.closed_files.record_change(reply.ino, request.thread_id);
+                    self.work_signal.notify_one();
                 }
-                return attributes;
+                return *reply;
             };
-            file.clone()
+            *reference_count += 1;
+            FileReference { cache: self.clone(), file: file.clone(), handle: None }
         };
-        Box::pin(file.prepare_reply(request, reply)).await
+        Box::pin(reference.file.prepare_reply(request, reply)).await
     }
 
-    /// Answers a request of the mount's own `statx` for the open file `number`.
-    pub(crate) async fn read_own_attributes(
+    /// Answers a LOOKUP or GETATTR of the open file `number` by the mount's own `thread_id`.
+    pub(crate) fn answer_own_request(
         &self,
         number: INodeNo,
-        is_discarded: bool,
-    ) -> Result<FileAttr, Error> {
+        thread_id: Option<u32>,
+    ) -> Result<FileAttr, Errno> {
         if number == RequestLimit::PROBE_NUMBER {
             return Ok(RequestLimit::get_probe_attributes());
         }
-        self.find_open_file(number).ok_or(Errno::ESTALE)?.read_own_attributes(is_discarded).await
+        let statx_id = thread_id.and_then(|it| self.context.inode_directory.find_statx_id(it));
+        Ok(self.find_open_file(number).ok_or(Errno::ESTALE)?.answer_own_request(statx_id))
     }
 
-    /// Precedes a call that does not pass through the kernel. After `PageAction::Invalidate`, the file
-    /// has no pages until the result is dropped, or is awaited to give all kernels the change.
+    /// Precedes a call that does not pass through the kernel. After `PageAction::Invalidate`, no page of
+    /// the file can become dirty until the result is dropped, or is awaited to give all kernels the change.
     pub(crate) async fn begin_socket_call(
         self: Arc<Self>,
         number: INodeNo,
@@ -234,68 +266,69 @@ impl PageCache {
             }
             return Ok(Box::pin(std::future::ready(Ok(()))));
         }
-        let reference = self.add_reference(number, PageAccess::Clean);
-        let append_order = reference.file.append_order.clone().lock_owned().await;
-        let barrier = reference.file.raise_barrier().await;
-        reference.file.state.lock().sized_contents = None;
-        barrier.drop_all_pages().await?;
+        let reference = self.add_reference(number);
+        let exclusion = reference
+            .file
+            .begin_call(Call::Exclusion { range: ALL_PAGES, is_outside_kernel: true });
+        exclusion.wait_for_outcome().await?;
         Ok(Box::pin(async move {
-            drop((barrier, append_order));
+            drop(exclusion);
             let file = &reference.file;
-            if file.state.lock().has_had_open {
-                file.apply_foreign_change().await?;
+            if file.state.lock().inode.has_handle() {
+                file.apply_foreign_change(true).await?;
             }
-            file.publish_change().await
+            file.context.client.publish_change(InodeId(number.0)).await
         }))
     }
 
     /// Gives the kernel another node's change of the file `number`, if that is open.
     pub(crate) async fn apply_foreign_change(self: Arc<Self>, number: INodeNo) {
         while let Some(file) = self.find_open_file(number)
-            && let Err(error) = file.apply_foreign_change().await
+            && let Err(error) = file.apply_foreign_change(false).await
         {
             tracing::warn!(number = number.0, %error, "cannot refresh a changed file");
             tokio::time::sleep(REFRESH_INTERVAL).await;
         }
     }
 
-    /// Refreshes the open files, forever. Leases answer for unchanged ones.
-    pub(crate) async fn refresh_open_files(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(REFRESH_INTERVAL).await;
-            let files: Vec<_> = {
-                let table = self.table.lock();
-                if table.open_files.is_empty() {
-                    self.context.inode_directory.release_mount();
-                }
-                table.open_files.values().map(|(file, _)| file.clone()).collect()
-            };
-            if files.is_empty() {
-                self.open_signal.notified().await;
+    /// Forgets the changes of closed files once their callers have released the files' locks.
+    async fn settle_changes(self: Arc<Self>) {
+        let changes = self.table.lock().closed_files.list_changes();
+        for (number, change) in changes {
+            if self.context.notifier.wait_for_inode_lock(number).await.is_ok() {
+                self.table.lock().closed_files.remove_change(number, |it| *it == change);
             }
-            files.into_iter().for_each(CachedFile::start_refresh);
         }
     }
 
-    /// Returns the access of a handle of `file` that is open for reading or writing, or both.
-    pub(crate) fn get_access(
-        &self,
-        file: &Arc<File>,
-        is_readable: bool,
-        is_writable: bool,
-    ) -> PageAccess {
-        if !is_readable || !is_writable {
-            return PageAccess::Clean;
-        } else if self.context.mapping_mode == MappingMode::Writable {
-            return PageAccess::ReadWrite(Arc::downgrade(file));
+    /// Refreshes the open files, forever. Leases answer for unchanged ones.
+    pub(crate) async fn refresh_open_files(self: Arc<Self>) {
+        let mut settlement = tokio::spawn(async {});
+        loop {
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+            let (files, has_changes) = {
+                let table = &mut *self.table.lock();
+                let closed = table
+                    .open_files
+                    .iter()
+                    .filter(|(_, (_, reference_count))| *reference_count == 0);
+                Vec::from_iter(closed.map(|(number, _)| *number))
+                    .into_iter()
+                    .for_each(|it| table.try_close_file(it));
+                if table.open_files.is_empty() {
+                    self.context.inode_directory.release_mount();
+                }
+                (
+                    Vec::from_iter(table.open_files.values().map(|(file, _)| file.clone())),
+                    table.closed_files.has_changes(),
+                )
+            };
+            if has_changes && settlement.is_finished() {
+                settlement = tokio::spawn(self.clone().settle_changes());
+            } else if files.is_empty() && !has_changes {
+                self.work_signal.notified().await;
+            }
+            files.into_iter().for_each(CachedFile::start_refresh);
         }
-        // The kernel refuses such a mapping without a request, so the mount sees only the open.
-        self.mapping_hint.call_once(|| {
-            tracing::warn!(
-                "a file is open with O_RDWR: mapping such a descriptor with MAP_SHARED gives ENODEV, \
-                 unless the mount has --writable-mappings"
-            );
-        });
-        PageAccess::Clean
     }
 }

@@ -76,7 +76,7 @@ macro_rules! implement_replies {
 implement_replies! {
     ReplyEmpty: |reply, (): ()| reply.ok();
     ReplyData: |reply, data: Bytes| reply.data(&data);
-    ReplyWrite: |reply, byte_count: u32| reply.written(byte_count);
+    ReplyWrite: |reply, written: crate::page_cache::WrittenBytes| reply.written(written.count);
     ReplyAttr: |reply, attributes: FileAttr| reply.attr(&CACHE_TIMEOUT, &attributes);
     ReplyEntry: |reply, attributes: FileAttr| reply.entry(&CACHE_TIMEOUT, &attributes, GENERATION);
     ReplyOpen: |reply, opened: Opened| reply.opened(opened.handle, opened.flags);

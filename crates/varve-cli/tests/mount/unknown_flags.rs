@@ -168,7 +168,6 @@ assert read_file("file") == contents
 
 /// Replies with an earlier size reach the kernel after the write that has replaced it.
 #[test]
-#[ignore = "open bug: an intermittent false refusal, listed in the known issues"]
 fn io_uring_writes_are_not_refused_beside_readers() {
     run_ring_script(
         r#"

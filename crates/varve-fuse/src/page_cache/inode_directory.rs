@@ -5,25 +5,25 @@ use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use fuser::{FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno as SystemErrno;
-use varve_proto::{Errno, MODE_MASK, Permissions};
+use varve_proto::Errno;
 
+use super::inode_state::{KernelStatus, Sequence};
 use crate::attributes::create_internal_attributes;
+use crate::block_mount::remount_device;
 use crate::mount_point::MountPoint;
 use crate::own_thread::{
-    is_own_thread, move_to_own_thread, run_on_own_thread, run_with_descriptor,
+    get_thread_id, is_own_thread, move_to_own_thread, run_on_own_thread, run_with_descriptor,
 };
 
-/// The lookup and the open of a name with this suffix do not change the kernel's attributes, and so
-/// wait for no READ.
-pub(super) const CACHED_SUFFIX: &str = ".cached";
+/// `O_NONBLOCK` avoids a wait for a program's `F_SETLEASE`.
+pub(super) const OPEN_FLAGS: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK);
 
 pub(crate) struct InodeDirectory {
     /// Random, so that it hides no real entry.
@@ -31,22 +31,14 @@ pub(crate) struct InodeDirectory {
     mount_point: OnceLock<MountPoint>,
     /// From `MountPoint::clone_mount`. It keeps the file system alive, so it is dropped when no file is open.
     cloned_mount: Mutex<Option<Arc<OwnedFd>>>,
-    /// The threads that use a name with `CACHED_SUFFIX`.
-    discarding_thread_ids: Arc<Mutex<FxHashSet<u32>>>,
-    is_unreachable: AtomicBool,
+    /// By thread ID, the running actions of `read_status`.
+    statx_ids: Arc<Mutex<FxHashMap<u32, Sequence>>>,
 }
 
 /// The result of a lookup by the mount.
 pub(crate) enum OwnEntry {
     Directory,
-    File { number: INodeNo, is_discarded: bool },
-}
-
-/// What the kernel has cached of a file.
-pub(super) struct KernelStatus {
-    size: u64,
-    pub(super) permissions: Permissions,
-    pub(super) access_nanoseconds: u32,
+    File(INodeNo),
 }
 
 impl InodeDirectory {
@@ -58,8 +50,7 @@ impl InodeDirectory {
             name,
             mount_point: OnceLock::new(),
             cloned_mount: Mutex::default(),
-            discarding_thread_ids: Arc::default(),
-            is_unreachable: false.into(),
+            statx_ids: Arc::default(),
         }
     }
 
@@ -79,8 +70,9 @@ impl InodeDirectory {
             return;
         }
         let mount_point = self.get_mount_point().clone();
-        if let Ok(Ok(mount)) = tokio::task::spawn_blocking(move || mount_point.clone_mount()).await
-        {
+        let device = rustix::fs::makedev(mount_point.device.0, mount_point.device.1);
+        let clone_mount = move || mount_point.clone_mount().or_else(|_| remount_device(device));
+        if let Ok(Ok(mount)) = tokio::task::spawn_blocking(clone_mount).await {
             let previous_mount = self.cloned_mount.lock().replace(Arc::new(mount));
             Self::close_mount(previous_mount);
         }
@@ -114,9 +106,7 @@ impl InodeDirectory {
         thread_id: u32,
     ) -> Option<OwnEntry> {
         let entry = if parent == Self::NUMBER {
-            let name = name.to_str()?;
-            let number = INodeNo(name.trim_end_matches(CACHED_SUFFIX).parse().ok()?);
-            OwnEntry::File { number, is_discarded: name.ends_with(CACHED_SUFFIX) }
+            OwnEntry::File(INodeNo(name.to_str()?.parse().ok()?))
         } else if parent == INodeNo::ROOT && name == self.name.as_str() {
             OwnEntry::Directory
         } else {
@@ -125,68 +115,46 @@ impl InodeDirectory {
         is_own_thread(thread_id).then_some(entry)
     }
 
-    /// Returns whether the kernel must discard the reply to a GETATTR of the mount's own `thread_id`.
-    pub(crate) fn is_discarding_thread(&self, thread_id: u32) -> bool {
-        self.discarding_thread_ids.lock().contains(&thread_id)
+    pub(super) fn find_statx_id(&self, thread_id: u32) -> Option<Sequence> {
+        self.statx_ids.lock().get(&thread_id).copied()
     }
 
-    /// Returns the kernel's size of the file `number`, or `None` if the mount cannot reach itself.
-    /// With `sends_request`, the kernel first asks for the attributes, as for any `stat`. If they
-    /// change the size, it then waits for a running READ of the last page.
-    pub(super) async fn read_size(
-        &self,
-        number: INodeNo,
-        sends_request: bool,
-    ) -> Result<Option<u64>, Errno> {
-        let status = self.read_status(number, sends_request).await?;
-        self.is_unreachable.store(status.is_none(), Relaxed);
-        Ok(status.map(|status| status.size))
-    }
-
-    /// Returns whether the latest [`Self::read_size`] gave `None`.
-    pub(super) fn is_unreachable(&self) -> bool {
-        self.is_unreachable.load(Relaxed)
-    }
-
-    /// Like [`Self::read_size`], with the kernel's permissions.
+    /// Returns what the kernel has of the file `number`, or `None` if the mount cannot reach itself.
+    /// With `statx_id`, the kernel first asks for the attributes, as for any `stat`.
     pub(super) async fn read_status(
         &self,
         number: INodeNo,
-        sends_request: bool,
+        statx_id: Option<Sequence>,
     ) -> Result<Option<KernelStatus>, Errno> {
-        let suffix = if sends_request { "" } else { CACHED_SUFFIX };
-        self.use_file(number, suffix, OFlags::PATH, move |file| {
+        let statx_ids = self.statx_ids.clone();
+        self.use_file(number, OFlags::PATH, move |file| {
             let mask = StatxFlags::SIZE | StatxFlags::ATIME;
             let read_status =
                 |flags| rustix::fs::statx(file, "", AtFlags::EMPTY_PATH | flags, mask);
-            if sends_request {
-                read_status(AtFlags::STATX_FORCE_SYNC)?;
+            if let Some(id) = statx_id {
+                let thread_id = get_thread_id();
+                statx_ids.lock().insert(thread_id, id);
+                let result = read_status(AtFlags::STATX_FORCE_SYNC);
+                statx_ids.lock().remove(&thread_id);
+                result?;
             }
             let status = read_status(AtFlags::STATX_DONT_SYNC)?;
-            let permissions = Permissions {
-                mode: status.stx_mode & MODE_MASK,
-                uid: status.stx_uid,
-                gid: status.stx_gid,
-            };
-            let access_nanoseconds = status.stx_atime.tv_nsec;
-            Ok(KernelStatus { size: status.stx_size, permissions, access_nanoseconds })
+            Ok(KernelStatus { size: status.stx_size, marker: status.stx_atime.tv_nsec })
         })
         .await
     }
 
-    /// Opens the entry of `number` with `suffix`, and runs `call` on it, on a thread of the mount.
-    /// Returns `None` if the mount cannot reach itself.
+    /// Opens the entry of `number`, and runs `call` on it, on a thread of the mount. Neither the lookup nor
+    /// the open changes the kernel's attributes. Returns `None` if the mount cannot reach itself.
     pub(super) async fn use_file<T: Send + 'static>(
         &self,
         number: INodeNo,
-        suffix: &str,
         flags: OFlags,
         call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T> + Send + 'static,
     ) -> Result<Option<T>, Errno> {
         let mount_point = self.get_mount_point().clone();
-        let path = Path::new(&self.name).join(format!("{}{suffix}", number.0));
+        let path = Path::new(&self.name).join(number.0.to_string());
         let cloned_mount = self.cloned_mount.lock().clone();
-        let thread_ids = (suffix == CACHED_SUFFIX).then(|| self.discarding_thread_ids.clone());
         let open_and_call = move |cloned_mount: Option<&OwnedFd>| {
             let (root, path) = match cloned_mount {
                 Some(mount) => (mount.as_fd(), path),
@@ -197,12 +165,8 @@ impl InodeDirectory {
         };
         let task = tokio::task::spawn_blocking(move || {
             let mount = cloned_mount.as_deref();
-            let result = run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |thread_id| {
-                thread_ids.as_ref().map(|ids| ids.lock().insert(thread_id));
-                let result = open_and_call(mount);
-                thread_ids.map(|ids| ids.lock().remove(&thread_id));
-                result
-            });
+            let result =
+                run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |_| open_and_call(mount));
             Self::close_mount(cloned_mount);
             result
         });

@@ -1,15 +1,19 @@
 //! Notifications about one mount's pages and attributes.
 
+use std::io;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
 use varve_proto::Errno;
 
-use crate::own_thread::run_with_descriptor;
+use crate::own_thread::{OwnThreadPool, is_blocked_in};
 
 const FUSE_NOTIFY_STORE: i32 = 4;
+const BLOCKED_RAISE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// `fuse_out_header` and `fuse_notify_store_out`.
 #[repr(C)]
@@ -24,67 +28,95 @@ struct StoreNotification {
     padding: u32,
 }
 
-/// The notifier and its descriptor, which are set before the first request.
+struct Connection {
+    notifier: Notifier,
+    device: RawFd,
+    /// For the notifications that may block. They must not keep the pipe of `ExitWatchdog` open.
+    threads: OwnThreadPool,
+}
+
+/// Its connection is set before the first request.
 #[derive(Default)]
-pub(crate) struct KernelNotifier(OnceLock<(Notifier, RawFd)>);
+pub(crate) struct KernelNotifier(OnceLock<Connection>);
+
+/// Announces a store of the byte at `offset`, whose address is null. The kernel raises its size first.
+fn announce_store(device: RawFd, number: INodeNo, offset: u64) {
+    let mut header = StoreNotification {
+        message_bytes: size_of::<StoreNotification>() as u32 + 1,
+        code: FUSE_NOTIFY_STORE,
+        number: number.0,
+        offset,
+        data_bytes: 1,
+        ..Default::default()
+    };
+    let parts = [
+        libc::iovec { iov_base: (&raw mut header).cast(), iov_len: size_of_val(&header) },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+    ];
+    // SAFETY: the kernel only reads `parts`, and gives `EFAULT` for the second.
+    unsafe { libc::writev(device, parts.as_ptr(), 2) };
+}
 
 impl KernelNotifier {
     pub(crate) fn attach_mount(&self, notifier: Notifier, device: RawFd) {
-        self.0.get_or_init(|| (notifier, device));
+        self.0.get_or_init(|| Connection { notifier, device, threads: OwnThreadPool::new(device) });
     }
 
-    fn get_mount(&self) -> &(Notifier, RawFd) {
+    fn get_connection(&self) -> &Connection {
         self.0.get().expect("`attach_mount` precedes the first request")
+    }
+
+    async fn send_notification(
+        &self,
+        send: impl FnOnce(&Notifier) -> io::Result<()> + Send + 'static,
+    ) -> Result<(), Errno> {
+        let Connection { notifier, threads, .. } = self.get_connection();
+        let notifier = notifier.clone();
+        let (_, result) = threads.start_call(move || send(&notifier));
+        let task = tokio::task::spawn_blocking(move || result.recv().ok()?.ok());
+        task.await.ok().flatten().ok_or(Errno::EIO)
     }
 
     /// Makes the kernel discard the attributes in the replies to its pending GETATTR and LOOKUP
     /// requests for `number`. It touches no page, so it does not block.
     pub(super) fn discard_pending_attributes(&self, number: INodeNo) {
         // This fails only if the kernel does not have the inode.
-        _ = self.get_mount().0.inval_inode(number, -1, 0);
+        _ = self.get_connection().notifier.inval_inode(number, -1, 0);
     }
 
-    /// Raises the kernel's size of `number` to at least `size`, and then waits for a running READ of the
-    /// last page. Unlike a reply, this is never discarded, and zeroes and drops no page.
+    /// Raises the kernel's size of `number` to at least `size`, which must not be 0. Unlike a reply, this is
+    /// never discarded, and zeroes and drops no page.
     ///
-    /// It announces a store of the last byte, whose address is null. The kernel raises its size first.
-    pub(super) async fn raise_size(&self, number: INodeNo, size: u64) {
-        let (device, Some(offset)) = (self.get_mount().1, size.checked_sub(1)) else { return };
-        let send_notification = move |_| {
-            let mut header = StoreNotification {
-                message_bytes: size_of::<StoreNotification>() as u32 + 1,
-                code: FUSE_NOTIFY_STORE,
-                number: number.0,
-                offset,
-                data_bytes: 1,
-                ..Default::default()
-            };
-            let parts = [
-                libc::iovec { iov_base: (&raw mut header).cast(), iov_len: size_of_val(&header) },
-                libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
-            ];
-            // SAFETY: the kernel only reads `parts`, and gives `EFAULT` for the second.
-            unsafe { libc::writev(device, parts.as_ptr(), 2) }
+    /// The notification then waits for a running READ of the last page. It sleeps nowhere else.
+    pub(super) async fn raise_size(&self, number: INodeNo, size: u64) -> Result<(), Errno> {
+        let Connection { device, threads, .. } = self.get_connection();
+        let device = *device;
+        let (thread_id, result) =
+            threads.start_call(move || announce_store(device, number, size - 1));
+        let wait_for_raise = move || loop {
+            match result.recv_timeout(BLOCKED_RAISE_POLL_INTERVAL) {
+                Err(RecvTimeoutError::Timeout)
+                    if !thread_id.get().is_some_and(|id| is_blocked_in(*id, libc::SYS_writev)) => {}
+                result => return result != Err(RecvTimeoutError::Disconnected),
+            }
         };
-        _ = tokio::task::spawn_blocking(move || {
-            run_with_descriptor(Some(device), send_notification)
-        })
-        .await;
+        tokio::task::spawn_blocking(wait_for_raise)
+            .await
+            .unwrap_or(false)
+            .then_some(())
+            .ok_or(Errno::EIO)
     }
 
     /// Returns when the call that holds the lock of the file `number` has released it. The kernel takes
     /// the lock of an entry's parent before it finds that this is no directory.
     pub(super) async fn wait_for_inode_lock(&self, number: INodeNo) -> Result<(), Errno> {
-        let (notifier, device) = self.get_mount().clone();
-        let task = tokio::task::spawn_blocking(move || {
-            run_with_descriptor(Some(device), |_| notifier.inval_entry(number, "x".as_ref()))
-        });
-        match task.await.map_err(|_| Errno::EIO)?.map_err(|_| Errno::EIO)? {
-            Err(error) if !matches!(error.raw_os_error(), Some(libc::ENOTDIR | libc::ENOENT)) => {
-                Err(Errno::EIO)
+        self.send_notification(move |notifier| match notifier.inval_entry(number, "x".as_ref()) {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOTDIR | libc::ENOENT)) => {
+                Ok(())
             }
-            _ => Ok(()),
-        }
+            result => result,
+        })
+        .await
     }
 
     /// Makes the kernel write back and drop the pages in `ranges`. It waits for running READs of them.
@@ -93,14 +125,13 @@ impl KernelNotifier {
         number: INodeNo,
         ranges: Vec<Range<u64>>,
     ) -> Result<(), Errno> {
-        let (notifier, device) = self.get_mount().clone();
-        let invalidate_range = move |range: &Range<u64>| {
-            notifier.inval_inode(number, range.start as i64, (range.end - range.start) as i64)
-        };
-        // The thread must not keep the pipe of `ExitWatchdog` open.
-        let task = tokio::task::spawn_blocking(move || {
-            run_with_descriptor(Some(device), |_| ranges.iter().try_for_each(&invalidate_range))
-        });
-        task.await.ok().and_then(|result| result.flatten().ok()).ok_or(Errno::EIO)
+        self.send_notification(move |notifier| {
+            ranges.into_iter().try_for_each(|range| {
+                // A length of 0 has no end.
+                let length = i64::try_from(range.end).map_or(0, |end| end - range.start as i64);
+                notifier.inval_inode(number, range.start as i64, length)
+            })
+        })
+        .await
     }
 }

@@ -3,13 +3,23 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 /// Ends by start. The ranges neither overlap nor touch.
-#[derive(Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct RangeSet(BTreeMap<u64, u64>);
 
 impl RangeSet {
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub(super) fn overlaps(&self, range: &Range<u64>) -> bool {
+        self.0.range(..range.end).next_back().is_some_and(|(_, end)| *end > range.start)
+    }
+
+    pub(super) fn list_ranges(&self) -> Vec<Range<u64>> {
+        self.0.iter().map(|(start, end)| *start..*end).collect()
     }
 
     pub(super) fn insert_range(&mut self, mut range: Range<u64>) {
@@ -36,6 +46,14 @@ impl RangeSet {
             taken_ranges.push(start.max(range.start)..end.min(range.end));
         }
         taken_ranges
+    }
+}
+
+impl FromIterator<Range<u64>> for RangeSet {
+    fn from_iter<I: IntoIterator<Item = Range<u64>>>(ranges: I) -> Self {
+        let mut set = Self::default();
+        ranges.into_iter().for_each(|range| set.insert_range(range));
+        set
     }
 }
 

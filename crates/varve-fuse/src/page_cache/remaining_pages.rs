@@ -3,14 +3,12 @@
 
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::Arc;
 
 use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
 use varve_proto::Errno;
 
 use super::cached_file::CachedFile;
-use super::inode_directory::CACHED_SUFFIX;
-use super::lock_probe::OPEN_FLAGS;
+use super::inode_directory::OPEN_FLAGS;
 
 fn count_pages(file: &OwnedFd, range: Range<u64>) -> rustix::io::Result<u64> {
     let range = cachestat_range { off: range.start, len: range.end - range.start };
@@ -25,23 +23,13 @@ fn count_pages(file: &OwnedFd, range: Range<u64>) -> rustix::io::Result<u64> {
 }
 
 impl CachedFile {
-    /// Returns whether the kernel has a page in `ranges` that may become dirty. The caller must hold a
-    /// `Barrier`, so that no waiting READ fills its pages.
-    pub(super) async fn has_leased_pages(
-        self: &Arc<Self>,
-        ranges: Vec<Range<u64>>,
-    ) -> Result<bool, Errno> {
-        if !self.state.lock().is_mapped() {
-            return Ok(false);
-        }
-        let cached_file = self.clone();
+    /// Returns whether the kernel has a page in `ranges`.
+    pub(super) async fn has_remaining_pages(&self, ranges: Vec<Range<u64>>) -> Result<bool, Errno> {
         let count_all_pages = move |file: &OwnedFd| -> rustix::io::Result<u64> {
-            let ranges = cached_file.state.lock().pages.exclude_waiting_reads(ranges);
             ranges.into_iter().map(|range| count_pages(file, range)).sum()
         };
-        let directory = &self.context.inode_directory;
         let page_count =
-            directory.use_file(self.number, CACHED_SUFFIX, OPEN_FLAGS, count_all_pages);
+            self.context.inode_directory.use_file(self.number, OPEN_FLAGS, count_all_pages);
         Ok(page_count.await? > Some(0))
     }
 }

@@ -45,6 +45,6 @@ impl MountContext {
             rustix::io::readv(file, &mut buffers.collect::<Vec<_>>())
         };
         let number = RequestLimit::PROBE_NUMBER;
-        _ = self.inode_directory.use_file(number, "", OFlags::RDONLY, read_bytes).await;
+        _ = self.inode_directory.use_file(number, OFlags::RDONLY, read_bytes).await;
     }
 }

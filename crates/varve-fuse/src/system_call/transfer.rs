@@ -161,11 +161,33 @@ impl SystemCall {
         file.has_descriptor(self.thread_id, descriptor as i32).then(|| parse_append_flag(flags))
     }
 
+    /// Returns whether this call is known to write `byte_count` bytes in all, without a read of its memory.
+    pub(crate) fn has_write_length(&self, byte_count: u64) -> bool {
+        [libc::SYS_write, libc::SYS_pwrite64].contains(&self.number)
+            && self.arguments[2] == byte_count
+    }
+
+    /// Returns the count of bytes that this call writes, if that is known.
+    pub(crate) async fn read_write_length(self) -> Option<u64> {
+        let is_vector = match self.number {
+            libc::SYS_write | libc::SYS_pwrite64 => false,
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => true,
+            _ => return None,
+        };
+        let read = move || {
+            run_on_own_thread(|_| {
+                list_buffers(&self, self.arguments[1], self.arguments[2], is_vector)
+            })
+        };
+        let buffers = tokio::task::spawn_blocking(read).await.ok()?.ok()??;
+        buffers.iter().try_fold(0_u64, |sum, buffer| sum.checked_add(buffer.end - buffer.start))
+    }
+
     /// Returns whether this call makes no WRITE after one of `byte_count` bytes, if requests are split
     /// after at least `page_limit` pages. False if unknown.
     pub(crate) fn is_last_write(&self, byte_count: u64, page_limit: u64) -> bool {
         let buffer_count = match self.number {
-            libc::SYS_write | libc::SYS_pwrite64 if self.arguments[2] == byte_count => return true,
+            _ if self.has_write_length(byte_count) => return true,
             libc::SYS_write | libc::SYS_pwrite64 => 1,
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => self.arguments[2],
             _ => return false,

@@ -1,22 +1,14 @@
-//! The README's known issues of files that two mounts use at once. Each test is expected to fail.
-
-use anyhow::ensure;
-use varve_cluster::testing::expect_failure;
+//! Calls that use the kernel's size of a file that another mount extends.
 
 use crate::fixture::MountedCluster;
 
-/// `script` prints what it has observed of the bug, and nothing without it.
-fn check_open_bug(bug_id: &str, script: &str) {
+/// `script` prints each wrong result.
+fn check_script(script: &str) {
     let Some(mounts) = MountedCluster::start() else { return };
-    let output = mounts.run_contents_script(script);
-    expect_failure(bug_id, || {
-        ensure!(output.is_empty(), "{}", output.trim());
-        Ok(())
-    });
+    assert_eq!(mounts.run_contents_script(script), "");
 }
 
 #[test]
-#[ignore = "repeats a race for up to ten minutes"]
 fn sendfile_reaches_the_returned_appends_of_two_mounts() {
     let script = r#"
 write_file("file", b"x")
@@ -31,17 +23,16 @@ def create_calls(index, root):
             has_failed[0] = 1
     return append_record, send_last_byte, lambda: os.pread(reader, 9000, max(sum(appended_bytes) - 900, 0))
 with repeat_calls(*create_calls(0, FIRST), *create_calls(1, SECOND)):
-    for _ in iterate_for(600):
+    for _ in iterate_for(20):
         if has_failed[0]:
             print("sendfile gives the end of the file below a returned append")
             break
         time.sleep(0.01)
 "#;
-    check_open_bug("bytes-49", script);
+    check_script(script);
 }
 
 #[test]
-#[ignore = "pauses a mount for over a minute, up to three times"]
 fn seeks_in_growing_files_wait_for_a_writer_that_is_paused_for_over_a_minute() {
     let script = r#"
 error_number = mmap.mmap(-1, 1)
@@ -55,15 +46,11 @@ def create_calls(name):
             error_number[0] = error.errno
     return lambda: os.write(writer, b"x"), seek_to_end
 with repeat_calls(*(call for index in range(24) for call in create_calls(f"file-{index}"))):
-    for _ in range(3):
-        size = os.stat("file-23").st_size
-        wait_until(lambda: error_number[0] or os.stat("file-23").st_size > size + 100)
-        if error_number[0]:
-            break
-        with pause_processes([find_mount_process(FIRST)]):
-            time.sleep(62)
+    wait_until(lambda: os.stat("file-23").st_size > 20020)
+    with pause_processes([find_mount_process(FIRST)]):
+        time.sleep(62)
 if error_number[0]:
     print(f"lseek gives {errno.errorcode[error_number[0]]}")
 "#;
-    check_open_bug("bytes-50", script);
+    check_script(script);
 }

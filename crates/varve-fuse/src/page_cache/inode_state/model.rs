@@ -1,0 +1,123 @@
+//! Runs the state machine between models of the kernel and of the cluster, under random schedules.
+//!
+//! Each thread may be stalled at each step. A run fails if a call sees a state that the file has not had
+//! during that call, if a store is lost, if the kernel's size leaves its bounds, or if a call never ends.
+
+mod cluster;
+mod kernel;
+mod mount;
+mod programs;
+mod scheduler;
+
+use std::cell::RefCell;
+
+use self::cluster::Cluster;
+use self::kernel::Kernel;
+use self::mount::Mount;
+use self::scheduler::Scheduler;
+
+const DEFAULT_SEED_COUNT: u64 = 3000;
+
+#[derive(Debug, Clone, Copy)]
+struct Options {
+    /// The file has writable shared mappings.
+    is_mapped: bool,
+    /// Any timer may expire while a thread is runnable, so calls may fail.
+    has_long_stalls: bool,
+    /// The mount can call itself.
+    is_reachable: bool,
+}
+
+struct World {
+    /// A write that a truncation had overtaken has raised the size before its lowering had returned.
+    has_late_write: bool,
+    options: Options,
+    scheduler: Scheduler,
+    kernel: Kernel,
+    cluster: Cluster,
+    mount: Mount,
+    trace: Vec<String>,
+}
+
+thread_local! {
+    static WORLD: RefCell<Option<World>> = const { RefCell::new(None) };
+}
+
+fn with_world<T>(function: impl FnOnce(&mut World) -> T) -> T {
+    WORLD.with_borrow_mut(|world| function(world.as_mut().expect("a run is in progress")))
+}
+
+impl World {
+    fn record_event(&mut self, event: std::fmt::Arguments) {
+        if self.trace.capacity() > 0 {
+            let (time, task) = (self.scheduler.get_milliseconds(), self.scheduler.get_task_id());
+            self.trace
+                .push(format!("{time:5} ms, task {task:3}, size {}: {event}", self.kernel.size));
+        }
+    }
+}
+
+fn run_seed(seed: u64, options: Options, is_traced: bool) {
+    let mut scheduler = Scheduler::new(seed);
+    let (kernel, cluster) = (Kernel::new(&mut scheduler.random), Cluster::new());
+    let trace = Vec::with_capacity(usize::from(is_traced));
+    WORLD.set(Some(World {
+        has_late_write: false,
+        options,
+        scheduler,
+        kernel,
+        cluster,
+        mount: Mount::new(options),
+        trace,
+    }));
+    programs::start_programs();
+    scheduler::run_tasks();
+    programs::check_final_state();
+}
+
+/// `VARVE_MODEL_SEEDS` has the first seed and the count of seeds, as in `5000+100000`.
+fn run_seeds(options: Options) {
+    let parse_seeds = |text: String| text.split('+').map(|it| it.parse().unwrap()).collect();
+    let seeds: Vec<u64> =
+        std::env::var("VARVE_MODEL_SEEDS").map_or(vec![0, DEFAULT_SEED_COUNT], parse_seeds);
+    for seed in seeds[0]..seeds[0] + seeds[1] {
+        if std::panic::catch_unwind(|| run_seed(seed, options, false)).is_err() {
+            _ = std::panic::catch_unwind(|| run_seed(seed, options, true));
+            with_world(|world| {
+                panic!(
+                    "{}\n{:?}\nseed {seed} has failed",
+                    world.trace.join("\n"),
+                    world.mount.state
+                )
+            });
+        }
+    }
+}
+
+const DEFAULT_OPTIONS: Options =
+    Options { is_mapped: false, has_long_stalls: false, is_reachable: true };
+
+#[test]
+fn calls_succeed_with_current_bytes_and_sizes() {
+    run_seeds(DEFAULT_OPTIONS);
+}
+
+#[test]
+fn calls_on_mapped_files_succeed_and_lose_no_store() {
+    run_seeds(Options { is_mapped: true, ..DEFAULT_OPTIONS });
+}
+
+#[test]
+fn expired_timers_change_no_byte() {
+    run_seeds(Options { has_long_stalls: true, ..DEFAULT_OPTIONS });
+}
+
+#[test]
+fn expired_timers_lose_no_store() {
+    run_seeds(Options { has_long_stalls: true, is_mapped: true, ..DEFAULT_OPTIONS });
+}
+
+#[test]
+fn mount_that_cannot_reach_itself_shows_no_padding() {
+    run_seeds(Options { is_reachable: false, ..DEFAULT_OPTIONS });
+}

@@ -1,0 +1,53 @@
+# One state machine for the kernel's size and pages
+
+**Problem.** Eighteen modules shared five locks and some twenty flags. Each fix added a case, and timeouts stood in for proofs. Open were: a write's reply taken as applied after 1 s, too large a size,
+a hang in 1 of 120 runs, false refusals of `io_uring` writes, a false end of file (bytes-49) and `EIO` after 60 s (bytes-50).
+
+`page_cache/inode_state` now makes every decision, without I/O. The other modules report requests to it and perform its actions.
+
+## Rules
+
+| Rule | What it removes |
+|---|---|
+| Only writes, truncations and the mount's own calls change the kernel's size. Any other reply has that size or is discarded | The history of sizes that replies may have set. The size is two bounds and one pending reply |
+| A short READ is answered only if the size cannot exceed its end | Sizes that short READs set |
+| One read of the attributes at a time changes the kernel, and only if it has started after the previous one was applied | Overlapping reads have no order, so a slow one could lower a size again |
+| An invalidation is repeated without the pages of each READ that arrives | READs that were admitted after 2 to 500 ms, and the second refresh path that needed no lease |
+| No raise while a call that has lowered the size is running. It zeroes the last page in place at any time until it returns | Zeros after a truncation and an append |
+| A shrinking truncation of a file that is being read keeps the lease, also by path | `EINTR` beside truncations |
+| A stale fetch restarts at once the first time, and is waited for longer each further time | Both the starvation of READs and the 20 ms per notice |
+
+A pending reply is proven by its thread's next request, a request under the file's lock, a notification that takes that lock, or a marker in the kernel's attributes.
+
+## Deadlocks that no order avoids
+
+| Cycle | Options | Choice |
+|---|---|---|
+| A lowering waits for a READ, that for an appender's lease, that for this node's notice, that for a raise, that for the lowering | Failing the READ: the kernel hides only the first failure. Raising anyway: zeros. A lease for each lowering: read-only mounts cannot take one | The appender gives way. It returns a recalled lease after 20 ms, or 1 s for a long request. If its call is known to continue, it keeps the lease and leaves the publication to the last request |
+| A write that a truncation has overtaken waits for a short READ, and its reply would raise the size over that page | A timeout: the old guess. A truncation in two phases: a change of the protocol | With no page cached and no READ answered, the mount checks that the caller sleeps. It then answers one page, and drops it before it answers another |
+| A raise waits for the READ of the last page, which waits for that raise | Reading the size back: a pending write can give the same size, and the model hung at seed 17 | The raise is done once its own thread sleeps in `writev` |
+
+## The model
+
+It has the kernel's attribute version, size, file lock, page locks, read-ahead, in-place zeroing and write-back, and stalls any thread at any step. It does not run the earlier code, so it has not reproduced
+the earlier bugs there. It found these in the new design, most of them below seed 3,000:
+
+- A size that was read back before a write's proof replaced the bounds afterwards.
+- A write's proof raised the lower bound during a lowering.
+- The blocked writer drops only its own pages, so an answered read-ahead left padding. Such a READ now fails, and the kernel repeats it by pages.
+- A `statx` proves the end of a truncation, but not of a `chmod`: only the former makes the kernel discard replies.
+- A `chown` was confirmed between a truncation's reply and the end of its request, and was lost.
+- A write or truncation of a mapped file extended it while a lowering waited for a READ.
+- A truncation waited for dirty pages, which the kernel does not write back before its reply.
+
+It missed one stall, because it has no node with dirty pages on the other side: a notice waited 5 s for the file's lock, whose holder waited for a READ.
+
+## What remains
+
+- **A preempted reader.** `filemap_read` finds the page and then reads the size, without a lock. If the page is dropped and the size raised in between, it copies padding. `FUSE_NOTIFY_STORE` raises before it
+  copies, and a local direct write drops the page before its request, so no order of notifications prevents it. The model makes both one step.
+- **READs that fail after 3 s.** An overtaken write can raise the size while the lowering still waits, and a local truncation can then block the next lowering. A file's first READ can meet a lowering without the lease.
+  So can a read-only subscriber beside a truncation by a node with dirty pages. No right answer exists then, and the model permits a failure only in the first two cases.
+- **Facts from `/proc`.** A sleeping thread is taken to wait for a page, although it could sleep briefly on another lock. A closed file's first reply is still taken to have no predecessor.
+- **A mount that cannot call itself** lowers the size by programs' replies, and then fails the READs of that page.
+- **The state is serializable,** which the model checks. Nothing restores it yet, and a restart would also have to repeat the running actions.
