@@ -32,5 +32,6 @@ Three timeouts of 3 s each took a silent holder for one that has its file open. 
 | A hint expired without a renewal | It expires only if the holder renews its open leases afterwards |
 | A `close` gave up its first hint | It waits for the shard, as the release of an `fcntl` lock does |
 
-A true conflict takes up to 6 s after a failover, and a request for the lock of a node that has died in a `close`, or before a failover, waits until that lock expires.
+A true conflict takes up to 6 s after a failover. The first version had no bound, so after a restart each non-blocking request for a dead node's lock waited for the whole open lease term,
+and `exclusive_leases_and_locks_remain` failed. The first two waits now end after 15 s of silence, with `EAGAIN`. Logging the hints would tell a new leader which locks are closing, for a commit per `close`.
 Tests: `request_waits_for_a_close_whose_holder_is_paused` and `lock_is_free_after_a_close_on_a_mount_that_was_cut_off`.

@@ -12,6 +12,7 @@ mod waits;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::decode_value;
@@ -24,6 +25,9 @@ pub(crate) use self::table::FileLockTable;
 pub(crate) use self::waits::LockWaits;
 use crate::cache::FileLocksKey;
 use crate::{Namespace, StoreKey, StoreReader, create_decode_error};
+
+/// Bound on the wait of a non-blocking request for a holder that may be dead.
+const MAX_SILENT_HINT_TERM: Duration = Duration::from_secs(15);
 
 /// A granted request, and the expired clients that lose all their locks on the file to it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,15 +154,23 @@ impl Namespace {
     /// renewal may still arrive.
     fn may_have_lost_hint(&self, inode: InodeId, owner: LockOwner) -> bool {
         let times = self.holds.find_renewal_times(owner.holder);
-        times.is_none_or(|(first_time, _)| self.holds.get_time() < first_time + LOCK_HINT_TERM)
-            && self.file_locks.is_granted_before(inode, owner, self.holds.get_start_time())
+        let is_silent = || self.holds.get_serving_time() < MAX_SILENT_HINT_TERM;
+        times.map_or_else(is_silent, |(first_time, _)| {
+            self.holds.get_time() < first_time + LOCK_HINT_TERM
+        }) && self.file_locks.is_granted_before(inode, owner, self.holds.get_start_time())
     }
 
-    /// A hint expires only if its holder is heard from afterwards, and so could have renewed it.
+    /// A hint lasts longer while its holder is silent, and so cannot renew it.
     fn is_closing(&self, inode: InodeId, owner: LockOwner) -> bool {
         let times = self.holds.find_renewal_times(owner.holder);
-        let time = times.map_or(self.holds.get_time(), |(_, latest_time)| latest_time);
-        self.file_locks.is_closing(inode, owner, time)
+        let now = self.holds.get_time();
+        let silence = times.map_or(Duration::ZERO, |(_, latest_time)| now - latest_time);
+        self.file_locks.is_closing(
+            inode,
+            owner,
+            now,
+            silence.min(MAX_SILENT_HINT_TERM - LOCK_HINT_TERM),
+        )
     }
 
     pub(crate) fn find_lock_conflicts(

@@ -85,7 +85,8 @@ pub struct LockWait {
 pub enum LockQuery {
     /// Returns `Lock`, or `EBUSY` if all conflicts have a `BeginClose`. With `ignores_closes`, that
     /// of the reported conflict must also be renewed or overdue. A lock from before the shard's start counts
-    /// as having a renewed one, until `LOCK_HINT_TERM` after its holder's first renewal of its open leases.
+    /// as having a renewed one, until `LOCK_HINT_TERM` after its holder's first renewal of its open leases,
+    /// or for 15 s without one.
     FindConflict { holder: ClientId, request: LockRequest, ignores_closes: bool },
     /// Returns `Lock`, with any one lock of `owner`.
     FindLock { owner: LockOwner },

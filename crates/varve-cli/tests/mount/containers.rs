@@ -121,7 +121,7 @@ fn mount_connects_only_to_a_socket_of_the_calling_process() {
     let socket_id = u128::from(std::process::id());
     let address = SocketAddr::from_abstract_name(format!("varve-{socket_id:032x}")).unwrap();
     let _listener = UnixListener::bind_addr(&address).unwrap();
-    let name = format!("{}.{socket_id}.1.0", varve_client::SOCKET_XATTR_NAME);
+    let name = format!("{}.{socket_id}.1.0.", varve_client::SOCKET_XATTR_NAME);
     expect_denial(&mounts, "", &format!("setfattr -n {name} ."), "Operation not permitted");
     rustix::fs::setxattr(&mounts.first, name, &[], rustix::fs::XattrFlags::empty()).unwrap();
 }

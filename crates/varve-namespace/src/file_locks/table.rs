@@ -1,6 +1,7 @@
 //! The granted locks, by owner and by range.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use varve_proto::{
@@ -162,7 +163,14 @@ impl FileLockTable {
         }
     }
 
-    pub(super) fn is_closing(&self, inode: InodeId, owner: LockOwner, now: MonotonicTime) -> bool {
-        self.find_owner(inode, owner).is_some_and(|owner| now < owner.close_hint.expiry)
+    pub(super) fn is_closing(
+        &self,
+        inode: InodeId,
+        owner: LockOwner,
+        now: MonotonicTime,
+        extension: Duration,
+    ) -> bool {
+        let expiry = self.find_owner(inode, owner).map(|owner| owner.close_hint.expiry);
+        expiry.is_some_and(|expiry| expiry != MonotonicTime::default() && now < expiry + extension)
     }
 }
