@@ -24,3 +24,35 @@ have shown them as empty. The seal is also where file contents wait for their wr
 **Catalogs merge.** A snapshot stays if each side has it or has not decided its epoch. So no late message revives one, and a shard 0 that has lost its disk gets the names back from its peers.
 
 **Reads use one shard each.** A snapshot does not change, so the client combines stripes and inodes without the rounds and locks of a live read.
+
+**fsck checks all snapshots in one pass.** Each row adds to the sums of its range of epochs, so the cost does not grow with their number. It does not look for cycles in a snapshot whose sums agree.
+
+**Diff starts from stripes.** A new entry has no history row, but its stripe has one. So a shard lists its changed stripes from the index, and compares their entries. One new name in a large directory
+thus reads that stripe twice. Rows for absent keys would avoid that, and would add a row to every create after a snapshot.
+
+## The simulator
+
+It found that a replay could add and remove one row in the same generation of the store, and that cleanup waited for the periodic checkpoint, so that it never ended on an idle shard.
+
+Seed 1625000000023 failed by the test's fault. It puts bad blocks on all three copies of files that the workload avoids, but the check of a snapshot reads all files, and got the documented `EIO`.
+Such runs now allow `EIO` until the repair, and all storage runs end by reading all their snapshots.
+
+It catches the 11 seeded bugs. A twelfth, *a participant prepares a newer epoch without entering it*, passed 320 seeds and is not in the table. The model needs that rule for its unordered snapshots.
+Here such a record exists only after a failed hold or a restart, and both discard the cut. The mutants `ValueTakesRecordEpoch` and `ClientCarriesEpoch` are other designs, and have no counterpart. Nor have `RecordHasNoEpoch` and `RestartForgetsRecordEpoch`, which concern the same rule.
+
+## Measurements
+
+One machine with 32 cores and a load average near 100, a development build, 4 servers, 8 shards, 3 copies, 2,000,000 files. Times are of the whole command.
+
+| Step | Time |
+|---|---|
+| `create`, idle | 40 to 56 ms; 35 ms with no files |
+| `create` under `climate` at 34,000 operations/s, 10 times | 48 to 83 ms, and once 431 ms |
+| `create` under that load while a server is killed, for each server | 1.2 to 2.3 s |
+| `diff` of 1,000 changes in as many directories | 0.77 s; 0.51 s with `--inodes` |
+| `diff` without changes | 49 ms |
+| `diff` of 2,094,430 added names | 29 s |
+| Freeing 358 MiB of history after `rm -r` of all files | 6 s |
+| fsck with 1,024 snapshots and that history | 1.3 s |
+
+Seven diffs were the same after the kills and added shards, and five of them again after a server was added and another drained.

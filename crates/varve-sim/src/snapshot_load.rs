@@ -48,6 +48,8 @@ struct State {
     chain_length: usize,
     /// Each has its index as its name.
     snapshots: Vec<RequestedSnapshot>,
+    /// All copies of a shard may have bad blocks, so a read may fail until they are merged.
+    allows_damage: bool,
 }
 
 pub(crate) struct SnapshotLoad {
@@ -82,9 +84,11 @@ async fn read_tree(client: &Client) -> Result<Tree, Error> {
 async fn check_snapshot(client: &Client, state: &RefCell<State>, index: usize) -> Option<Tree> {
     let was_confirmed = state.borrow().snapshots[index].is_confirmed;
     let result = async { read_tree(&client.open_snapshot(&create_name(index)).await?).await }.await;
+    let allows_damage = state.borrow().allows_damage;
     let snapshot = &mut state.borrow_mut().snapshots[index];
     let tree = match result {
         Ok(tree) => tree,
+        Err(Error::Errno(Errno::EIO)) if allows_damage => return None,
         Err(Error::Errno(Errno::ENOENT | Errno::EBUSY)) if !was_confirmed => return None,
         Err(Error::Errno(Errno::ENOENT | Errno::ESTALE)) if snapshot.may_be_deleted => return None,
         Err(error) if error.is_retryable() => return None,
@@ -156,6 +160,11 @@ impl SnapshotLoad {
             chain_task: None,
             tasks: Vec::new(),
         }
+    }
+
+    /// Lets reads fail with `EIO` until `check_snapshots`.
+    pub(crate) fn allow_damage(&mut self) {
+        self.state.borrow_mut().allows_damage = true;
     }
 
     /// Sometimes starts a call. The caller has just started an operation of the workload.
@@ -256,6 +265,7 @@ impl SnapshotLoad {
             "a call on a snapshot has not ended"
         );
         let (state, last_index) = (self.state.clone(), self.state.borrow().snapshots.len());
+        state.borrow_mut().allows_damage = false;
         cluster.apply_fault(Fault::RestartClient(0));
         cluster.run_task(0, async move |client| {
             // Snapshots complete in the order of their requests.

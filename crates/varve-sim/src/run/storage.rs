@@ -73,6 +73,7 @@ impl Run {
         }
         if is_readable {
             self.run_with_all_servers();
+            self.snapshots.iter_mut().for_each(|it| it.check_snapshots(&mut self.cluster));
             self.cluster.check_stores();
         }
         let options =

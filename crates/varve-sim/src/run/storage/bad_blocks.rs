@@ -55,6 +55,8 @@ impl Run {
             inodes
         });
         self.wait_for_equal_checkpoints(shard);
+        // A snapshot is checked by reading all its files.
+        self.snapshots.iter_mut().for_each(|it| it.allow_damage());
         let encode_key = |inode| StoreKey::Inode(InodeId(inode)).encode();
         let blocks = inodes.chunks(FILES_PER_BLOCK);
         self.add_bad_blocks(
