@@ -1,5 +1,6 @@
 //! One seeded run on file contents: random calls under faults, then recovery, then the checks.
 
+mod byte_limit;
 mod caller;
 mod history;
 mod injector;
@@ -34,7 +35,7 @@ use crate::config::ClusterConfig;
 use crate::data_server::DataFault;
 use crate::fault::Fault;
 use crate::random::RandomExt;
-use crate::run::RunReport;
+use crate::run::{FIRST_REPLICATED_SEED, QUOTA_SEED_OFFSETS, RunReport};
 use crate::scheduler::{Stragglers, trace};
 
 /// Seeds from this one on run the file workload.
@@ -68,6 +69,9 @@ struct FileRun {
 /// Runs `seed` of the file workload, and panics on any violation.
 pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
     let mut run = FileRun::start_run(seed, is_tracing);
+    if QUOTA_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED)) {
+        run.draw_byte_limit();
+    }
     run.run_workload();
     run.close_files();
     let contents = run.read_files();
@@ -83,6 +87,7 @@ pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
     run.check_snapshots(true);
     let operation_count = run.history.check_calls();
     run.check_reclamation();
+    run.check_byte_limit();
     RunReport {
         digest: run.cluster.get_digest(),
         operation_count,

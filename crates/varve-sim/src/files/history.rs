@@ -40,6 +40,7 @@ pub(super) struct History {
     pub has_filled_shard: Cell<bool>,
     /// A buffered write may have to wait for space.
     pub may_have_lost_grant: Cell<bool>,
+    pub byte_limit: Cell<Option<u64>>,
 }
 
 /// Lists bytes as runs of zeros and of other values, each with its first value and its length.
@@ -131,6 +132,15 @@ impl History {
             Err(error) if error == Errno::ENOSPC && call.operation == FileOperation::Sync => {
                 let is_expected = self.has_filled_disk.get() && self.may_have_lost_grant.get();
                 assert!(is_expected, "a write of {handle:?} has returned without its space");
+            }
+            Err(error) if error == Errno::EDQUOT && self.byte_limit.get().is_some() => {
+                use FileOperation::{Append, Truncate, Write};
+                let is_growth =
+                    matches!(call.operation, Write { .. } | Append { .. } | Truncate { .. });
+                assert!(is_growth, "{:?} of {handle:?} gave {error}", call.operation);
+                record_mark("write_got_edquot");
+                // The refused call must have changed nothing, like a failed stat.
+                call.operation = FileOperation::GetSize { size: 0 };
             }
             Err(error) => self.check_error(handle.node, handle.has_timeout, &error),
         }

@@ -1,0 +1,38 @@
+//! What a run with a byte limit adds: calls that give `EDQUOT`, and a check that no allowance leaks.
+
+use std::time::Duration;
+
+use varve_proto::{Errno, QuotaId, STRIPE_UNIT_BYTES};
+
+use super::FileRun;
+use crate::fault::Fault;
+use crate::random::RandomExt;
+
+const OWNER: QuotaId = QuotaId::User(0);
+/// Exceeds the time for which the allowance of a dead client counts.
+const ALLOWANCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl FileRun {
+    pub(super) fn draw_byte_limit(&mut self) {
+        let limit = self.random.draw_log_uniform(1000, 8 * STRIPE_UNIT_BYTES);
+        self.history.byte_limit.set(Some(limit));
+        self.cluster.run_task(0, async move |client| {
+            let client = client.with_timeout(None);
+            client.set_quota(OWNER, Some(limit), None).await.expect("the cluster is healthy");
+        });
+    }
+
+    /// Call after all files were reclaimed. One file must get the whole limit, and no byte more.
+    pub(super) fn check_byte_limit(&mut self) {
+        let Some(limit) = self.history.byte_limit.get() else { return };
+        self.run_for(ALLOWANCE_TIMEOUT);
+        self.cluster.apply_fault(Fault::RestartClient(0));
+        self.cluster.run_task(0, async move |client| {
+            let client = client.with_timeout(None);
+            let file = client.create_and_open("/last-file", 0o666).await.expect("no inode limit");
+            assert_eq!(file.write_at(limit, b"x").await, Err(Errno::EDQUOT.into()));
+            file.write_at(limit - 1, b"x").await.expect("no other file counts");
+            file.close().await.expect("the write had its allowance");
+        });
+    }
+}
