@@ -59,6 +59,9 @@ pub(super) struct OpenFile {
     /// Held exclusively during a request that may grant the exclusive lease, so that a recall
     /// cannot overtake the grant. Held shared while a write is buffered.
     pub(super) lease_order: tokio::sync::RwLock<()>,
+    /// Locked for reading by appends that need the exclusive lease. A recall waits for them, because
+    /// it would otherwise take each new lease during the queries that precede their write.
+    pub(super) exclusive_appends: tokio::sync::RwLock<()>,
     /// Locked before `state`.
     pub(super) lock_owners: Mutex<LockOwners>,
     /// A client has one pending append at a time.

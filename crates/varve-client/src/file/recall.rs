@@ -15,6 +15,8 @@ use crate::Client;
 
 /// Bound on the work for one recall. The release continues, and the owner shard repeats its notice.
 const RECALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bound on a recall's wait for `OpenFile::exclusive_appends`.
+const APPEND_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The creates whose exclusive lease the owner shard may have granted before the client knows the inode.
 #[derive(Default)]
@@ -122,6 +124,10 @@ impl DataService {
                         && let Some(report) = file.commit_appends(client, generation, end).await
                     {
                         return Some(Some(report));
+                    }
+                    if let Some(file) = self.find_file(inode) {
+                        let deadline = self.engine.get_time() + APPEND_TIMEOUT;
+                        self.engine.run_until(deadline, file.exclusive_appends.write()).await;
                     }
                     self.return_lease(client, inode, generation).await.then_some(None)
                 };

@@ -146,6 +146,7 @@ impl OpenFile {
         let mut starvation_guard = StarvationGuard::default();
         // A shared append must wait for space if another node has reserved the next range.
         let mut may_be_refused = false;
+        let mut recall_guard = None;
         loop {
             let (mode, data) = self.gain_write_access(client, deadline).await?;
             starvation_guard.record_attempt(self.get_owner_shard(client), &data).await;
@@ -165,6 +166,9 @@ impl OpenFile {
                         None if may_be_refused => LeasePurpose::Pages,
                         None => LeasePurpose::Append,
                     };
+                    if purpose == LeasePurpose::Pages && recall_guard.is_none() {
+                        recall_guard = Some(self.exclusive_appends.read().await);
+                    }
                     self.acquire_lease(client, &data, purpose).await?;
                     None
                 }

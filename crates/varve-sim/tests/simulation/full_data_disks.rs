@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use varve_client::{File, OpenOptions};
-use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Sharing, Space};
+use varve_proto::{DataServerId, Errno, QuotaId, STRIPE_UNIT_BYTES, Sharing, Space};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
 use crate::file_support::{create_config, open_on_both_clients, open_shared_file, read_data_state};
@@ -286,4 +286,22 @@ fn concurrent_shared_appends_without_space_are_all_refused() {
     cluster.apply_fault(Fault::DataServer(full_server, DataFault::SetFull(false)));
     let offset = cluster.run_task(1, async move |_| files[1].append(b"end").await.unwrap());
     assert_eq!(offset, LOG_SIZE);
+}
+
+/// The append takes the exclusive lease, and must keep it until it has its allowance.
+#[test]
+fn append_to_a_full_disk_returns_beside_a_reader_under_a_byte_limit() {
+    for seed in 0..40 {
+        let (mut cluster, [writer, reader], server) = open_log_with_full_first_stripe(seed);
+        cluster.apply_fault(Fault::DataServer(server, DataFault::SetDiskLatency(MILLISECOND)));
+        cluster.run_task(0, async |client| {
+            client.set_quota(QuotaId::User(0), Some(1 << 30), None).await.unwrap()
+        });
+        cluster.run_for(2 * SECOND);
+        cluster.spawn_task(1, async move |_| while reader.read_at(0, 1).await.is_ok() {});
+        let result = cluster.run_task(0, async move |_| writer.append(&[2; 100_000]).await);
+        // The disk's reports of free space are sometimes outdated, which lets the append be buffered.
+        let expected = [Err(Errno::ENOSPC.into()), Ok(LOG_SIZE)];
+        assert!(expected.contains(&result), "seed {seed}: {result:?}");
+    }
 }

@@ -8,7 +8,10 @@ use varve_client::{Client, Error, OpenOptions};
 use varve_proto::{
     AttributeChanges, Credentials, Errno, LayoutRequest, MetadataServerId, Node, QuotaId, ShardId,
 };
-use varve_sim::{Cluster, ClusterConfig, FIRST_REPLICATED_SEED, Fault, QUOTA_SEED_OFFSETS};
+use varve_sim::{
+    Cluster, ClusterConfig, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED,
+    FIRST_REPLICATED_SEED, Fault, QUOTA_SEED_OFFSETS,
+};
 
 use crate::file_support::check_seeds;
 use crate::support::*;
@@ -363,6 +366,13 @@ fn seeds_with_quotas_projects_and_immutable_inodes_pass() {
     let marks = ["quota_round_started", "quota_budget_revoked"];
     check_seeds(QUOTA_SEED_OFFSETS.start, 150, &marks);
     check_seeds(FIRST_REPLICATED_SEED + QUOTA_SEED_OFFSETS.start, 30, &marks[..1]);
+}
+
+#[test]
+fn file_seeds_with_a_byte_limit_pass() {
+    for first_seed in [FIRST_FILE_SEED, FIRST_MIRROR_SEED, FIRST_INLINE_SEED] {
+        check_seeds(first_seed + QUOTA_SEED_OFFSETS.start, 25, &["write_got_edquot"]);
+    }
 }
 
 #[test]
