@@ -23,3 +23,25 @@ An ID without a limit causes no message, and neither does one that stays below i
 Clients ask only after a shard has told them that a byte limit exists, so a cluster without limits sends no further request, and a lease holder still writes while its shard is down.
 
 **The project ID is a virtual extended attribute.** A new kind of change would have needed its own saved form, proxy call and mount interface. It is not listed, so `cp -a` does not carry it into another project.
+
+## Cost
+
+Instructions of `state_machine climate 150000` under cachegrind, which needs the feature `rustix/use-libc-auxv`:
+
+| Build | Whole process | Functions of the shards' crates |
+|---|---|---|
+| Before quotas | 27.28 G | 10.37 G |
+| With counters | 27.46 G (+0.7%) | 10.52 G (+1.4%) |
+| With byte and inode limits on the user and the group | 27.61 G (+1.2%) | 10.60 G (+2.2%) |
+
+The log's bytes per change are the same.
+
+## Two bugs of allowances
+
+**A write-shared file kept its allowance.** A reservation ended with the file's generation, or with the open lease of its holder. A write-shared file has no holder, and its generation outlasts
+the last `close`. So after two nodes had appended to a file and removed it, `quota show` gave 0 and writes gave `EDQUOT` for over 80 s. The shard keeps no list of shared writers, so `close` cannot end it.
+Now the removal drops it, and so does a sweep that finds it unrequested since the previous one. Clients use such an allowance for only 1 s. Every shared write commits its size, so nothing else is lost with it.
+The simulator's final check had missed this, because it runs after the files are reclaimed.
+
+**An append starved on a nearly full disk.** There an append takes the exclusive lease even if others use the file, and they recall it at once. The query for the allowance added a round trip in which the recall always won: seed 5,100,000,000,079
+took the lease 10,000 times in 30 s. A recall now waits up to 500 ms for such an append. An allowance that survives generations would also have done, but then nothing would return it.

@@ -218,6 +218,8 @@ struct Reservation {
     owners: Owners,
     /// The part of `size` that the inode does not charge.
     bytes: u64,
+    /// A writer has asked for it since the last sweep.
+    is_renewed: bool,
 }
 
 #[derive(Default)]
@@ -274,8 +276,10 @@ impl UsageTable {
             && let Some(reservation) = self.remove_reservation(id)
             && let Some(inode) = new
             && inode.get_data().is_some_and(|it| it.lease.generation == reservation.generation)
+            // No `close` reports the end of shared writes, and a removal must make room.
+            && (reservation.holder.is_some() || old.is_none() || inode.link_count > 0)
         {
-            self.insert_reservation(id, inode, reservation.size);
+            self.insert_reservation(id, inode, reservation.size, reservation.is_renewed);
         }
     }
 
@@ -286,13 +290,14 @@ impl UsageTable {
         Some(reservation)
     }
 
-    fn insert_reservation(&mut self, id: InodeId, inode: &Inode, size: u64) {
+    fn insert_reservation(&mut self, id: InodeId, inode: &Inode, size: u64, is_renewed: bool) {
         let Some(lease) = inode.get_data().map(|data| &data.lease) else { return };
         let size = self.remove_reservation(id).map_or(size, |old| old.size.max(size));
         let (owners, bytes) = (inode.get_owners(), size.saturating_sub(inode.get_charged_bytes()));
         let holder =
             if let Sharing::Exclusive(holder) = lease.sharing { Some(holder) } else { None };
-        let reservation = Reservation { generation: lease.generation, holder, size, owners, bytes };
+        let reservation =
+            Reservation { generation: lease.generation, holder, size, owners, bytes, is_renewed };
         self.reservations.insert(id, reservation);
         self.reserved_sums.add_usage(owners, QuotaUsage { bytes: bytes.into(), inode_count: 0 });
     }
@@ -344,16 +349,20 @@ impl Namespace {
     /// Counts `size` bytes for the cached file `id`, until its generation changes.
     pub fn reserve_size(&mut self, id: InodeId, size: u64) {
         if let Ok(Some(inode)) = self.cache.get_value(InodeKey(id)) {
-            self.usage.insert_reservation(id, inode, size);
+            self.usage.insert_reservation(id, inode, size, true);
         }
     }
 
-    /// Drops the reservations of lease holders whose open lease has expired.
+    /// Drops the reservations of lease holders whose open lease has expired, and those of
+    /// write-shared files that no writer has asked for since the previous call.
     pub fn remove_expired_reservations(&mut self) {
-        let is_expired =
-            |it: &Reservation| it.holder.is_some_and(|it| !self.holds.is_holder_alive(it));
-        let expired = self.usage.reservations.iter().filter(|(_, it)| is_expired(it));
-        for id in Vec::from_iter(expired.map(|(id, _)| *id)) {
+        let is_expired = |reservation: &mut Reservation| match reservation.holder {
+            Some(holder) => !self.holds.is_holder_alive(holder),
+            None => !std::mem::take(&mut reservation.is_renewed),
+        };
+        let reservations = self.usage.reservations.iter_mut();
+        let expired = reservations.filter_map(|(id, it)| is_expired(it).then_some(*id));
+        for id in Vec::from_iter(expired) {
             self.usage.remove_reservation(id);
         }
     }

@@ -79,7 +79,7 @@ pub(super) struct State {
     pub(super) losses: LossLog,
     pub(super) read_ahead: ReadAheadUnits,
     /// The size that quotas permit while the file has this generation.
-    pub(super) allowance: (FileGeneration, u64),
+    pub(super) allowance: super::allowance::Allowance,
     pub(super) blocks: FileBlocks,
     pub(super) append_streak: AppendStreak,
     /// This client.

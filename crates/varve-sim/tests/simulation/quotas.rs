@@ -233,6 +233,50 @@ fn limit_applies_to_a_file_that_is_already_open_or_unlinked() {
     assert_eq!(read_usage(&mut cluster, PROJECT), (0, 5));
 }
 
+/// Two clients write `/project/0/shared` in turn and close it. Returns its size.
+fn write_shared_file(cluster: &mut Cluster, is_append: bool) -> u64 {
+    const BLOCK_BYTES: u64 = 100_000;
+    try_create(cluster, "/project/0/shared").unwrap();
+    let files = [0, 1].map(|index| {
+        cluster.run_task(index, async |client| {
+            Rc::new(client.open("/project/0/shared", OpenOptions::READ_WRITE).await.unwrap())
+        })
+    });
+    for block_index in 0..6 {
+        let (file, data) = (files[block_index % 2].clone(), [1; BLOCK_BYTES as usize]);
+        cluster.run_task(block_index % 2, async move |_| match is_append {
+            true => drop(file.append(&data).await.unwrap()),
+            false => file.write_at(block_index as u64 * BLOCK_BYTES, &data).await.unwrap(),
+        });
+    }
+    for (index, file) in files.into_iter().enumerate() {
+        let file = Rc::into_inner(file).unwrap();
+        cluster.run_task(index, async move |_| file.close().await.unwrap());
+    }
+    6 * BLOCK_BYTES
+}
+
+#[test]
+fn allowance_of_a_write_shared_file_returns_at_its_removal_or_when_it_is_unused() {
+    const LIMIT: u64 = 100 * MIB;
+    for (is_append, is_removed) in [(true, true), (false, true), (true, false), (false, false)] {
+        let mut cluster = start_with_project(1, 1);
+        set_limits(&mut cluster, PROJECT, Some(LIMIT), None);
+        let mut used_bytes = write_shared_file(&mut cluster, is_append);
+        if is_removed {
+            cluster.run_task(0, async |client| client.unlink("/project/0/shared").await.unwrap());
+            used_bytes = 0;
+        } else {
+            cluster.run_for(10 * SECOND);
+        }
+        let results = cluster.run_task(0, async move |client| {
+            let file = client.create_and_open("/project/1/file", 0o644).await.unwrap();
+            [file.truncate(LIMIT - used_bytes).await, file.truncate(LIMIT - used_bytes + 1).await]
+        });
+        assert_eq!(results, [Ok(()), Err(Errno::EDQUOT.into())], "{is_append} {is_removed}");
+    }
+}
+
 #[test]
 fn chown_needs_the_quota_of_the_new_owner_only() {
     let mut cluster = start_with_project(1, 1);

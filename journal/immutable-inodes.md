@@ -1,0 +1,10 @@
+# Immutable inodes
+
+`chattr +i` stores a flag beside the project ID, and travels the same way, as a virtual extended attribute. The shards check it while they plan a change, so it binds the library and the tree commands as well as mounts.
+
+**A file that is being written.** ext4 sets the flag at once, and later writes on open descriptors fail. Here a lease holder has returned writes that its shard has not seen, and refusing their commit would lose them.
+So the shard answers `EBUSY` while the file has a writer, and the client ends the writing and asks again. Once the flag is set, no new lease or write-sharing starts.
+
+**Repair goes on.** Changes that only move or compare copies bypass the flag. Otherwise an immutable file would never regain a lost copy.
+
+`chattr +a` is not done: a lease holder would have to refuse its own overwrites, including those through mappings.
