@@ -7,7 +7,10 @@ cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh dpkg-dev >&2
 if [[ -z ${VARVE:-} ]]; then
-    cargo build --release --locked
+    scripts/build-optimized.sh >&2 || {
+        echo "The profile-guided build has failed, so the package gets an ordinary release build." >&2
+        cargo build --release --locked
+    }
     VARVE=${CARGO_TARGET_DIR:-target}/release/varve
 fi
 

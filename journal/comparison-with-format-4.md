@@ -1,0 +1,25 @@
+# Comparison with 613eebc
+
+Commit 6bb6533 has quotas, snapshots and the block cache. It precedes late votes and the mount's state machine. Ordinary release builds, median (range) of three alternating runs on 32 cores,
+whose virtual CPUs waited for 18 to 75 s in runs of about 100 s. The commands are `scripts/measure-performance`, `measure-file-contents` and `measure-mount`.
+
+| Measure | 613eebc | 6bb6533 |
+|---|---|---|
+| `climate`, 16 servers, 3 million files, 10 s, thousands per second | 209 (198 to 224) | 213 (213 to 226) |
+| Write of 4 KiB, µs | 2,732 (2,552 to 2,803) | 76 (61 to 95) |
+| Write of 1 MiB | 8,273 (8,265 to 8,294) | 1,739 (1,601 to 1,795) |
+| Sequential read of 4 KiB | 73 (70 to 73) | 32 (21 to 39) |
+| Sequential read of 1 MiB | 693 (659 to 717) | **1,192** (1,022 to 1,227) |
+| First open and read | 1,271 (1,222 to 1,274) | **1,664** (1,512 to 2,131) |
+| Second open and read | 808 (728 to 829) | 325 (238 to 381) |
+| Random re-read of 4 KiB, `O_RDONLY` | 361 (339 to 390) | 41 (33 to 43) |
+| The same, `O_RDWR` | 347 (321 to 362) | 21 (17 to 24) |
+| Append beside `tail -F` | 2,948 (2,613 to 3,483) | 2,637 (2,355 to 2,960) |
+| Interleaved shared write | 1,881 (1,863 to 1,950) | 1,977 (1,801 to 2,089) |
+| `stat` at depth 6 | 299 (289 to 326) | **384** (322 to 393) |
+| `tar -x` of 200 files, ms | 1,500 (1,424 to 1,800) | 1,249 (1,247 to 1,403) |
+| Ten `ls -lR` | 1,255 (1,158 to 1,347) | **1,456** (1,386 to 1,639) |
+| Five `diff -r` | 1,847 (1,657 to 1,947) | 1,166 (1,103 to 1,294) |
+| An idle mount's resident memory, MiB | 73 (73 to 75) | 37 |
+
+The bold figures are regressions. Beside `tail -F`, each append still took 15 metadata requests.

@@ -1,0 +1,19 @@
+# The profile-guided build
+
+`scripts/build-optimized.sh` trains on all workloads of `varve bench`, on `climate` through a mount, and on `tar`, `diff`, `ls`, `dd` and the tree commands. LLVM optimizes code that has not run for size,
+so a profile of `climate` alone could slow the mount and the data servers. The training has no faults: recovery and copies count as cold, and their speed was not measured.
+
+Commit 368ca39, 16 servers, 3 million files, three alternating runs on 32 cores. The host was busy: the virtual CPUs waited for 3 to 87 s in runs of about 100 s.
+
+| Measure | Ordinary | Profile-guided |
+|---|---|---|
+| `climate`, closed loop, thousands per second | 207, 246, 220 | 235, 264, 285 |
+| Its p99 at 100,000 per second, ms | 22.9, 15.6, 23.9 | 23.8, 23.4, 27.1 |
+| At 140,000 | 40.2, 25.3, 52.0 | 21.8, 31.9, 24.4 |
+| CPU seconds of the whole run, on the host | 1,964, 1,868, 1,923 | 1,666, 1,664, 1,708 |
+| `stat` at depth 6 on a mount, µs | 297, 275, 371 | 282, 284, 281 |
+
+The closed loop gains 20% in the median, and its ranges overlap. The p99 follows the host's load more than the build.
+
+**Rejected: a committed profile,** which would make `cargo build --release` profile-guided. It is a large binary file that each change outdates. Also, rustc resolves its path against each crate's
+own directory, and stable Cargo has no flags per package.
