@@ -40,6 +40,8 @@ the earlier bugs there. It found these in the new design, most of them below see
 - A write or truncation of a mapped file extended it while a lowering waited for a READ.
 - A truncation waited for dirty pages, which the kernel does not write back before its reply.
 
+250,000 further seeds found two more. An append at a stale offset kept the last page, whose write-back then replaced its bytes. And the reply to a `chown` replaced the owner from a later one on another node.
+
 It missed one stall, because it has no node with dirty pages on the other side: a notice waited 5 s for the file's lock, whose holder waited for a READ.
 
 ## What remains

@@ -71,6 +71,9 @@ the probe reads the kernel's size between two `lseek`s. Three runs then had no r
 Accepting such a write if its range is all zeros would remove the second cost. But the range may hold another node's appended zeros, and the data servers do not report holes.
 `EAGAIN` would invite a retry, but runtimes take it for "not ready" and poll.
 
+**A closed ring.** Without stacks, the mount trusted a caller's system call unless the process had a ring's descriptor, but a mapping alone keeps a ring alive. Such a mount now takes all `O_DIRECT`
+writes as unknown. Comparing the bytes with the caller's buffer would refuse less, but proves nothing. An `ftruncate` is still known unless it repeats its thread's previous size: a hidden rollback follows the call's own request.
+
 ## Pages per request (bytes-46)
 
 The kernel lowers the offer in INIT to `fs.fuse.max_pages_limit`, and does not report the result. The sysctl can be hidden, or change after the mount. So the mount reads an empty file of

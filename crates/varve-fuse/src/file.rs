@@ -365,8 +365,8 @@ impl OpenFiles {
             let WriteMode { thread_id, is_append: has_append_flag, is_direct, .. } = mode;
             let request =
                 WriteRequest { thread_id, offset, byte_count, has_append_flag, is_direct };
-            let mut call = (!mode.is_writeback)
-                .then(|| open_file.reference.file.begin_write(&open_file.file, request));
+            let mut call =
+                (!mode.is_writeback).then(|| open_file.reference.file.begin_write(request));
             let position = call.as_mut().and_then(|call| call.try_choose_position(&open_file.file));
             // The second attempt reports a failure.
             let is_buffered = position.is_some_and(|is_append| {

@@ -152,3 +152,28 @@ for value in range(200):
     );
     assert_eq!(output, "");
 }
+
+#[test]
+fn pages_of_an_unchanged_file_last_between_opens() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+def has_first_page():
+    with open("file", "rb") as file:
+        address, flags = LIBC.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0)), ctypes.c_char()
+    assert LIBC.mincore(ctypes.c_void_p(address), 1, ctypes.byref(flags)) == LIBC.munmap(ctypes.c_void_p(address), 1) == 0
+    return flags.value[0] & 1
+def keeps_pages(data):
+    assert read_file("file") == data
+    time.sleep(0.1)
+    return has_first_page()
+LIBC.mmap.restype = ctypes.c_void_p
+write_file("file", b"")
+for value, root in enumerate([FIRST, SECOND] * 2):
+    data = bytes([value]) * 20000
+    write_durably(f"{root}/file", data, 0)
+    os.utime("file", (7, 7))
+    wait_until(lambda: keeps_pages(data))
+"#,
+    );
+}

@@ -73,21 +73,36 @@ append_record = lambda descriptor, record: append_after_call(descriptor, record,
     run_linked_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
 }
 
-#[test]
-fn linked_io_uring_append_does_not_get_the_flags_of_a_write_to_its_file() {
-    run_linked_script(
-        r#"
+/// Each thread appends at the return of its `pwrite` to the same file, which follows `prepare_call()`.
+const APPEND_BESIDE_WRITE_SCRIPT: &str = r#"
 def append_records(root, name):
     appender, writer = (os.open(f"{root}/log", os.O_WRONLY | flags) for flags in (os.O_DIRECT, 0))
     for _ in range(50):
-        while (result := append_after_call(appender, name, lambda: os.pwrite(writer, b".", 0))) != 1:
+        while (result := append_after_call(appender, name, lambda: (prepare_call(), os.pwrite(writer, b".", 0)))) != 1:
             assert result == -errno.EBUSY, result
 write_file("log", b".")
 for call in [start_process(append_records, FIRST, b"A"), start_process(append_records, SECOND, b"B")]:
     join_process(call)
 assert bytes(sorted(data := read_file("log"))) == b"." + b"A" * 50 + b"B" * 50, data
-"#,
-    );
+"#;
+
+#[test]
+fn linked_io_uring_append_does_not_get_the_flags_of_a_write_to_its_file() {
+    run_linked_script(&["prepare_call = lambda: None", APPEND_BESIDE_WRITE_SCRIPT].concat());
+}
+
+/// Only the mappings keep the ring alive.
+#[test]
+fn linked_append_of_a_closed_ring_does_not_get_the_flags_of_a_write_to_its_file() {
+    let function = r#"
+null = os.open(os.devnull, os.O_RDONLY)
+def prepare_call():
+    for descriptor in range(null, null + 8):
+        with contextlib.suppress(FileNotFoundError):
+            if "io_uring" in os.readlink(f"/proc/self/fd/{descriptor}"):
+                os.dup2(null, descriptor)
+"#;
+    run_linked_script(&[function, APPEND_BESIDE_WRITE_SCRIPT].concat());
 }
 
 #[test]

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use varve_client::Error;
 use varve_proto::{ContentState, Errno, FileHandle, FileKind, InodeId, Node, Permissions};
 
-use super::cached_file::{CachedFile, FileState, RunningChange};
+use super::cached_file::{CachedFile, FileState};
 use super::inode_state::{Call, FileStatus, NewAttributes, Outcome, Purpose};
 use crate::attributes::{ReplyAttributes, create_internal_attributes, read_attributes};
 use crate::convert::convert_attributes;
@@ -216,6 +216,39 @@ impl CachedFile {
         attributes
     }
 
+    /// Returns the reply to a SETATTR or LINK by `thread_id`, which has read `attributes` after `sequence`.
+    async fn prepare_change_reply(
+        self: &Arc<Self>,
+        thread_id: u32,
+        mut attributes: FileAttr,
+        mut sequence: u64,
+    ) -> FileAttr {
+        let (_request, mut may_repeat) = (self.begin_change(), true);
+        loop {
+            let (size, permissions) = (attributes.size, get_permissions(&attributes));
+            let call = self.begin_call(Call::Change {
+                size,
+                permissions,
+                sequence,
+                thread_id,
+                may_repeat,
+            });
+            if let Ok(Outcome::Change(new)) = call.finish().await {
+                self.state.lock().modify_time = Some(attributes.mtime);
+                return replace_attributes(attributes, new);
+            }
+            let next_sequence = self.context.convert_time(Instant::now());
+            // The change has been made, so no error may follow.
+            let read = self.context.client.try_get_attributes_of(Node::File(self.get_handle()));
+            match timeout(STATUS_TIMEOUT, read).await {
+                Ok(Ok(result)) => {
+                    (attributes, sequence) = (convert_attributes(&result), next_sequence)
+                }
+                _ => may_repeat = false,
+            }
+        }
+    }
+
     /// Returns what the reply to `request` may carry, once the kernel is ready for it.
     pub(super) async fn prepare_reply(
         self: &Arc<Self>,
@@ -226,13 +259,7 @@ impl CachedFile {
             (request.thread_id, reply.size, get_permissions(&reply));
         let sequence = self.context.convert_time(request.start_time);
         if request.kind == RequestType::Change {
-            let _request: RunningChange = self.begin_change();
-            let call = self.begin_call(Call::Change { size, permissions, sequence, thread_id });
-            let Ok(Outcome::Change(new)) = call.finish().await else {
-                unreachable!("a change cannot fail")
-            };
-            self.state.lock().modify_time = Some(reply.mtime);
-            return replace_attributes(*reply, new);
+            return self.prepare_change_reply(thread_id, *reply, sequence).await;
         }
         let is_status = request.kind != RequestType::Lookup && reply.is_exact;
         let refresh = self.update(|state| {

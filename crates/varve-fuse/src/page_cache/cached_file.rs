@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{FileAttr, INodeNo};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use varve_client::{Client, File, PageLease};
 use varve_proto::Errno;
@@ -24,6 +25,8 @@ pub(super) struct FileState {
     pub(super) writable_files: Vec<Weak<File>>,
     /// That of a running truncation, which may have no handle.
     pub(super) truncating_client: Option<Client>,
+    /// By thread ID, the size of the latest truncation through a handle.
+    pub(super) truncation_sizes: FxHashMap<u32, u64>,
     /// With the file that was opened for it. Each running write-back has a clone.
     pub(super) lease: Option<(Arc<PageLease>, Option<Arc<File>>)>,
     /// `MountContext::mapping_token`, while the file is mapped.
@@ -127,6 +130,7 @@ impl CachedFile {
             modify_time: None,
             writable_files: Vec::new(),
             truncating_client: None,
+            truncation_sizes: FxHashMap::default(),
             lease: None,
             mapping_token: None,
             write_back_failures: None,

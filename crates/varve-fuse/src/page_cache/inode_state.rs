@@ -98,7 +98,7 @@ impl Action {
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Outcome {
     Proceed,
-    /// A READ must fetch its bytes, also if it has done so before.
+    /// A READ must fetch its bytes, also if it has done so before. A change must read its attributes again.
     Fetch,
     /// The reply to a GETATTR or LOOKUP must have `size`.
     Attributes {

@@ -16,6 +16,8 @@ use super::cached_file::{CachedFile, RunningChange};
 use super::inode_state::{Call, FileStatus, LockedRequest, Outcome, Purpose};
 use crate::system_call::SystemCall;
 
+const MAX_TRUNCATING_THREAD_COUNT: usize = 1024;
+
 /// What a truncation through a handle has to change.
 pub(crate) enum TruncationEffect {
     Size,
@@ -44,15 +46,26 @@ impl CachedFile {
         thread_id: u32,
         size: u64,
     ) -> Result<TruncationEffect, Error> {
-        if !self.state.lock().inode.may_be_kernel_size(size) {
+        let (is_kernel_size, is_repeated) = {
+            let state = &mut *self.state.lock();
+            let sizes = &mut state.truncation_sizes;
+            let is_repeated =
+                match sizes.len() < MAX_TRUNCATING_THREAD_COUNT || sizes.contains_key(&thread_id) {
+                    true => sizes.insert(thread_id, size) == Some(size),
+                    false => true,
+                };
+            (state.inode.may_be_kernel_size(size), is_repeated)
+        };
+        if !is_kernel_size {
             return Ok(TruncationEffect::Size);
         }
         let call = SystemCall::read_call(thread_id).await;
-        let effect = match call.and_then(|call| call.is_rollback(self.get_identity(), size)) {
-            Some(true) => TruncationEffect::Nothing,
-            Some(false) => return Ok(TruncationEffect::Size),
-            None => TruncationEffect::Times,
-        };
+        let effect =
+            match call.and_then(|call| call.is_rollback(self.get_identity(), size, is_repeated)) {
+                Some(true) => TruncationEffect::Nothing,
+                Some(false) => return Ok(TruncationEffect::Size),
+                None => TruncationEffect::Times,
+            };
         if self.fetch_status().await?.size == size { Ok(effect) } else { Err(Errno::EBUSY.into()) }
     }
 

@@ -86,9 +86,8 @@ impl CachedFile {
         FileIdentity { device, number: self.number.0 }
     }
 
-    pub(crate) fn begin_write(self: &Arc<Self>, file: &File, request: WriteRequest) -> WriteCall {
+    pub(crate) fn begin_write(self: &Arc<Self>, request: WriteRequest) -> WriteCall {
         let WriteRequest { thread_id, offset, byte_count, .. } = request;
-        let start = offset.min(file.get_size());
         let (change, (sequence, continuation, may_append, is_first_write, exclusion_id)) = self
             .begin_request(true, |state| {
                 let (sequence, continuation) =
@@ -99,8 +98,10 @@ impl CachedFile {
                 } else {
                     offset + byte_count
                 };
-                let exclusion =
-                    Call::Exclusion { range: align_to_pages(start..end), is_outside_kernel: false };
+                let exclusion = Call::Exclusion {
+                    range: align_to_pages(offset..end),
+                    is_outside_kernel: false,
+                };
                 let is_first_write = !std::mem::replace(&mut state.has_had_write, true);
                 (
                     sequence,

@@ -8,21 +8,17 @@ use crate::call_stack::has_any_function;
 
 /// One of these is on the stack of a write or truncation that the system call itself makes.
 const CALL_FUNCTIONS: [&str; 3] = ["vfs_write", "aio_write", "notify_change"];
-const RING_LINK_TARGET: &str = "anon_inode:[io_uring]";
 
-/// Also returns true if the descriptors of `thread_id` are unreadable.
-fn may_have_ring(thread_id: u32) -> bool {
-    let Ok(entries) = std::fs::read_dir(format!("/proc/{thread_id}/fd")) else { return true };
-    let mut targets = entries.flatten().filter_map(|entry| std::fs::read_link(entry.path()).ok());
-    targets.any(|target| target.as_os_str() == RING_LINK_TARGET)
+/// Returns whether `descriptor` of `thread_id` is known to be open for writing.
+pub(super) fn is_writable(thread_id: u32, descriptor: i32) -> bool {
+    let link = std::fs::symlink_metadata(format!("/proc/{thread_id}/fd/{descriptor}"));
+    link.is_ok_and(|link| !link.permissions().readonly())
 }
 
 impl SystemCall {
     /// Returns whether the write or truncation that the thread waits for may be one of `io_uring`,
-    /// although this call could have made it.
+    /// although this call could have made it. Only the stack shows that: a ring needs no descriptor.
     pub(crate) fn may_hide_ring_request(&self) -> bool {
-        // Only the stack shows a ring whose descriptor was registered and then closed.
         !has_any_function(self.thread_id, &CALL_FUNCTIONS)
-            && (has_any_function(self.thread_id, &["task_work"]) || may_have_ring(self.thread_id))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::ring::is_writable;
 use super::{FileIdentity, SystemCall};
 use crate::caller_memory::CallerMemory;
 use crate::own_thread::run_on_own_thread;
@@ -198,18 +199,30 @@ impl SystemCall {
     }
 
     /// Returns whether the truncation of `file` to `size` in this call is the kernel's rollback of a
-    /// failed write, if that is known.
-    pub(crate) fn is_rollback(&self, file: FileIdentity, size: u64) -> Option<bool> {
+    /// failed write, if that is known. It `is_repeated` if the thread's previous one had that size.
+    pub(crate) fn is_rollback(
+        &self,
+        file: FileIdentity,
+        size: u64,
+        is_repeated: bool,
+    ) -> Option<bool> {
         let [first, second, third, ..] = self.arguments;
         let is_requested = match self.number {
             libc::SYS_io_submit => return Some(true),
             // A 32-bit program passes the upper half separately.
-            libc::SYS_ftruncate => {
-                second as u32 == size as u32 && file.has_descriptor(self.thread_id, first as i32)
+            libc::SYS_ftruncate
+                if second as u32 == size as u32
+                    && file.has_descriptor(self.thread_id, first as i32) =>
+            {
+                // A request at the return of this call would follow the call's own.
+                (!is_repeated && is_writable(self.thread_id, first as i32))
+                    || !self.may_hide_ring_request()
             }
-            libc::SYS_openat => size == 0 && third as i32 & libc::O_TRUNC != 0,
+            libc::SYS_openat => {
+                size == 0 && third as i32 & libc::O_TRUNC != 0 && !self.may_hide_ring_request()
+            }
             _ => false,
         };
-        (is_requested && !self.may_hide_ring_request()).then_some(false)
+        is_requested.then_some(false)
     }
 }

@@ -35,8 +35,15 @@ pub(in crate::page_cache) enum Call {
     Refresh { purpose: Purpose, status: FileStatus, sequence: Sequence },
     /// The reply to a GETATTR or LOOKUP. No program sees its size unless it `is_shown`.
     Attributes { size: u64, is_shown: bool, permissions: Permissions, sequence: Sequence },
-    /// The reply to a SETATTR without a size, or to a LINK.
-    Change { size: u64, permissions: Permissions, sequence: Sequence, thread_id: u32 },
+    /// The reply to a SETATTR without a size, or to a LINK. Without `may_repeat`, old permissions are
+    /// corrected afterwards.
+    Change {
+        size: u64,
+        permissions: Permissions,
+        sequence: Sequence,
+        thread_id: u32,
+        may_repeat: bool,
+    },
     /// The reply to a write whose range in the kernel ends at `end`.
     Write { end: u64, thread_id: u32, may_continue: bool },
     /// Ends with the exclusive lease, which stays until the holder of the file's lock releases that.
@@ -278,11 +285,17 @@ impl InodeState {
                 (!disturbs || self.timer.has_elapsed(start_time, REPLY_DELAY))
                     .then(|| self.record_attribute_reply(size, is_shown, permissions, sequence))
             }
-            Call::Change { size, permissions, sequence, thread_id } => {
+            Call::Change { size, permissions, sequence, thread_id, may_repeat } => {
                 if (self.refresh.is_busy() && !self.timer.has_elapsed(start_time, REPLY_DELAY))
                     || !self.try_end_operation()
                 {
                     return None;
+                }
+                // The kernel may have been given later permissions, which this reply would replace.
+                let is_outdated =
+                    sequence < self.refresh.applied_sequence.max(self.size.permission_sequence);
+                if is_outdated && may_repeat && self.size.permissions != Some(permissions) {
+                    return Some(Outcome::Fetch);
                 }
                 let exact_size = self.size.get_exact();
                 if exact_size.is_none()
@@ -295,8 +308,7 @@ impl InodeState {
                 // Any size within the bounds shows no padding.
                 let size = exact_size.unwrap_or(size.clamp(self.size.min, self.size.max));
                 self.refresh.is_requested |= exact_size.is_none()
-                    || (sequence < self.size.permission_sequence
-                        && self.size.permissions != Some(permissions));
+                    || (is_outdated && self.size.permissions != Some(permissions));
                 self.refresh.applied_sequence = self.allocate_sequence();
                 Some(self.record_change_reply(id, thread_id, size, permissions))
             }
@@ -324,6 +336,7 @@ impl InodeState {
             }
             Call::Lease => self.try_pin_lease().then_some(Outcome::Proceed),
             Call::Exclusion { ref range, is_outside_kernel } => {
+                let range = &self.widen_exclusion(range);
                 let has_pages = self.needs_lease()
                     && (self.pages.overlaps(range)
                         || self.size.has_running_lowering()
@@ -332,6 +345,11 @@ impl InodeState {
                 (ready_sequence.is_none() && !is_waiting).then_some(Outcome::Proceed)
             }
         }
+    }
+
+    /// A write beyond the end of the file, or an append at any offset, also changes the last page.
+    pub(super) fn widen_exclusion(&self, range: &Range<u64>) -> Range<u64> {
+        range.start.min(self.size.min)..range.end
     }
 
     /// Returns whether no own call may change the kernel's attributes. It cancels one that is stuck.

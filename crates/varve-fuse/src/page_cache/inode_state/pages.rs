@@ -190,8 +190,8 @@ impl InodeState {
             return Some(ALL_PAGES);
         }
         self.waiters.iter().find_map(|waiter| match &waiter.call {
-            Call::Exclusion { range, .. } if self.needs_lease() && pages.ranges.overlaps(range) => {
-                Some(range.clone())
+            Call::Exclusion { range, .. } if self.needs_lease() => {
+                Some(self.widen_exclusion(range)).filter(|range| pages.ranges.overlaps(range))
             }
             _ => None,
         })

@@ -251,15 +251,14 @@ pub(super) async fn write_bytes(
     is_append: bool,
     may_continue: bool,
 ) -> Option<usize> {
-    let (thread_id, size) =
-        take_step(|world| (world.scheduler.get_task_id(), world.cluster.get_status().size)).await;
+    let thread_id = take_step(|world| world.scheduler.get_task_id()).await;
     let (sequence, exclusion_id) = update(|state| {
         let (sequence, continuation) =
             state.begin_locked_request(LockedRequest::Write { thread_id, offset: range.start });
         let may_append = continuation.is_some() || state.may_be_kernel_size(range.start);
         assert!(may_append || !is_append, "an append at {} is not recognized", range.start);
         let end = if may_append { u64::MAX } else { range.end.next_multiple_of(PAGE_BYTES) };
-        let range = range.start.min(size) / PAGE_BYTES * PAGE_BYTES..end;
+        let range = range.start / PAGE_BYTES * PAGE_BYTES..end;
         (sequence, state.begin_call(Call::Exclusion { range, is_outside_kernel: false }))
     })
     .await;
@@ -315,15 +314,17 @@ pub(super) async fn set_attributes(change: Change) -> (Option<Attributes>, usize
     if is_truncation {
         publish_change().await;
     }
-    let (status, sequence) = fetch_status().await;
-    let status = FileStatus { contents: ContentState::Volatile, ..status };
-    let call = match is_truncation {
-        true => Call::Refresh { purpose: Purpose::Truncation(thread_id), status, sequence },
-        false => {
-            Call::Change { size: status.size, permissions: status.permissions, sequence, thread_id }
-        }
-    };
-    let outcome = run_call(call).await;
+    let mut outcome = Ok(Outcome::Fetch);
+    while outcome == Ok(Outcome::Fetch) {
+        let (status, sequence) = fetch_status().await;
+        let status = FileStatus { contents: ContentState::Volatile, ..status };
+        let FileStatus { size, permissions, .. } = status;
+        let call = match is_truncation {
+            true => Call::Refresh { purpose: Purpose::Truncation(thread_id), status, sequence },
+            false => Call::Change { size, permissions, sequence, thread_id, may_repeat: true },
+        };
+        outcome = run_call(call).await;
+    }
     update(InodeState::end_locked_request).await;
     (
         if let Ok(Outcome::Change(new)) = outcome { Some(convert_attributes(new)) } else { None },
