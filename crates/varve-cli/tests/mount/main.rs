@@ -3,6 +3,7 @@
 mod appends;
 mod bench;
 mod byte_model;
+mod cached_entries;
 mod cached_reads;
 mod changed_owners;
 mod changed_permissions;
