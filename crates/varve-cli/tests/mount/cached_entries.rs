@@ -32,10 +32,9 @@ with start_observer(VARVE) as (root, mount_id, _):
     count_writes = lambda: int(open(f"/proc/{mount_id}/io").read().split("syscw:")[1].split()[0])
     def count_replies():
         start_count = count_writes()
-        for _ in range(10):
-            os.stat(f"{root}/a/b/c/d/e/file")
+        os.stat(f"{root}/a/b/c/d/e/file")
         return count_writes() - start_count
-    wait_until(lambda: min(count_replies() for _ in range(100)) <= 10 * 8 + 1)
+    wait_until(lambda: min(count_replies() for _ in range(100)) <= 8)
 "#;
     run_script(&mounts, script);
 }
