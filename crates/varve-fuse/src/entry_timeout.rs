@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_getres, clock_gettime};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
 use crate::call_stack::has_applied_entry_reply;
@@ -20,8 +20,12 @@ const MAX_APPLICATION_CPU_TIME: Duration = Duration::from_millis(500);
 const MAX_PENDING_THREAD_COUNT: usize = 64;
 
 /// The kernel counts timeouts in these units, and advances the coarse clock after each.
-static TICK: LazyLock<Duration> =
-    LazyLock::new(|| clock_getres(ClockId::MonotonicCoarse).try_into().expect("it is positive"));
+static TICK: LazyLock<Duration> = LazyLock::new(|| {
+    let mut tick = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is valid. Tests replace this function of the C library, to lengthen timeouts.
+    assert_eq!(unsafe { libc::clock_getres(libc::CLOCK_MONOTONIC_COARSE, &mut tick) }, 0);
+    Duration::new(tick.tv_sec as u64, tick.tv_nsec as u32)
+});
 
 fn read_clock(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().expect("it is positive")

@@ -1,7 +1,9 @@
 //! Calls on directories whose entries the kernel has cached, beside changes of those entries.
 
+use varve_cluster::testing::require_root;
+
 use crate::fixture::{MountedCluster, get_kernel_version};
-use crate::permissions::start_shared_mounts;
+use crate::other_kernels::start_with_filter;
 
 /// A directory that another mount has created gets timeouts from its third walk on.
 const HELPERS: &str = r#"
@@ -16,6 +18,11 @@ def walk_forever(path):
         os.path.exists(path)
 "#;
 
+/// Their timeouts of 150 ms outlast another mount's change also on a loaded machine.
+fn start_mounts() -> Option<MountedCluster> {
+    require_root().then(|| start_with_filter(&[("TICK_MS", "300")]))?
+}
+
 fn run_script(mounts: &MountedCluster, script: &str) -> String {
     let program = format!("VARVE = {:?}\n", env!("CARGO_BIN_EXE_varve"));
     mounts.run_race(&[include_str!("paused_mounts.py"), &program, HELPERS, script].concat())
@@ -23,7 +30,7 @@ fn run_script(mounts: &MountedCluster, script: &str) -> String {
 
 #[test]
 fn repeated_stat_looks_up_only_its_last_component() {
-    let Some(mounts) = start_shared_mounts().filter(|_| get_kernel_version() >= [6, 2]) else {
+    let Some(mounts) = start_mounts().filter(|_| get_kernel_version() >= [6, 2]) else {
         return;
     };
     let script = r#"
@@ -41,7 +48,7 @@ with start_observer(VARVE) as (root, mount_id, _):
 
 #[test]
 fn call_after_another_mounts_change_does_not_use_the_cached_entry() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_mounts() else { return };
     let script = r#"
 for index in iterate_rounds(100):
     create_directory(f"{index}/old/child")
@@ -59,7 +66,7 @@ for index in iterate_rounds(100):
 
 #[test]
 fn entry_that_this_mount_has_moved_follows_another_mounts_change() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_mounts() else { return };
     let script = r#"
 for index in iterate_rounds(100):
     create_directory(f"{index}/target"), create_directory(f"{index}/source/old")
@@ -73,7 +80,7 @@ for index in iterate_rounds(100):
 /// The kernel starts the timeout of such a reply after the change has returned.
 #[test]
 fn reply_that_its_caller_applies_late_caches_no_old_entry() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_mounts() else { return };
     let script = r#"
 os.makedirs(f"{SECOND}/top/0")
 first_cpu, *other_cpus = os.sched_getaffinity(0)
@@ -102,7 +109,7 @@ for index in iterate_rounds(60):
 
 #[test]
 fn mount_that_is_stopped_at_any_instant_uses_no_old_entry() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_mounts() else { return };
     let script = r#"
 with start_observer(VARVE) as (root, mount_id, _):
     for index in iterate_rounds(10, seconds=10):
@@ -111,7 +118,7 @@ with start_observer(VARVE) as (root, mount_id, _):
         with run_in_background(walk_forever, f"{path}/absent"):
             cache_entries(path)
             time.sleep(0.02 + index / 1000)
-            with pause_process(mount_id):
+            with pause_processes([mount_id]):
                 os.rename(f"top/old-{index}", f"top/new-{index}")
             assert {capture_errno(os.open, path, os.O_PATH) for _ in range(20)} == {"ENOENT"}
 "#;
@@ -121,7 +128,7 @@ with start_observer(VARVE) as (root, mount_id, _):
 /// `source` and the file `target` never exist together.
 #[test]
 fn rename_of_a_cached_source_gives_no_false_enotdir() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_mounts() else { return };
     let script = r#"
 results = set()
 for index in iterate_rounds(400):
@@ -140,7 +147,7 @@ assert results <= {"ok", "ENOENT"}, results
 
 #[test]
 fn kernel_refuses_and_applies_renames_of_a_cached_source_as_usual() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_mounts() else { return };
     let script = r#"
 results = set()
 for index in iterate_rounds(30):
@@ -160,7 +167,7 @@ print(*results)
 
 #[test]
 fn cached_directory_that_escapes_its_removal_stays_usable() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_mounts() else { return };
     let script = r#"
 for index in iterate_rounds(200):
     os.makedirs(f"{SECOND}/{index}/full/result"), os.mkdir(f"{SECOND}/{index}/empty")
@@ -179,7 +186,7 @@ for index in iterate_rounds(200):
 
 #[test]
 fn stat_of_a_cached_directory_beside_its_removal_has_links_or_gives_enoent() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_mounts() else { return };
     let script = r#"
 def read_until_removal(path):
     with contextlib.suppress(FileNotFoundError):
@@ -196,7 +203,7 @@ for index in iterate_rounds(200):
 /// A walk that enters another file system sends no request after its lookup of the mount point.
 #[test]
 fn thread_that_has_left_through_a_mount_point_delays_no_walk_forever() {
-    let Some(mounts) = start_shared_mounts() else { return };
+    let Some(mounts) = start_mounts() else { return };
     let script = r#"
 os.makedirs(f"{SECOND}/top/old")
 reader, writer = os.pipe()

@@ -16,7 +16,7 @@ def run_in_background(function, *arguments):
 def pause_process(process_id):
     os.kill(process_id, signal.SIGSTOP)
     try:
-        os.waitpid(process_id, os.WUNTRACED)
+        wait_until(lambda: is_stopped(process_id))
         yield
     finally:
         os.kill(process_id, signal.SIGCONT)

@@ -12,11 +12,16 @@ def wait_until(condition, describe_state=str):
 
 
 def is_stopped(process_id):
-    """The threads of a process run on until the one that has received SIGSTOP is scheduled."""
+    """The threads of a process run on until the one that has received SIGSTOP is scheduled.
+
+    A mount's thread that waits for that mount does not stop, but cannot continue either.
+    """
     for thread_id in os.listdir(f"/proc/{process_id}/task"):
         with contextlib.suppress(OSError), open(f"/proc/{process_id}/task/{thread_id}/stat") as file:
             if file.read().rpartition(")")[2].split()[0] not in "TZX":
-                return False
+                with open(f"/proc/{process_id}/task/{thread_id}/wchan") as function:
+                    if function.read() != "request_wait_answer":
+                        return False
     return True
 
 
