@@ -91,3 +91,35 @@ mounts below it. So both wait until the timeout has passed, measured on the coar
   window, as is a change through the mount's socket, which releases its lease without a revocation.
 
 So neither is the default. The tests fail without the wait only if a change takes less than 20 ms: on tmpfs they did, and on an overloaded disk they did not.
+
+## Guarded entries, without the two races
+
+Walks were 80% of the requests of `ls -lR`, `diff -r` and `git add`, and over 80% of a request's cost is in the kernel. So only fewer requests could gain much.
+
+**Attributes stay uncached.** `fstat` of a directory and a permission check test the same timeout, and a call can start and end at one directory. No request would then follow the call's start,
+and only such a request can notice that the whole node has stalled. No reply leaves the mode valid and the times invalid. So the floor of an exact `stat` at depth 6 is 8 requests, not 2.
+
+**Entries are cached** (`namespace/cached_entries.rs`). The parent's GETATTR precedes each use of one in the same call, and waits until each entry that the kernel may have there is verified or
+has expired. That holds after any stall, and needs no invalidation. The earlier `guarded` mode had two races.
+
+| Problem | Solution |
+|---|---|
+| A timeout starts when the caller applies the reply | It counts from that thread's next request. Only a lookup in the middle of a path gets one, according to the stack, so a GETATTR follows unless the directory is a mount point. Otherwise `/proc` must show the thread as gone or outside FUSE |
+| A cached source of a rename has no lookup, so `ENOTDIR` may never have held | The kernel checks the source parent's permissions before it compares the types. If that GETATTR follows a rename's only lookup, and that found a file, it gives `ESTALE`. The kernel repeats the call with both lookups |
+| `EINVAL` and `ENOTEMPTY` come from the dentry tree, without that GETATTR | The target's lookup checks each pair that a cached source could form. It reads the stack only if an ancestor has no lease |
+| `chmod` and the sticky bit use the directory's cached owner | The guard also verifies the entry's permissions |
+| A local rename moves the timeout to another name | Each move adds a guarded position. The old one ends with that thread's next request, so a job that renames or removes its own directory does not wait |
+| `rmdir` must name the directory that the kernel has | The table keeps the last directory that had a timeout at each name |
+| A `stat` of a cached directory finds it removed | It reads the name again, as after a lookup |
+| The mount's own walk needs a LOOKUP to refresh permissions | It waits for the timeout's end |
+
+One inference remains, for a thread that has left through a mount point and then never leaves its CPU: its stack is unreadable, and 0.5 s of its CPU time count as proof that it has applied the reply.
+Linux 6.1 and earlier may use a cached rename target too, so they get no timeouts. Nor do mounts that cannot read stacks. No kernel between 6.2 and 7.3 was run.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| One thread of the mount installs all timeouts | Its return is a simpler proof, but each installation is a walk from the root, and makes `umount` fail with `EBUSY` meanwhile |
+| A long timeout with active expiry | The guard needs the waiting fallback anyway, for a dentry that no path reaches |
+| Repeating every rename that has a cached source | The kernel repeats a call once, and other races need that |
+
+With the real timeout of 8 ms, a loaded machine's commit outlasts it, and 8 of 10 tests passed without the guard. `tests/mount/cached_entries.rs` therefore reports a longer tick to the mount.

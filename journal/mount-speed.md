@@ -188,3 +188,37 @@ on read-only handles would leave their `fcntl` locks held, because the kernel re
 
 An idle mount that has opened a file still wakes ten times per second, for 0.08% of a core. The client's pause detector needs a periodic timer; the
 other wake-ups were not traced.
+
+## Fewer wake-ups, and fewer requests
+
+A profile of one mount under `climate`: 30% in the interrupts that wake another CPU, 15% in context switches, 12% in stack reads, and about 15% in the mount's own code. So allocations and locks were left alone.
+
+µs per `stat` at depth 6 against an empty FUSE file system, on an idle virtual machine of 32 cores. These are the floors.
+
+| The reader | 13 requests | 8, with cached entries |
+|---|---|---|
+| Blocks | 599 | 383 |
+| Polls (as built) | 244 | 163 |
+| Follows its caller's CPU | 520 | 349 |
+| Follows it, with `SCHED_IDLE` | 127 | 93 |
+
+The last row did not gain when it was tried in the mount (above), but does here: `SCHED_IDLE` makes the scheduler leave the woken caller on its CPU. It is the next step for one caller, and is not built.
+It needs a supervisor, because the caller preempts the reader inside its reply, and other callers wait until that reader runs again.
+
+Per operation of `climate`, on two mounts with 26 processes, in two alternating runs at a load average of 45 to 50. These changes were switched together, so each has only the count that it affects.
+
+| Change | Count | Before | After |
+|---|---|---|---|
+| A reader joins only after a lasting backlog, and only with idle CPUs | `futex` calls; context switches | 2.5-4.7; 9.0-9.3 | 0.8-0.9; 6.2-7.0 |
+| A waiting request is spawned when it is woken, and its thread sends its frame | Wake-ups of the runtime | 0.5-0.6 | 0.3 |
+| A striped directory whose stripes are all leased needs no stack | Stack reads | 4.4-4.5 | 2.4-2.8 |
+| All three | System calls; the mounts' CPU time in µs | 43-49; 453-574 | 29-33; 361-391 |
+
+The rate in those runs fell, from 4,200-5,400 to 3,650-3,700 operations per second. On an overloaded machine, fewer runnable threads get a smaller share of it. `nice -10` did not change that at a load of 60.
+
+- **Memory.** An idle mount had 57 MiB of anonymous memory, and has 10. The allocator wrote the zeros of two reused 16 MiB buffers of fuser, and gave each thread huge pages. The other 30 MiB of its resident set are
+  the binary's shared pages.
+- **Polling** uses the idle time of the mount's own CPUs in `/proc/stat`, instead of the machine's count of runnable threads.
+- **Stack reads that remain.** A striped directory that other nodes change costs one per walk. A stable one gets its leases after 512 reads, for one lease term. `/proc/TID/syscall` cannot tell a `stat`'s last directory from the others.
+- **Not built.** An alias at the first lookup would spare the `unlink` of a hard link its second walk, but any user's failing `unlink` would then detach a mount on that file.
+  FUSE over io_uring is off on this machine's kernel, and fuser has no support for it.

@@ -131,16 +131,18 @@ fn rename_of_a_cached_source_gives_no_false_enotdir() {
     let Some(mounts) = start_mounts() else { return };
     let script = r#"
 results = set()
-for index in iterate_rounds(400):
-    os.makedirs(f"{SECOND}/{index}/source"), os.mkdir(f"{SECOND}/{index}/parent"), os.mknod(f"{SECOND}/{index}/file")
-    # The target's long path separates the check of the source from the lookup of the target.
-    target = f"{index}/" + "parent/../" * (index % 20 * 10) + "target"
-    def replace_names():
-        os.rename(f"{SECOND}/{index}/source", f"{SECOND}/{index}/gone")
-        os.rename(f"{SECOND}/{index}/file", f"{SECOND}/{index}/target")
-    cache_entries(f"{index}/source")
-    results.add(run_concurrently(lambda: capture_errno(os.rename, f"{index}/source", target), lambda: capture_errno(replace_names))[0])
-assert results <= {"ok", "ENOENT"}, results
+with start_observer(VARVE) as (root, mount_id, _):
+    for index in iterate_rounds(5):
+        os.makedirs(f"{SECOND}/from-{index}/source"), os.mkdir(f"{SECOND}/to-{index}"), os.mknod(f"{SECOND}/to-{index}/file")
+        # This path stops the rename between its check of the source and its lookup of the target.
+        target = f"{root}/{os.path.relpath(FIRST, root)}/to-{index}/target"
+        with pause_process(mount_id):
+            call = Call(lambda: (cache_entries(f"from-{index}/source"), os.rename(f"from-{index}/source", target)))
+            wait_for_kernel_function("renameat2", call.process_id)
+            os.rename(f"{SECOND}/from-{index}/source", f"{SECOND}/from-{index}/gone")
+            os.rename(f"{SECOND}/to-{index}/file", f"{SECOND}/to-{index}/target")
+        results.add(call.wait_for_result())
+assert results == {"ENOENT"}, results
 "#;
     run_script(&mounts, script);
 }
