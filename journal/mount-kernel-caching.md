@@ -106,6 +106,7 @@ has expired. That holds after any stall, and needs no invalidation. The earlier 
 |---|---|
 | A timeout starts when the caller applies the reply | It counts from that thread's next request. Only a lookup in the middle of a path gets one, according to the stack, so a GETATTR follows unless the directory is a mount point. Otherwise `/proc` must show the thread as gone or outside FUSE |
 | A cached source of a rename has no lookup, so `ENOTDIR` may never have held | The kernel checks the source parent's permissions before it compares the types. If that GETATTR follows a rename's only lookup, and that found a file, it gives `ESTALE`. The kernel repeats the call with both lookups |
+| A rename into a snapshot also has one visible lookup, and got that `ESTALE` twice | The repetition passes |
 | `EINVAL` and `ENOTEMPTY` come from the dentry tree, without that GETATTR | The target's lookup checks each pair that a cached source could form. It reads the stack only if an ancestor has no lease |
 | `chmod` and the sticky bit use the directory's cached owner | The guard also verifies the entry's permissions |
 | A local rename moves the timeout to another name | Each move adds a guarded position. The old one ends with that thread's next request, so a job that renames or removes its own directory does not wait |

@@ -58,6 +58,8 @@ pub(crate) struct WalkState {
     pub(crate) has_parent_link: bool,
     /// The directories in which it may have used a cached entry, up to `MAX_GUARDED_COUNT`.
     pub(crate) guarded_directories: Vec<INodeNo>,
+    /// It repeats a rename that has looked up only one operand, until a lookup fails or follows another.
+    pub(crate) repeats_rename: bool,
 }
 
 #[derive(Default)]
@@ -121,6 +123,7 @@ impl ThreadRecord {
     /// Call this for each LOOKUP.
     pub(crate) fn record_lookup(&mut self, key: &DentryKey) {
         let has_other_key = self.latest_lookup.as_ref().is_some_and(|it| it.1 || it.0 != *key);
+        self.walk.repeats_rename &= !has_other_key;
         (self.latest_lookup, self.checked_directory) = (Some((key.clone(), has_other_key)), None);
     }
 

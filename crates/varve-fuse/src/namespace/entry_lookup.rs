@@ -42,7 +42,10 @@ impl Namespace {
         };
         let result = match self.find_reply(caller, &key, cached_number).await {
             Err(error) => {
-                self.with_record(caller, |record| record.remove_entry(&key));
+                self.with_record(caller, |record| {
+                    record.remove_entry(&key);
+                    record.walk.repeats_rename = false;
+                });
                 Err(self.convert_lookup_error(caller, error, cached_number).await)
             }
             result => result,

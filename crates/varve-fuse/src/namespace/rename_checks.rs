@@ -37,7 +37,12 @@ impl Namespace {
             && is_in_function(thread_id, RENAME_FUNCTION).await
             && !is_in_function(thread_id, "link_path_walk").await
         {
-            return Err(Errno::ESTALE);
+            // An operand in a snapshot sends its lookups elsewhere, also in the repetition.
+            let is_first = self.with_record(caller, |record| {
+                record.walk.repeats_rename = !record.walk.repeats_rename;
+                record.walk.repeats_rename
+            });
+            return if is_first { Err(Errno::ESTALE) } else { Ok(()) };
         }
         Ok(())
     }
