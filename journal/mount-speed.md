@@ -222,3 +222,13 @@ The rate in those runs fell, from 4,200-5,400 to 3,650-3,700 operations per seco
 - **Stack reads that remain.** A striped directory that other nodes change costs one per walk. A stable one gets its leases after 512 reads, for one lease term. `/proc/TID/syscall` cannot tell a `stat`'s last directory from the others.
 - **Not built.** An alias at the first lookup would spare the `unlink` of a hard link its second walk, but any user's failing `unlink` would then detach a mount on that file.
   FUSE over io_uring is off on this machine's kernel, and fuser has no support for it.
+
+[Cached entries](mount-kernel-caching.md#guarded-entries-without-the-two-races) alone, in two alternating runs of a debug build at a load average of 100:
+
+| | Without | With |
+|---|---|---|
+| `stat` at depth 6: requests; the mount's CPU time in µs | 13.1; 143-158 | 8.1-8.2; 90-96 |
+| Requests of a warm `ls -lR` of 200 files; of `diff -r` | 5,120; 5,910 | 3,400; 4,250-4,280 |
+| The mounts' CPU time per operation of `climate`, µs | 260-318 | 328-344 |
+
+`climate` gains nothing at that rate: of its directories, only the three at the top are walked often enough.
