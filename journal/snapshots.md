@@ -56,3 +56,12 @@ One machine with 32 cores and a load average near 100, a development build, 4 se
 | fsck with 1,024 snapshots and that history | 1.3 s |
 
 Seven diffs were the same after the kills and added shards, and five of them again after a server was added and another drained.
+
+**Without a snapshot,** callgrind counts these instructions for `state_machine climate 100000`, each commit against its parent. That excludes the later hooks for file contents.
+
+| Commit | Shards and clients | Shards alone |
+|---|---|---|
+| 1c354f2b, epochs in stored values | -0.1% | Not separated |
+| e52feefb, snapshots of the namespace | +0.5% | +1.1% |
+
+Valgrind 3.19 passes `PR_GET_AUXV` through, and rustix then crashes on the unmapped vDSO. The measured binaries had that constant changed, so that the call fails.
