@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use futures::future::join_all;
-use varve_client::{Client, File};
+use varve_client::{Client, File, OpenOptions};
 use varve_cluster::testing::{CommandOutput, TestCluster};
 use varve_proto::Errno;
 
@@ -125,4 +125,30 @@ async fn clients_that_fill_the_disks_with_split_writes_keep_every_write_that_ret
         assert_same_bytes(&actual, &record.repeat(count + 1)[..actual.len()], &path);
     };
     join_all([5 * MIB, 9 * MIB].map(&fill_disks)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overwrite_without_space_for_its_clone_fails_and_changes_neither_version() {
+    let (cluster, _volumes) = start_small_cluster();
+    let client = connect_client(&cluster).await;
+    let contents = generate_bytes(1, DISK_BYTES * 5 / 8);
+    write_file(&client, "/file", &contents).await.unwrap();
+    let name = "old".parse().unwrap();
+    client.create_snapshot(&name).await.unwrap();
+    let snapshot = client.open_snapshot(&name).await.unwrap();
+
+    let file = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
+    assert_eq!(file.write_at(0, &[0]).await, Err(Errno::ENOSPC.into()));
+    assert_eq!(file.truncate(1).await.unwrap_err(), Errno::ENOSPC);
+    // The unfinished clones take no space from an append.
+    file.write_at(contents.len() as u64, &[1; 8 * MIB]).await.unwrap();
+    file.close().await.unwrap();
+    let live_contents = read_file(&client, "/file").await.unwrap();
+    assert_same_bytes(&live_contents, &[&contents[..], &[1; 8 * MIB]].concat(), "live");
+    assert_same_bytes(&read_file(&snapshot, "/file").await.unwrap(), &contents, "snapshot");
+
+    client.delete_snapshot(&name).await.unwrap();
+    let file = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
+    wait_until("an overwrite needs no clone", async || file.write_at(0, &[0]).await.is_ok()).await;
+    file.close().await.unwrap();
 }

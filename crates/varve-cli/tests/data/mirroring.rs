@@ -8,6 +8,7 @@ mod hidden_damage;
 mod load;
 mod packet_loss;
 mod redundancy;
+mod snapshots;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
