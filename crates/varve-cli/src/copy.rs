@@ -20,6 +20,7 @@ use tokio::task::spawn_blocking;
 use varve_client::{Client, File, OpenOptions, Symlinks};
 use varve_proto::{Errno, Node, STRIPE_UNIT_BYTES};
 
+pub(crate) use self::import::backup::{BackupArgs, run_backup};
 pub(crate) use self::import::restore::{RestoreArgs, run_restore};
 use crate::client::{ClientArgs, Failures};
 use crate::file::mode::read_umask;
@@ -216,7 +217,7 @@ impl Stream {
                 let metadata = local.metadata()?;
                 Ok((metadata.ino() ^ file.get_handle().inode.0) << OVERLAY_LAYER_BITS == 0
                     && STACKED_FILE_SYSTEMS.contains(&rustix::fs::fstatfs(local)?.f_type)
-                    && !resolver.is_other_cluster(metadata.dev())?)
+                    && resolver.is_own_cluster(metadata.dev())? != Some(false))
             }
             (Self::Local(_), Self::Local(_)) => Ok(false),
         }

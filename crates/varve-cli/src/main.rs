@@ -72,6 +72,8 @@ enum Command {
     Cp(copy::CpArgs),
     /// Copy a file or a tree out of a snapshot
     Restore(copy::RestoreArgs),
+    /// Keep a directory on another file system equal to a tree, by copying what has changed
+    Backup(copy::BackupArgs),
     /// Write files to stdout
     Cat(copy::CatArgs),
     /// List a tree, or search it, in parallel
@@ -118,6 +120,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::File(command) => return file::run_file_command(command),
         Command::Cp(args) => return copy::run_cp(args),
         Command::Restore(args) => return copy::run_restore(args),
+        Command::Backup(args) => return copy::run_backup(args),
         Command::Cat(args) => return copy::run_cat(args),
         Command::Find(args) => return tree::find::run_find(args),
         Command::Replication(command) => replication::run_replication_command(command),

@@ -157,11 +157,11 @@ impl OperandResolver {
         Ok(Self { config_path: config_path.into(), mounts, access })
     }
 
-    /// Returns whether the file system `device` is known to be another Varve cluster.
-    pub(crate) fn is_other_cluster(&self, device: u64) -> anyhow::Result<bool> {
+    /// Returns `None` unless the file system `device` is a mount of a known Varve cluster.
+    pub(crate) fn is_own_cluster(&self, device: u64) -> anyhow::Result<Option<bool>> {
         let mount = read_mount_table()?.into_iter().find(|mount| mount.device == device);
         let config_path = mount.and_then(|mount| mount.config_path);
-        Ok(config_path.is_some_and(|path| is_same_cluster(&self.config_path, &path) == Some(false)))
+        Ok(config_path.and_then(|path| is_same_cluster(&self.config_path, &path)))
     }
 
     /// Returns a resolver for the paths that a changing command only inspects.

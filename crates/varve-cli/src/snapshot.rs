@@ -86,7 +86,7 @@ pub(crate) fn explain_error(error: Error) -> anyhow::Error {
     }
 }
 
-async fn create_snapshot(client: &Client, name: &SnapshotName) -> Result<Snapshot> {
+pub(crate) async fn create_snapshot(client: &Client, name: &SnapshotName) -> Result<Snapshot> {
     client.create_snapshot(name).await.map_err(|error| {
         let context = match error.is_retryable() {
             true => format!(
@@ -98,7 +98,7 @@ async fn create_snapshot(client: &Client, name: &SnapshotName) -> Result<Snapsho
     })
 }
 
-async fn delete_snapshot(client: &Client, name: &SnapshotName) -> Result<()> {
+pub(crate) async fn delete_snapshot(client: &Client, name: &SnapshotName) -> Result<()> {
     let result = client.delete_snapshot(name).await.map_err(explain_error);
     result.with_context(|| format!("cannot delete snapshot \"{name}\""))
 }

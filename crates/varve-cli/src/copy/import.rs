@@ -3,6 +3,7 @@
 //! A copy gets its modification time last, so `--quick` never takes a partial file for complete.
 
 mod acl;
+pub(crate) mod backup;
 mod contents;
 mod importer;
 mod marker;

@@ -1,6 +1,7 @@
 //! Tests through real mounts. Each one prints its reason and passes where it cannot run.
 
 mod appends;
+mod backups;
 mod bench;
 mod byte_model;
 mod cached_entries;

@@ -15,7 +15,7 @@ use super::source::{Origin, Source, get_local_version};
 use crate::copy::local_file::{Chunk, ChunkReader};
 
 /// The chunks of a regular file, in order.
-enum Chunks {
+pub(super) enum Chunks {
     /// The next one.
     Local(Option<Chunk>),
     /// The file, and the offset of the next one.
@@ -23,7 +23,7 @@ enum Chunks {
 }
 
 impl Chunks {
-    async fn open(source: &Source) -> anyhow::Result<Self> {
+    pub(super) async fn open(source: &Source) -> anyhow::Result<Self> {
         let (path, identity, size) = match source.origin {
             Origin::Local(identity) => (source.path.clone(), identity, source.size),
             Origin::Snapshot(ref client, Node::File(file)) => {
@@ -36,7 +36,7 @@ impl Chunks {
     }
 
     /// Returns an offset and the bytes there.
-    async fn read_next(&mut self) -> anyhow::Result<Option<(u64, Bytes)>> {
+    pub(super) async fn read_next(&mut self) -> anyhow::Result<Option<(u64, Bytes)>> {
         match self {
             Self::Local(next_chunk) => {
                 let Some(Chunk { offset, bytes, reader }) = next_chunk.take() else {

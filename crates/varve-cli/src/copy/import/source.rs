@@ -26,14 +26,14 @@ pub(super) struct Source {
     pub is_directory: bool,
     pub link_count: u64,
     pub size: u64,
-    access_time: Timestamp,
+    pub access_time: Timestamp,
     pub modify_time: Timestamp,
     pub change_time: Timestamp,
     /// The mode is restricted as the access control lists require.
     pub permissions: Permissions,
     /// `None` for a regular file or a directory.
     pub special_file: Option<NewFile>,
-    xattrs: Xattrs,
+    pub xattrs: Xattrs,
     /// Describes what no copy can have.
     omissions: Vec<String>,
 }

@@ -13,8 +13,8 @@ async fn change_files(client: &Client) {
         let path = format!("/{index}");
         let file = client.open(&path, OpenOptions::READ_WRITE).await.unwrap();
         match index % 3 {
-            0 => drop(file.write_at(1, &[0; 2 * MIB]).await.unwrap()),
-            1 => drop(file.truncate(0).await.unwrap()),
+            0 => file.write_at(1, &[0; 2 * MIB]).await.unwrap(),
+            1 => file.truncate(0).await.unwrap(),
             _ => drop(client.unlink(&path).await.unwrap()),
         }
         file.close().await.unwrap();
@@ -22,7 +22,7 @@ async fn change_files(client: &Client) {
 }
 
 async fn expect_old_contents(cluster: &TestCluster) {
-    let client = connect_client(cluster).await;
+    let client = create_client(cluster);
     let snapshot = client.open_snapshot(&"old".parse().unwrap()).await.unwrap();
     for index in 0..FILE_COUNT {
         let contents = read_file(&snapshot, &format!("/{index}")).await.unwrap();
