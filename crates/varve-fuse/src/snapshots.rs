@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_client::{Client, Error, File};
 use varve_proto::{
-    DirectoryEntry, DirectoryHandle, Errno, Name, Node, SnapshotEpoch, SnapshotName,
+    DirectoryEntry, DirectoryHandle, Errno, Name, Node, SNAPSHOT_DIRECTORY_NAME, SnapshotEpoch,
+    SnapshotName,
 };
 
 pub(crate) use self::adapter::SnapshotAdapter;
@@ -32,8 +33,6 @@ use crate::file::convert_open_flags;
 use crate::handle_table::HandleTable;
 use crate::reply::Opened;
 
-/// The entry of the root that lists the snapshots. No listing of the root has it.
-const CATALOG_NAME: &str = ".snapshots";
 /// Bounds the time for which a process inside a deleted snapshot still sees its entries.
 const CACHE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -74,7 +73,7 @@ impl SnapshotTrees {
 
     /// Returns whether the live root has an entry that the catalog would hide.
     pub(crate) async fn is_catalog_name_taken(client: &Client) -> Result<bool, Error> {
-        match client.lookup_at(client.get_root(), Name::new(CATALOG_NAME)?).await {
+        match client.lookup_at(client.get_root(), Name::new(SNAPSHOT_DIRECTORY_NAME)?).await {
             Err(Error::Errno(_)) => Ok(false),
             result => result.map(|_| true),
         }

@@ -15,7 +15,10 @@ mod set_attributes;
 mod set_field;
 mod set_lock;
 
-use varve_proto::{Change, ChangeOutput, RenameMode, is_field_xattr};
+use varve_proto::{
+    Change, ChangeOutput, DirectoryHandle, Errno, InodeId, Name, RenameMode,
+    SNAPSHOT_DIRECTORY_NAME, is_field_xattr,
+};
 
 use crate::PlanError;
 use crate::planner::Planner;
@@ -30,6 +33,20 @@ impl<'a> Planner<'a> {
         {
             self.require_preconditions(parent, name, preconditions)?;
         }
+        let is_reserved = |(parent, name): (&DirectoryHandle, &Name)| {
+            parent.inode == InodeId::ROOT && name.as_bytes() == SNAPSHOT_DIRECTORY_NAME.as_bytes()
+        };
+        if !matches!(change, Change::Remove { .. } | Change::RemoveFiles { .. })
+            && change.list_entries().last().is_some_and(is_reserved)
+        {
+            // An entry from an earlier version still gives `EEXIST`.
+            return self.plan_steps(change).and(Err(Errno::EROFS.into()));
+        }
+        self.plan_steps(change)
+    }
+
+    #[inline]
+    fn plan_steps(&mut self, change: &'a Change) -> PlanResult {
         match change {
             Change::Create { parent, name, file, mode } => {
                 self.plan_create(parent, name, file, *mode)

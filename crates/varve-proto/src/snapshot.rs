@@ -9,6 +9,8 @@ use crate::{DirectoryEntry, Name, ShardId, StripeHeader, Timestamp};
 
 /// Snapshots in one cluster, pending ones included.
 pub const MAX_SNAPSHOT_COUNT: usize = 1024;
+/// The entry of the root in which mounts show the snapshots. No change may create it.
+pub const SNAPSHOT_DIRECTORY_NAME: &str = ".snapshots";
 /// The shard that names snapshots, and drives their cuts.
 pub const CATALOG_SHARD: ShardId = ShardId(0);
 

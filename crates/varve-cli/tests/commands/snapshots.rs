@@ -117,3 +117,18 @@ fn diff_lists_a_moved_tree_once_and_every_name_of_a_modified_file() {
     run_line(&cluster, "snapshot diff old absent")
         .expect_failure(1, &["\"absent\"", "no such snapshot"]);
 }
+
+#[test]
+fn no_change_creates_the_name_under_which_mounts_show_snapshots() {
+    let cluster = TestCluster::start(PROGRAM, 3, 1);
+    run_lines(&cluster, &["mkdir -p /a/.snapshots", "touch /file"]);
+    for line in [
+        "mkdir -p /.snapshots/b",
+        "touch /.snapshots",
+        "ln /file /.snapshots",
+        "mv /a/.snapshots /",
+    ] {
+        run_line(&cluster, line).expect_failure(1, &["EROFS"]);
+    }
+    run_line(&cluster, "stat /.snapshots").expect_failure(1, &["ENOENT"]);
+}

@@ -5,11 +5,11 @@ use std::io;
 use std::path::Path;
 
 use fuser::*;
-use varve_proto::Errno;
+use varve_proto::{Errno, SNAPSHOT_DIRECTORY_NAME};
 
 use super::adapter::CachedEntryReply;
 use super::node_table::{CATALOG_NUMBER, is_snapshot_number};
-use super::{CACHE_TIMEOUT, CATALOG_NAME, SnapshotAdapter};
+use super::{CACHE_TIMEOUT, SnapshotAdapter};
 use crate::adapter::Adapter;
 use crate::reply::Reply;
 
@@ -24,7 +24,7 @@ pub(crate) struct Router {
 impl Router {
     fn is_snapshot_entry(&self, parent: INodeNo, name: &OsStr) -> bool {
         is_snapshot_number(parent)
-            || (parent == INodeNo::ROOT && self.has_catalog && name == CATALOG_NAME)
+            || (parent == INodeNo::ROOT && self.has_catalog && name == SNAPSHOT_DIRECTORY_NAME)
     }
 }
 
