@@ -175,3 +175,55 @@ fn user_reads_and_restores_with_the_permissions_of_the_snapshot() {
     ));
     assert_eq!(output, "1002 2\nrun\nsecret\n");
 }
+
+/// Takes snapshots while a process adds records to a file, and counts each in the header afterwards.
+fn check_header_counts(record_flags: &str, has_second_writer: bool) {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = format!(
+        r#"
+import struct, subprocess, threading, time
+header_file = os.open("file", os.O_WRONLY | os.O_CREAT)
+record_file, other_file = os.open("file", {record_flags}), os.open(f"{{SECOND}}/file", os.O_WRONLY)
+os.pwrite(header_file, bytes(100_000), 0)
+is_stopped = threading.Event()
+def write_records():
+    count = 0
+    while not is_stopped.is_set():
+        os.pwrite(record_file, b"x", 100_000 + count)
+        count += 1
+        os.pwrite(header_file, struct.pack("q", count), 0)
+        if "{has_second_writer}" == "true" and count % 20 == 0:
+            os.pwrite(other_file, b"y", 8)
+        time.sleep(0.0005)
+thread = threading.Thread(target=write_records, daemon=True)
+thread.start()
+for index in range(12):
+    time.sleep(0.3)
+    subprocess.run(["{}", "snapshot", "create", str(index)], check=True)
+assert thread.is_alive()
+is_stopped.set(); thread.join()
+for index in range(12):
+    contents = open(f"{{SECOND}}/.snapshots/{{index}}/file", "rb").read()
+    counts = struct.unpack_from("q", contents)[0], contents[100_000:].count(b"x")
+    assert counts[1] - counts[0] in (0, 1), (index, counts)
+"#,
+        env!("CARGO_BIN_EXE_varve")
+    );
+    mounts.run_python(&script);
+    mounts.check_consistency();
+}
+
+#[test]
+fn snapshot_has_a_prefix_of_the_writes_of_one_writer() {
+    check_header_counts("os.O_WRONLY", false);
+}
+
+#[test]
+fn snapshot_has_a_prefix_of_the_writes_to_a_write_shared_file() {
+    check_header_counts("os.O_WRONLY", true);
+}
+
+#[test]
+fn snapshot_has_a_prefix_of_the_writes_to_a_file_with_shared_appends() {
+    check_header_counts("os.O_WRONLY | os.O_APPEND", true);
+}

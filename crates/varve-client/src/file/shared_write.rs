@@ -131,6 +131,7 @@ impl<'a> SharedWrite<'a> {
             may_be_applied: !self.unit_writes.is_empty(),
         };
         match self.file.change_data(self.client, change).await {
+            Ok(ChangeOutput::ContentsFrozen) => {}
             Ok(_) => return Ok(true),
             Err(error) if error == Errno::EBUSY => {
                 service.engine.sleep(RESERVATION_RETRY_DELAY).await

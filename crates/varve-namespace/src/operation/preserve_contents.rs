@@ -64,6 +64,19 @@ impl Planner<'_> {
             DataChange::FinishClone { clone, size, ref versions } => {
                 self.finish_clone((inode, data), clone, size, versions)?
             }
+            // The snapshot has the size from its cut, and all that is written below it until the fence.
+            // So no write may return, and then be followed by an unfenced one.
+            DataChange::CommitShared { .. }
+                if data.lease.sharing == Sharing::Shared
+                    && data.lease.pending_appends.is_empty() =>
+            {
+                return self.seal_contents((inode, data), None).map(|()| None);
+            }
+            // Here the fence must wait for appends, but each other write passes this check.
+            DataChange::ReserveWrite { start, .. } if start < data.get_frozen_size() => {
+                record_mark("reservation_of_frozen_bytes_refused");
+                return Ok(Some(ChangeOutput::ContentsFrozen));
+            }
             _ => return Ok(None),
         }
         Ok(Some(ChangeOutput::Done))

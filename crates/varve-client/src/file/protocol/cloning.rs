@@ -9,9 +9,10 @@ use varve_proto::{
 };
 
 use super::deletion::{delete_objects, list_object_ids};
+use super::holder_probe::HolderWait;
 use super::owner_shard::{OwnerShard, get_data};
 use super::retry::RETRY_DELAY;
-use super::sharing::{confirm_epoch, use_file};
+use super::sharing::{confirm_epoch, query_file_use};
 use super::stripe::StripeIo;
 use crate::Error;
 use crate::data_engine::CloneTarget;
@@ -30,9 +31,11 @@ pub async fn seal_contents(
         }
     };
     if !try_seal(None).await? {
-        let state = use_file(owner_shard, FileIntent::Read, true, deadline).await?.state;
-        let data = get_data(&state)?;
-        let generation = owner_shard.has_foreign_lease(data).then_some(data.lease.generation);
+        // A second recall could hit the holder's next lease, and make the file write-shared.
+        let file_use =
+            query_file_use(owner_shard, FileIntent::Read, true, HolderWait::Wait, deadline).await?;
+        let generation = get_data(&file_use.state)?.lease.generation;
+        let generation = file_use.is_holder_unresponsive.then_some(generation);
         if !try_seal(generation).await? {
             owner_shard.engine.sleep(RETRY_DELAY).await;
             return Ok(());
