@@ -27,3 +27,45 @@ but its writers use their cached epoch without asking, so a barrier must reach t
 | How a shard finds those files | A set in memory, which each checkpoint stores. A queue entry would add a step and a tombstone to each created file. Asking all clients would take a whole open lease term after each failover |
 | Who recalls | A worker beside the shard, with the calls of a reader. A barrier needs the data servers anyway |
 | Where the size after the flush is kept | In the live inode. A late record covers one epoch, and a lease can span several. Late inline bytes go to an inode of their own, so that the list stays small |
+
+## Bugs that tests found
+
+| Bug | Fix |
+|---|---|
+| A truncation to 0 clones with hard links. The replay of a second truncation shrank the linked clone | That record unlinks a linked file |
+| Repair rewrote an abandoned linked clone, and so its source | Repair skips unfinished clones |
+| A retained file that awaited a comparison was never reclaimed | Its queue entry holds both facts |
+| Without client traffic, a dead writer held up a snapshot for 11 lease terms | `create` contacts all shards |
+| A write-shared file had its size from the cut, but overwrites until the fence: a header counted records beyond the end, in 18 of 20 snapshots | The first commit after the cut raises the fence, and is repeated. Beside appends, the reservation of an overwrite is refused |
+| The seal worker recalled a busy writer twice, which made its file write-shared | One recall for each attempt |
+| Any user could create a real `/.snapshots`, which later mounts showed instead | Shards refuse the name |
+
+The simulator found the first four. It checks each byte against an interval, so it could not find the fifth. Its 11 seeded bugs each fail within 55 seeds.
+
+## Mounts and backups
+
+Snapshots have an adapter of their own behind a router, because nothing in them changes, and the live adapter is mostly coherence.
+
+A backup keeps one hard link per source inode, and one fact: whether `current` equals the base. If not, a run compares all names, so a kill, a failed file and a lost base need no log of steps.
+Modified files are replaced and not rewritten, which costs a scan for their names, so that a run never destroys the only copy.
+
+## Timings
+
+One run of a test build (`opt-level = 1`), with 3 metadata and 3 data servers on one machine whose load average was about 100. Only the ratios mean much.
+
+| Operation | Small | 20,000 files of 2 kB | 1 GiB |
+|---|---|---|---|
+| First overwrite of one byte, with `fsync` | 55 ms for 1 MiB | | 1.9 s; the second, 34 ms |
+| Reading through a mount: snapshot, and live | | `tar` 16.6 and 5.1 s; `find -size` 9.0 and 1.3 s | 3.5 and 2.3 s |
+| `varve restore` | 0.17 s | 2.7 s | 2.8 s |
+| `varve backup` | | 12.4 s; after one append and one rename, 0.34 s | 2.8 s |
+
+## Next steps
+
+- Clone units and not files: one overwritten byte copies the whole file.
+- Prefetch attributes in snapshots, as the live mount does for `find` and `tar`.
+- Let the simulator check that a file in a snapshot is a prefix of its writes.
+- Move retained files out of the reclaim queue, which the repair worker counts twice per second.
+- Let fsck check that the clones that a file lists exist. It checks their objects.
+- An abandoned linked clone can be counted as damaged until it is reclaimed. `access(W_OK)` succeeds below `/.snapshots`.
+- A backup copies a file again after a `chmod`, and nothing stops the deletion of its base.

@@ -16,6 +16,7 @@ use crate::text::{
 #[derive(clap::Subcommand)]
 pub(crate) enum SnapshotCommand {
     /// Take a snapshot of the whole file system, and wait until it is complete
+    #[command(mut_arg("timeout", extend_timeout))]
     Create {
         name: SnapshotName,
         #[command(flatten)]
@@ -30,6 +31,7 @@ pub(crate) enum SnapshotCommand {
         client: ClientArgs,
     },
     /// Take a snapshot named like SERIES-20270110T040000Z, and then delete the oldest of the series
+    #[command(mut_arg("timeout", extend_timeout))]
     Rotate {
         series: SnapshotName,
         /// The number of snapshots that remain in the series
@@ -57,6 +59,11 @@ pub(crate) struct OutputArgs {
     json: bool,
     #[command(flatten)]
     client: ClientArgs,
+}
+
+/// A snapshot waits one open lease term for a writer that has died.
+pub(crate) fn extend_timeout(timeout: clap::Arg) -> clap::Arg {
+    timeout.default_value("180")
 }
 
 fn get_state(snapshot: &Snapshot) -> &'static str {
@@ -90,7 +97,7 @@ pub(crate) async fn create_snapshot(client: &Client, name: &SnapshotName) -> Res
     client.create_snapshot(name).await.map_err(|error| {
         let context = match error.is_retryable() {
             true => format!(
-                "snapshot \"{name}\" is not complete; if `varve snapshot list` shows it as pending, it completes once all servers are up"
+                "snapshot \"{name}\" is not complete; if `varve snapshot list` shows it as pending, it completes once all servers are up, and each node with buffered writes has flushed them or expired"
             ),
             false => format!("cannot create snapshot \"{name}\""),
         };

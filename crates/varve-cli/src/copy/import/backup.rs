@@ -23,11 +23,12 @@ use self::transfer::Transfer;
 use super::raise_descriptor_limit;
 use crate::client::ClientArgs;
 use crate::operand::{Access, Operand, OperandResolver};
-use crate::snapshot::{create_snapshot, delete_snapshot};
+use crate::snapshot::{create_snapshot, delete_snapshot, extend_timeout};
 use crate::text::print_diagnostic;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: varve backup /varve/home /mnt/backup/home")]
+#[command(mut_arg("timeout", extend_timeout))]
 pub(crate) struct BackupArgs {
     /// A directory in the cluster
     source: Operand,
@@ -125,6 +126,7 @@ async fn update_backup(
         }
     }
     state.base = Some(name);
+    directory.sync_changes()?;
     directory.write_state(&state)?;
 
     let transfer = Transfer::new(snapshots, source_path, directory.clone());
@@ -133,6 +135,7 @@ async fn update_backup(
         None => transfer.copy_trees(vec![(PathBuf::new(), top)]).await?,
     }
     state.copied_directory = transfer.report_results()?.then_some(top.inode);
+    directory.sync_changes()?;
     directory.write_state(&state)?;
     delete_obsolete_snapshots(client, &state).await?;
     Ok(state.copied_directory.is_some())

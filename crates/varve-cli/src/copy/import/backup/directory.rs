@@ -89,13 +89,12 @@ impl BackupDirectory {
         bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose().context(STATE_NAME)
     }
 
-    /// First makes all earlier changes durable.
     pub(super) fn write_state(&self, state: &State) -> Result<()> {
-        let write_state = || {
-            rustix::fs::syncfs(&self.file)?;
-            replace_file(&self.path, STATE_NAME, &serde_json::to_vec_pretty(state)?)
-        };
-        write_state().with_context(|| format!("cannot write {:?}", self.path.join(STATE_NAME)))
+        Ok(replace_file(&self.path, STATE_NAME, &serde_json::to_vec_pretty(state)?)?)
+    }
+
+    pub(super) fn sync_changes(&self) -> Result<()> {
+        rustix::fs::syncfs(&self.file).with_context(|| format!("cannot sync {:?}", self.path))
     }
 
     pub(super) fn get_current_path(&self, path: &Path) -> PathBuf {
