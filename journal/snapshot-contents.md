@@ -42,6 +42,12 @@ but its writers use their cached epoch without asking, so a barrier must reach t
 
 The simulator found the first four. It checks each byte against an interval, so it could not find the fifth. Its 11 seeded bugs each fail within 55 seeds.
 
+## Open bug
+
+A linked clone shares its source's file until the truncation. If a write comes first, the clone is abandoned, and the write then changes bytes that the clone's checksums cover. A scrub before its reclamation
+counts it as damaged. Nothing reads it. About one simulated run in several thousand fails with `a crash has damaged an object`: seed 5000000002531 at d600bdd5.
+A data server would have to know that a clone is unfinished, for example from a flag in its row that the source's truncation clears.
+
 ## Mounts and backups
 
 Snapshots have an adapter of their own behind a router, because nothing in them changes, and the live adapter is mostly coherence.
@@ -67,5 +73,5 @@ One run of a test build (`opt-level = 1`), with 3 metadata and 3 data servers on
 - Let the simulator check that a file in a snapshot is a prefix of its writes.
 - Move retained files out of the reclaim queue, which the repair worker counts twice per second.
 - Let fsck check that the clones that a file lists exist. It checks their objects.
-- An abandoned linked clone can be counted as damaged until it is reclaimed. `access(W_OK)` succeeds below `/.snapshots`.
+- `access(W_OK)` succeeds below `/.snapshots`.
 - A backup copies a file again after a `chmod`, and nothing stops the deletion of its base.
