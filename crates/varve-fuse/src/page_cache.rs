@@ -36,7 +36,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use varve_client::{Client, Error, File};
+use varve_client::{ChangeOutcome, Client, Error, File, FileChange};
 use varve_proto::{Errno, InodeId};
 use varve_proxy::{PageAction, WriteGuard};
 
@@ -282,12 +282,23 @@ impl PageCache {
     }
 
     /// Gives the kernel another node's change of the file `number`, if that is open.
-    pub(crate) async fn apply_foreign_change(self: Arc<Self>, number: INodeNo) {
+    pub(crate) async fn apply_foreign_change(
+        self: Arc<Self>,
+        change: &FileChange,
+    ) -> ChangeOutcome {
+        let number = crate::convert::convert_inode(change.inode);
         while let Some(file) = self.find_open_file(number)
+            && !file.try_apply_extension(change).await
             && let Err(error) = file.apply_foreign_change(false).await
         {
             tracing::warn!(number = number.0, %error, "cannot refresh a changed file");
             tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
+        match self.find_open_file(number) {
+            Some(file) if !file.update(|state| state.inode.finish_notice()) => {
+                ChangeOutcome::SizeOnly
+            }
+            _ => ChangeOutcome::SizeAndContents,
         }
     }
 

@@ -96,11 +96,10 @@ impl Session {
         }));
         file_system.client.set_change_listener(Box::new(move |change| {
             Box::pin(async move {
-                let inode = change.inode;
                 let page_cache = file_system.files.page_cache.clone();
-                page_cache.apply_foreign_change(convert_inode(inode)).await;
-                file_system.namespace.refresh_directory(inode).await;
-                varve_client::ChangeOutcome::SizeAndContents
+                let outcome = page_cache.apply_foreign_change(&change).await;
+                file_system.namespace.refresh_directory(change.inode).await;
+                outcome
             })
         }))?;
         file_system.attach_barrier();

@@ -98,7 +98,11 @@ impl Subscriber {
             && let Some(connection) = context.leases.find_connection(holder)
             && changes.unconfirmed_notice.is_none_or(|notice| notice.connection != connection)
         {
+            // A truncation may have followed, whose publication has not arrived yet.
+            let inode_value = context.database.namespace.get_inode_by_id(inode).ok();
+            let epoch = inode_value.and_then(|it| it.get_data()).map(|data| data.fencing.epoch);
             let min_size = changes.min_size.filter(|_| changes.refresh_tag.is_none());
+            let min_size = min_size.filter(|it| Some(it.epoch) == epoch);
             changes.unconfirmed_notice = Some(SentNotice { tag, connection, min_size });
             let message = ShardMessage::Notice(Notice::FileChanged { inode, tag, min_size });
             context.outbox.send_to_client(connection, &message, SendPolicy::Immediate);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use fuser::{FileAttr, FileType, INodeNo};
 use tokio::time::timeout;
-use varve_client::Error;
+use varve_client::{Error, FileChange};
 use varve_proto::{ContentState, Errno, FileHandle, FileKind, InodeId, Node, Permissions};
 
 use super::cached_file::{CachedFile, FileState};
@@ -104,6 +104,13 @@ impl CachedFile {
     /// Gives the kernel pages and a size that are no older than this call.
     pub(crate) async fn refresh_pages(self: &Arc<Self>) -> Result<(), Error> {
         self.refresh_state(Purpose::Use, false).await.map(drop)
+    }
+
+    /// Returns false if `change` needs [`Self::apply_foreign_change`].
+    pub(super) async fn try_apply_extension(self: &Arc<Self>, change: &FileChange) -> bool {
+        let id = self.update(|state| state.inode.begin_extension(change.find_min_size()?));
+        let Some(id) = id else { return false };
+        self.wrap_call(id).finish().await == Ok(Outcome::Proceed)
     }
 
     /// Returns once no call on this node can miss a change that precedes this call.

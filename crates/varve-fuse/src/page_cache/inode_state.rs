@@ -13,6 +13,7 @@
 //! - Pages that may become dirty exist only under the exclusive lease, while the kernel has the file's size.
 
 mod calls;
+mod extension;
 mod kernel_lock;
 mod kernel_size;
 mod lease;

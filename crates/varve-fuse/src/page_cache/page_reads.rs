@@ -29,6 +29,7 @@ impl CachedFile {
             self.wrap_call(self.update(|state| {
                 state.inode.begin_read(range, length > rustix::param::page_size())
             }));
+        self.context.client.watch_contents(file.get_handle().inode).await?;
         let (mut outcome, mut data) = (read.wait_for_outcome().await?, Bytes::new());
         while outcome == Outcome::Fetch {
             let contents = file.get_content_state();

@@ -33,6 +33,8 @@ pub(in crate::page_cache) enum Purpose {
 pub(in crate::page_cache) enum Call {
     /// Ends once the kernel has `status` or a later state. `sequence` precedes the read of `status`.
     Refresh { purpose: Purpose, status: FileStatus, sequence: Sequence },
+    /// Another node's writes. Ends once the kernel has at least `size`, or with `Fetch` if that has failed.
+    Extension { size: u64 },
     /// The reply to a GETATTR or LOOKUP. No program sees its size unless it `is_shown`.
     Attributes { size: u64, is_shown: bool, permissions: Permissions, sequence: Sequence },
     /// The reply to a SETATTR without a size, or to a LINK. Without `may_repeat`, old permissions are
@@ -280,6 +282,7 @@ impl InodeState {
                 };
                 (!is_waiting).then_some(Outcome::Proceed)
             }
+            Call::Extension { size } => self.find_extension_outcome(index, size),
             Call::Attributes { size, is_shown, permissions, sequence } => {
                 let disturbs = matches!(self.size.operation, Some(Operation::Statx { .. }));
                 (!disturbs || self.timer.has_elapsed(start_time, REPLY_DELAY))

@@ -219,9 +219,10 @@ impl InodeState {
         let is_zeroing = self.size.pending.is_some() && !self.size.has_running_lowering();
         let needs_wait =
             self.waiters.iter().any(|waiter| match (&waiter.call, waiter.ready_sequence) {
-                (Call::Refresh { purpose: Purpose::Notice, .. }, Some(sequence)) => {
-                    self.size.earlier.iter().any(|(_, time)| *time < sequence)
-                }
+                (
+                    Call::Refresh { purpose: Purpose::Notice, .. } | Call::Extension { .. },
+                    Some(sequence),
+                ) => self.size.earlier.iter().any(|(_, time)| *time < sequence),
                 (Call::Refresh { purpose: Purpose::Open, .. }, Some(_)) => is_zeroing,
                 (Call::Exclusion { is_outside_kernel, .. }, None) => {
                     *is_outside_kernel && self.lock.keeps_lease

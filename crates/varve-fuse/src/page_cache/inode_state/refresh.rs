@@ -54,6 +54,8 @@ pub(super) struct Refresh {
     pub(super) write_sequence: Sequence,
     /// That of the latest target that has ended a wait.
     pub(super) file_size: Option<u64>,
+    /// A target since the end of the previous notice may have shown a truncation that follows the next one.
+    pub(super) has_recent_target: bool,
     /// A refresh is due, although no call waits for it.
     pub(super) is_requested: bool,
     /// The next step raises the size to this.
@@ -69,6 +71,10 @@ pub(super) struct Refresh {
 impl Refresh {
     pub(super) fn delays_writes(&self) -> bool {
         self.delays_writes && self.is_busy()
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.phase == Phase::Idle
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -119,7 +125,7 @@ impl InodeState {
     fn set_target(&mut self, status: FileStatus, sequence: Sequence) {
         self.refresh.phase =
             Phase::Applying(Target { status, sequence, start_time: self.timer.now });
-        self.refresh.is_blocked = false;
+        (self.refresh.is_blocked, self.refresh.has_recent_target) = (false, true);
         // The next own call shows whether that is still so.
         self.size.is_unreachable &= self.size.get_exact() == Some(status.size);
         self.size.reset_polls();

@@ -67,6 +67,8 @@ pub(super) struct Cluster {
     pub(super) returned_index: usize,
     /// Those of the other nodes' changes that have not returned.
     pub(super) running_indexes: Vec<usize>,
+    /// That of the latest change that was no write.
+    refresh_index: usize,
     generation: u64,
     /// The tasks whose changes wait for this node.
     publishing_task_ids: Vec<u32>,
@@ -83,6 +85,7 @@ impl Cluster {
             stored: file,
             returned_index: 0,
             running_indexes: Vec::new(),
+            refresh_index: 0,
             generation: 0,
             publishing_task_ids: Vec::new(),
             has_foreign_lease: false,
@@ -108,7 +111,18 @@ impl Cluster {
         let (index, mut file) = (self.history.len(), self.history[self.history.len() - 1].clone());
         change.apply_to(&mut file, index as u8 + 1);
         self.history.push(file);
+        if !matches!(change, Change::Write { .. }) {
+            self.refresh_index = index;
+        }
         index
+    }
+
+    /// A notice has the size of the version `index` if all earlier changes other than writes have returned,
+    /// and none has followed.
+    pub(super) fn find_min_size(&self, index: usize) -> Option<u64> {
+        let has_only_writes = self.refresh_index < index
+            && self.running_indexes.iter().all(|it| *it > self.refresh_index);
+        has_only_writes.then_some(self.history[index].bytes.len() as u64)
     }
 
     pub(super) fn record_return(&mut self, index: usize) {
@@ -185,8 +199,11 @@ pub(super) async fn make_foreign_change(change: Change) {
             })
         });
     }
-    while mount::refresh_state(Purpose::Notice).await.is_err() {}
+    if !mount::try_apply_extension(index).await {
+        while mount::refresh_state(Purpose::Notice).await.is_err() {}
+    }
     with_world(|world| {
+        world.update_mount(|state| state.finish_notice());
         world.record_event(format_args!("change {index} returns"));
         world.cluster.publishing_task_ids.retain(|id| *id != task_id);
         world.cluster.record_return(index);

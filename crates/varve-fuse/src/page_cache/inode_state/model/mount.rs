@@ -191,6 +191,17 @@ pub(super) async fn refresh_state(purpose: Purpose) -> Result<(FileStatus, Seque
     run_call(Call::Refresh { purpose, status, sequence }).await.map(|_| (status, sequence))
 }
 
+/// Returns false if the write that gave the version `index` needs a refresh.
+pub(super) async fn try_apply_extension(index: usize) -> bool {
+    let id = take_step(|world| {
+        let size = world.cluster.find_min_size(index)?;
+        world.record_event(format_args!("extension to {size}"));
+        world.update_mount(|state| state.begin_extension(size))
+    });
+    let Some(id) = id.await else { return false };
+    wait_for_outcome(id).await == Ok(Outcome::Proceed)
+}
+
 /// Without a `purpose`, it is a LOOKUP.
 pub(super) async fn get_attributes(purpose: Option<Purpose>) -> Option<Attributes> {
     take_step(|world| {
