@@ -22,6 +22,7 @@ mod mapping_mode;
 mod notifier;
 mod page_reads;
 mod range_set;
+mod read_pacing;
 mod remaining_pages;
 mod request_limit;
 mod truncation;
@@ -287,6 +288,7 @@ impl PageCache {
         change: &FileChange,
     ) -> ChangeOutcome {
         let number = crate::convert::convert_inode(change.inode);
+        self.find_open_file(number).inspect(|file| file.state.lock().read_pacing.begin_notice());
         while let Some(file) = self.find_open_file(number)
             && !file.try_apply_extension(change).await
             && let Err(error) = file.apply_foreign_change(false).await
@@ -294,11 +296,15 @@ impl PageCache {
             tracing::warn!(number = number.0, %error, "cannot refresh a changed file");
             tokio::time::sleep(REFRESH_INTERVAL).await;
         }
-        match self.find_open_file(number) {
-            Some(file) if !file.update(|state| state.inode.finish_notice()) => {
-                ChangeOutcome::SizeOnly
-            }
-            _ => ChangeOutcome::SizeAndContents,
+        let finish_notice = |file: Arc<CachedFile>| {
+            file.update(|state| {
+                state.read_pacing.end_notice();
+                state.inode.finish_notice()
+            })
+        };
+        match self.find_open_file(number).is_none_or(finish_notice) {
+            true => ChangeOutcome::SizeAndContents,
+            false => ChangeOutcome::SizeOnly,
         }
     }
 

@@ -169,6 +169,9 @@ impl CachedFile {
         thread_id: u32,
         is_direct: bool,
     ) -> Result<FileAttr, Error> {
+        if !is_direct {
+            self.wait_for_read_time_slice().await;
+        }
         let request = match is_direct {
             true => self.begin_change(),
             false => {

@@ -38,6 +38,7 @@ pub(super) struct FileState {
     pub(super) has_had_write: bool,
     /// Those that may change the kernel's state.
     pub(super) running_action_count: usize,
+    pub(super) read_pacing: super::read_pacing::ReadPacing,
     timer_deadline: Option<Milliseconds>,
 }
 
@@ -137,6 +138,7 @@ impl CachedFile {
             change_start_times: Vec::new(),
             has_had_write: false,
             running_action_count: 0,
+            read_pacing: Default::default(),
             timer_deadline: None,
         };
         Self {

@@ -50,6 +50,7 @@ impl CachedFile {
             };
         }
         read.into_id();
+        self.state.lock().read_pacing.record_read(length, data.len());
         Ok(data)
     }
 }
