@@ -42,6 +42,9 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [verification-before-removal](verification-before-removal.md) | When may a shard or a file give up an intact copy? |
 | | [hung-data-disks](hung-data-disks.md) | How does a data server tell a hung disk from a busy one? |
 | | [shared-write-latency](shared-write-latency.md) | What limits 16 writers of one file? |
+| | [cheap-subscriptions](cheap-subscriptions.md) | How do an open, a create and a notice avoid a commit or a read? |
+| | [followed-logs](followed-logs.md) | What does `tail -f` cost a writer on another node? |
+| | [block-cache](block-cache.md) | Which bytes does a client keep, and what do the kernel's pages cost? |
 | | [parallel-copy-writes](parallel-copy-writes.md) | What does the second copy cost a shared write? |
 | | [space-grants](space-grants.md) | How does a buffered write get its space? |
 | | [mount-permissions](mount-permissions.md) | Who checks permissions on a mount? |

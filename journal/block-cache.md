@@ -14,3 +14,11 @@ HDF5's `r+`, SQLite and the library need a cache in the client.
 The cache stores copies, because a reply's bytes may keep a larger receive buffer alive. Write-shared files are not cached: no lease covers their contents.
 
 **Tests.** `cached_blocks`, and the file seeds, whose clients have caches of 0, 4 KiB and 2 MB.
+
+**Gain.** On an idle machine, a repeated random read of 4 KiB through an `O_RDWR` descriptor took 21 µs, against 347 µs at 613eebc. That is one FUSE request.
+
+## Sequential reads
+
+A first read of 1 MiB took 1,192 µs, against 693 µs at 613eebc, whose handles were direct. The reader's own thread used 490 to 590 µs of CPU time per MiB to allocate the kernel's pages and copy from them,
+and 90 to 150 µs with `O_DIRECT`. So that difference is the page cache itself, which read-only shared mappings need, and which serves the next read without a data server.
+A read-ahead of 4 MiB instead of 1 MiB took 19% and 23% less time in two runs on a loaded machine. It was not kept: the kernel also reads that much around each fault of a mapping.

@@ -34,3 +34,24 @@ A subscriber without pages says so in its confirmation. Writes within the confir
 `copy_file_range`, a fault, an append and a `SEEK_END` lock use the kernel's size without a request.
 
 **Test.** `subscribed_caches` gives three simulated clients a kernel's cache, and compares each with the file after random calls and faults.
+
+**A late size.** A raise must not follow a truncation that the mount has already shown, or an `lseek` between its reply and its use of the size would go back. So the shard checks the epoch again when it sends the notice,
+and the mount raises without a read only if it has applied no attributes since its previous notice (`inode_state/extension.rs`).
+
+## Gains
+
+For one operation, with four metadata servers and three replicas. A log write is one replica's.
+
+| | Requests before, after | Log writes before, after |
+|---|---|---|
+| Create and close an empty file | 4.6, 3.1 | 14.7, 10.2 |
+| Create, write and close | 4.8, 3.8 | 16.8, 14.0 |
+| `tar -x`, per file | 7.6, 6.8 | 21.6, 18.7 |
+| First open and read on a node | 3.2, 2.8 | 4.1, 3.2 |
+| Second open and read | 1.3, 0 | 3.7, 0 |
+| One of eight processes' interleaved writes on four mounts, with the size in the notice | 13.1, 3.1 | 2.6, 2.8 |
+
+On an idle machine, the second open and read took 325 µs, against 808 µs at 613eebc. The first took 1,664 µs against 1,271 µs, which is its log write.
+
+**Not built for `tar`.** Its five commits per file are in series. Flushing at `utimens` would let `close` return at once, but leaves the release as a sixth commit, and logs an inline file's bytes with `chown` and `chmod` too.
+**Not built for first opens:** subscribing to a directory's other files in one request, once a process has opened several. It would make writers of files that a dead node never opened wait for it.

@@ -21,3 +21,29 @@ Such a read costs two requests and a notice, and has no read-ahead. So only a ho
 A writer with such a streak also ends write-sharing if the file has no other writer.
 
 **Tests.** `followed_files`. A third of the file seeds need a streak of only one write.
+
+## A reader that never sleeps
+
+**Wrong guess: `tail` reads once a second.** It sleeps only if it found nothing, so beside a busy writer it reads without a pause. The lease was kept, but each write still cost 15 requests on an idle machine.
+A notice must wait for a READ of the last page, whose padding the write has outdated, and that READ waits for the writer's flush. So the writer made about one write for each read.
+
+| Option | Result |
+|---|---|
+| Delay the READ | Not built: its page is locked meanwhile, and each raise of the size would block on it |
+| Direct handles for files that have a writer | [Rejected before](cached-handles.md): `mmap` would fail at random |
+| **Delay the GETATTR that precedes the read** | Built (`read_pacing.rs`): for up to 0.1 s, while notices follow each other within 3 ms, if the previous READ began within 16 KiB of the end |
+
+Requests for each write, and CPU time of the mounts and the servers in µs, for 5,000 writes on a machine with a load of 100, where the writer often paused for over 3 ms:
+
+| | Requests | Mounts | Servers |
+|---|---|---|---|
+| The size in the notice | 4.5 | 1,015 | 1,756 |
+| And the delay | 3.2 | 617 | 976 |
+
+## The floor
+
+An append must raise the reader's kernel size before it returns, because `sendfile`, `copy_file_range`, a fault and a `SEEK_END` lock use that size without a request. That takes two requests and
+four messages in series, and a notification. With 50 to 90 µs for each wake-up of a thread, 10,000 writes per second are out of reach, and on a network with a round trip of 1.3 ms the limit is 380.
+
+**Not built: an unreachable size.** The reader's mount could raise its kernel's size to a random value above 2^61 and unsubscribe, so that every such call sends a READ. A lock range near that value would show that it
+was relative to the end. That would need no notice at all. But `FIONREAD` and `AT_STATX_DONT_SYNC` would show the value, an append through a later `F_SETFL` would get it as its offset, and `chown` needs the subscription too.

@@ -72,3 +72,14 @@ Without network latency, staging gains nothing and may cost something. With ever
 
 Three clusters used 25.6 core-hours: 9.3 for the profile and the first [fault run](hung-data-disks.md#on-separate-machines), 15.7 for the
 comparison and the second, and 0.6 for the one-machine runs.
+
+## IOR hard on one machine
+
+Each write also waits for the other mounts' [notices](cheap-subscriptions.md#notices), whose reads of the attributes made 10 of its 13 requests, and each waited for the log. What remains in series is one durable write
+to both copies, one commit, and one publication. The data servers and the shard both commit concurrent writes together.
+
+| Option for the commit | Why it was not built |
+|---|---|
+| Reply before the commit is durable, and recover sizes and times by a barrier after a failover | Every read of the inode on a new leader would have to wait for that barrier, and so for the data servers. `fsync` would need its own proof of the disk versions. It is the next step |
+| Commit the size while the bytes are written | A reader would see zeros, and a refused write would leave them |
+| Give each writer the exclusive lease in turn | One node's bandwidth is then the limit, and ranks that write in steps would pay three commits for each write |
