@@ -30,6 +30,7 @@ impl FileRun {
         self.cluster.run_task(0, async move |client| {
             let client = client.with_timeout(None);
             let file = client.create_and_open("/last-file", 0o666).await.expect("no inode limit");
+            file.write_at(0, b"x").await.expect("the limit exceeds 1 byte");
             assert_eq!(file.write_at(limit, b"x").await, Err(Errno::EDQUOT.into()));
             file.write_at(limit - 1, b"x").await.expect("no other file counts");
             file.close().await.expect("the write had its allowance");
