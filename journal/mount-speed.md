@@ -232,3 +232,17 @@ The rate in those runs fell, from 4,200-5,400 to 3,650-3,700 operations per seco
 | The mounts' CPU time per operation of `climate`, µs | 260-318 | 328-344 |
 
 `climate` gains nothing at that rate: of its directories, only the three at the top are walked often enough.
+
+## Other programs
+
+| Work | Finding |
+|---|---|
+| `git add` of 200 files | 21,700 requests, 84% of them walks, and 5.7 commits per file, of which the subscription is none. Its floor is those commits |
+| `tar -x` as root | Five commits per file in sequence: create, times, owner, mode and close. Each must be durable, so that is the floor |
+| `find` in a directory of 50,000 files | The worst gap. GNU `fts` sorts a directory of over 10,000 entries by inode number, so the prefetch never matched, and each file took a round trip. The prefetch now detects that order. One cold run each, at a load average of 135: 430 files per second before, 6,900 after |
+
+A directory of a million entries was not run. Only one listing at a time keeps 110,000 entries for the prefetch, and an abandoned one keeps that role until 64 others have followed.
+
+On an idle machine, one comparison of 613eebc with the commit that had the wake-up changes but no cached entries gave: `stat` 299 and 384 µs, `ls -lR` 1,255 and 1,456 ms, `tar -x` 1,500 and 1,249 ms,
+`diff -r` 1,847 and 1,166 ms, and a resident set of 73 and 37 MiB. The slower walks are not explained. A commit from before those changes took 275 to 370 µs per `stat` there. A single caller's path differs only by
+the new test for idle CPUs and by the lack of huge pages, so compare those two first.

@@ -15,7 +15,8 @@ use crate::inode_table::DentryKey;
 use crate::recent_lookup::{FoundEntry, MAX_GUARDED_COUNT};
 use crate::system_call::RenameKind;
 
-const RENAME_FUNCTION: &str = "renameat2";
+/// It is also in the names of the system calls, which no kernel changes.
+const RENAME_FUNCTION: &str = "rename";
 
 impl Namespace {
     /// Follows the guard of the directory `number`, which has had cached entries. A rename checks the
@@ -95,7 +96,7 @@ impl Namespace {
             return Ok(());
         }
         let is_retry = self.with_record(caller, |record| !record.walk.contended_entries.is_empty());
-        if is_retry || !LookupOrigin::read_origin(caller.thread_id).await.is_operand {
+        if is_retry || LookupOrigin::read_origin(caller.thread_id).await.is_walk {
             return Ok(());
         }
         let pairs = self.list_ancestor_pairs(caller, target, target_number);

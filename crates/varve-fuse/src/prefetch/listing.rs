@@ -1,5 +1,5 @@
 //! Leases the inodes of a directory ahead of a program that looks its names up in listing order, as
-//! `ls -l`, `find`, `du` and `rm -r` do.
+//! `ls -l`, `find`, `du` and `rm -r` do. The last three use inode order in a large directory.
 
 use std::collections::VecDeque;
 
@@ -11,6 +11,14 @@ use varve_proto::{InodeId, LayoutKind, Node, Query};
 pub(super) const MAX_LISTING_COUNT: usize = 64;
 /// The entries of one listing that await their lookup.
 pub(super) const MAX_ENTRY_COUNT: usize = 1 << 14;
+/// One listing may have this many instead. GNU `fts` sorts up to 100,000 entries, and reads a few more.
+const MAX_LARGE_ENTRY_COUNT: usize = 110_000;
+/// It sorts no fewer than this.
+const MIN_SORTED_COUNT: usize = 10_000;
+/// The entries that it has read ahead belong to its next batch, and are skipped.
+const MAX_SORTED_SKIPPED_COUNT: usize = 64;
+/// This many lookups after a READDIR may be checked against the inode order, which scans all entries.
+const ORDER_CHECK_COUNT: usize = 4;
 const MIN_WINDOW_SIZE: usize = 32;
 const MAX_WINDOW_SIZE: usize = 256;
 /// A lookup counts as sequential if it skips fewer entries than this.
@@ -23,6 +31,28 @@ struct Listing {
     /// The count of `entries`, from the front, that were requested.
     requested_count: usize,
     window_size: usize,
+    last_hash: Option<u64>,
+    remaining_check_count: usize,
+    has_inode_order: bool,
+}
+
+impl Listing {
+    /// Returns the index of `name_hash`, if its lookup continues a sequence.
+    fn find_next_entry(&mut self, name_hash: u64) -> Option<usize> {
+        let count = if self.has_inode_order { MAX_SORTED_SKIPPED_COUNT } else { MAX_SKIPPED_COUNT };
+        let index = self.entries.iter().take(count).position(|&(hash, _)| hash == name_hash);
+        if index.is_some() || self.entries.len() < MIN_SORTED_COUNT {
+            return index;
+        }
+        self.remaining_check_count = self.remaining_check_count.checked_sub(1)?;
+        let inode = self.entries.iter().find(|it| it.0 == name_hash)?.1.get_inode();
+        let rank = self.entries.iter().filter(|it| it.1.get_inode() < inode).count();
+        (rank < MAX_SORTED_SKIPPED_COUNT).then(|| {
+            self.entries.make_contiguous().sort_unstable_by_key(|it| it.1.get_inode());
+            (self.has_inode_order, self.requested_count) = (true, 0);
+            rank
+        })
+    }
 }
 
 #[derive(Default)]
@@ -55,24 +85,32 @@ impl ListingPrefetcher {
                 entries: VecDeque::new(),
                 requested_count: 0,
                 window_size: MIN_WINDOW_SIZE,
+                last_hash: None,
+                remaining_check_count: 0,
+                has_inode_order: false,
             });
             self.listings.len() - 1
         });
-        let queue = &mut self.listings[index].entries;
-        let last_hash = queue.back().map(|&(name_hash, _)| name_hash);
-        let free_count = MAX_ENTRY_COUNT - queue.len();
-        queue
-            .extend(entries.filter(|&(name_hash, _)| Some(name_hash) > last_hash).take(free_count));
+        let is_large = |it: &Listing| it.entries.capacity() > 2 * MAX_ENTRY_COUNT;
+        let may_grow = !self.listings.iter().any(|it| it.directory != directory && is_large(it));
+        let max_count = if may_grow { MAX_LARGE_ENTRY_COUNT } else { MAX_ENTRY_COUNT };
+        let Listing { entries: queue, last_hash, remaining_check_count, .. } =
+            &mut self.listings[index];
+        let free_count = max_count.saturating_sub(queue.len());
+        let new_entries =
+            entries.filter(|&(name_hash, _)| Some(name_hash) > *last_hash).take(free_count);
+        let old_length = queue.len();
+        queue.extend(new_entries);
+        if queue.len() > old_length {
+            (*last_hash, *remaining_check_count) = (queue.back().map(|it| it.0), ORDER_CHECK_COUNT);
+        }
     }
 
     /// Records a lookup, and returns the inodes to request now.
     pub(super) fn record_lookup(&mut self, directory: InodeId, name_hash: u64) -> Vec<Node> {
         let Some(index) = self.find_listing(directory) else { return Vec::new() };
         let listing = &mut self.listings[index];
-        let mut next_entries = listing.entries.iter().take(MAX_SKIPPED_COUNT);
-        let Some(skipped_count) = next_entries.position(|&(hash, _)| hash == name_hash) else {
-            return Vec::new();
-        };
+        let Some(skipped_count) = listing.find_next_entry(name_hash) else { return Vec::new() };
         listing.entries.drain(..=skipped_count);
         listing.requested_count = listing.requested_count.saturating_sub(skipped_count + 1);
         if listing.entries.is_empty() {
@@ -144,5 +182,23 @@ mod tests {
         for hash in [700, 20, 21, 999] {
             assert_eq!(prefetcher.record_lookup(InodeId::ROOT, hash), []);
         }
+    }
+
+    #[test]
+    fn lookups_in_the_inode_order_of_a_large_listing_are_requested_ahead() {
+        const ENTRY_COUNT: u64 = 50_000;
+        let create_node = |hash| {
+            Node::File(FileHandle { inode: InodeId(ENTRY_COUNT - hash), kind: FileKind::Regular })
+        };
+        let mut prefetcher = ListingPrefetcher::default();
+        prefetcher.record_entries(
+            InodeId::ROOT,
+            true,
+            (0..ENTRY_COUNT).map(|hash| (hash, create_node(hash))),
+        );
+        assert_eq!(prefetcher.record_lookup(InodeId::ROOT, ENTRY_COUNT / 2), []);
+        let nodes =
+            (0..ENTRY_COUNT).rev().flat_map(|hash| prefetcher.record_lookup(InodeId::ROOT, hash));
+        assert!(nodes.eq((0..ENTRY_COUNT - 1).rev().map(create_node)));
     }
 }

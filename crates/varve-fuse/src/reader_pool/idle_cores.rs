@@ -79,6 +79,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn counts_of_this_machine_are_readable() {
+        let has_several_cpus = sched_getaffinity(None).unwrap().count() > 1;
+        assert_eq!(
+            TickCounts::read_counts().is_some_and(|it| it.total > it.idle),
+            has_several_cpus
+        );
+    }
+
+    #[test]
     fn only_the_own_cpus_count() {
         let text = "cpu 200 0 0 200\ncpu0 100 0 0 0\ncpu1 100 0 0 0\ncpu2 0 0 0 100\ncpu3 0 0 0 100\n\
                     ctxt 1\nbtime 1\nprocesses 1\n";
