@@ -237,7 +237,7 @@ The rate in those runs fell, from 4,200-5,400 to 3,650-3,700 operations per seco
 
 | Work | Finding |
 |---|---|
-| `git add` of 200 files | 21,700 requests, 84% of them walks, and 5.7 commits per file, of which the subscription is none. Its floor is those commits |
+| `git add` of 200 files | 21,700 requests, 84% of them walks, and 5.7 commits per file with its `git commit`. Its floor is those commits |
 | `tar -x` as root | Five commits per file in sequence: create, times, owner, mode and close. Each must be durable, so that is the floor |
 | `find` in a directory of 50,000 files | The worst gap. GNU `fts` sorts a directory of over 10,000 entries by inode number, so the prefetch never matched, and each file took a round trip. The prefetch now detects that order. One cold run each, at a load average of 135: 430 files per second before, 6,900 after |
 
