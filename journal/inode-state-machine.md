@@ -29,8 +29,20 @@ A pending reply is proven by its thread's next request, a request under the file
 
 ## The model
 
-It has the kernel's attribute version, size, file lock, page locks, read-ahead, in-place zeroing and write-back, and stalls any thread at any step. It does not run the earlier code, so it has not reproduced
-the earlier bugs there. It found these in the new design, most of them below seed 3,000:
+It has the kernel's attribute version, size, file lock, page locks, read-ahead, in-place zeroing and write-back, and stalls any thread at any step. It cannot run the earlier code. Instead,
+each of these changes was made to the new code, and failed within the default 3,000 seeds:
+
+| Change | First failure |
+|---|---|
+| A reply is taken as applied after 1 s | Seed 9: the size is below its bound |
+| An append does not wait until the kernel has its true end (bytes-49) | Seed 24 |
+| The size is raised while a lowering runs | Seed 121: zeros |
+| A READ waits for an overtaken write without the check of its caller | Seed 187: the read fails |
+| A truncation keeps no lease | Seed 533: the read fails |
+| No refresh follows an overtaken write | Seed 1,125: the final size differs |
+| Any read of the attributes may change the kernel | Seed 1,170: an append is beyond the size |
+
+It found these in the new design:
 
 - A size that was read back before a write's proof replaced the bounds afterwards.
 - A write's proof raised the lower bound during a lowering.
@@ -44,6 +56,24 @@ the earlier bugs there. It found these in the new design, most of them below see
 
 It missed one stall, because it has no node with dirty pages on the other side: a notice waited 5 s for the file's lock, whose holder waited for a READ.
 
+## Cost
+
+Development builds on a machine with a load of over 100, three alternating runs. The later build has other changes too.
+
+| CPU time of the mount | Before | After |
+|---|---|---|
+| A sequential write of 4 KiB | 28 to 43 µs | 16 to 19 µs |
+| An append of 100 bytes | 7 to 8 µs | 9 µs |
+| Opening and reading an unchanged file of 40 MB again | 43 to 48 ms | 0.9 to 1.2 ms |
+
+A sole writer of 40 files made the mount open `/proc/TID/syscall` 359 times before, and never afterwards: at the end of a file under the exclusive lease, the call's flags do not matter. The mount keeps that
+lease in case the call continues, and waits for the file's lock only when it is recalled. A small append now passes through the state machine three times, which is the first thing to shorten.
+
+`appends_of_untraceable_callers_match_the_model` took 75 and 85 s, beside 47 and 55 s for traceable callers, and had taken 165 s. Each such append keeps the lease, so the earlier 20 ms per notice and 1 s per
+probe of the lock probably added up. That was not measured.
+
+A thread with its own descriptor table must not wake a task: the first version did, and the runtime aborted on its closed `eventfd`. So a blocking notification still costs two hand-offs each way.
+
 ## What remains
 
 - **A preempted reader.** `filemap_read` finds the page and then reads the size, without a lock. If the page is dropped and the size raised in between, it copies padding. `FUSE_NOTIFY_STORE` raises before it
@@ -52,4 +82,6 @@ It missed one stall, because it has no node with dirty pages on the other side: 
   So can a read-only subscriber beside a truncation by a node with dirty pages. No right answer exists then, and the model permits a failure only in the first two cases.
 - **Facts from `/proc`.** A sleeping thread is taken to wait for a page, although it could sleep briefly on another lock. A closed file's first reply is still taken to have no predecessor.
 - **A mount that cannot call itself** lowers the size by programs' replies, and then fails the READs of that page.
+- **An overtaken write** still raises the size for a moment. An append that follows at once can leave a wrong offset, as in bytes-11.
+- **Earlier kernels are untested with this design.** The model has their order of steps, but a cluster did not start in the emulated 6.1 guest on the loaded machine. Run the `mount` suite with `scripts/run-on-kernel`.
 - **The state is serializable,** which the model checks. Nothing restores it yet, and a restart would also have to repeat the running actions.

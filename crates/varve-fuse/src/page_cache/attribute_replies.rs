@@ -163,7 +163,7 @@ impl CachedFile {
     }
 
     /// Answers the GETATTR of an `lseek` or cached read by `thread_id`. These use the kernel's size and
-    /// pages even if it discards the reply. Only an `lseek` sends one for a direct handle.
+    /// pages even if it discards the reply.
     pub(crate) async fn prepare_cached_call(
         self: &Arc<Self>,
         thread_id: u32,
@@ -172,12 +172,8 @@ impl CachedFile {
         if !is_direct {
             self.wait_for_read_time_slice().await;
         }
-        let request = match is_direct {
-            true => self.begin_change(),
-            false => {
-                self.begin_request(false, |state| state.inode.record_thread_request(thread_id)).0
-            }
-        };
+        let (request, ()) =
+            self.begin_request(false, |state| state.inode.record_thread_request(thread_id));
         let attributes = self.refresh_state(Purpose::Use, false).await?;
         Ok(self.choose_attributes(attributes, request.start_time, true, false).await)
     }

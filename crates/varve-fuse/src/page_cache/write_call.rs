@@ -13,7 +13,7 @@ use varve_client::{Error, File};
 use varve_proto::{ContentState, Errno, InodeId};
 
 use super::cached_file::{CachedFile, RunningCall, RunningChange};
-use super::inode_state::{ALL_PAGES, Call, Continuation, LockedRequest, Sequence};
+use super::inode_state::{ALL_PAGES, Call, Continuation, LockedRequest, Outcome, Sequence};
 use super::page_reads::align_to_pages;
 use crate::system_call::{AppendFlag, FileIdentity, SystemCall};
 
@@ -160,7 +160,7 @@ impl WriteCall {
             return None;
         } else if self.sequel != Sequel::Nothing {
             let lease = self.change.file.begin_call(Call::Lease);
-            lease.try_take_outcome().filter(|it| *it == super::inode_state::Outcome::Proceed)?;
+            lease.try_take_outcome().filter(|it| *it == Outcome::Proceed)?;
             lease.into_id();
         }
         self.accept_end_of_file(file)
