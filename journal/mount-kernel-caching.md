@@ -124,3 +124,7 @@ Linux 6.1 and earlier may use a cached rename target too, so they get no timeout
 | Repeating every rename that has a cached source | The kernel repeats a call once, and other races need that |
 
 With the real timeout of 8 ms, a loaded machine's commit outlasts it, and 8 of 10 tests passed without the guard. `tests/mount/cached_entries.rs` therefore reports a longer tick to the mount.
+
+**Reverted.** Commits 714ec3d4 to 1aa552e9 have this design. A cache stays only if no race remains by design, and the inference from CPU time is one: a stall of the virtual machine can count as a thread's CPU time.
+The rename checks also rest on stacks and on the order of requests, which were seen on one kernel only. No test failed when the handling of late replies or of operands was disabled, and `climate` gained nothing.
+To bring it back, replace that inference with an invalidation or a wait, give those two parts tests, and run it on Linux 6.12.

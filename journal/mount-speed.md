@@ -223,7 +223,7 @@ The rate in those runs fell, from 4,200-5,400 to 3,650-3,700 operations per seco
 - **Not built.** An alias at the first lookup would spare the `unlink` of a hard link its second walk, but any user's failing `unlink` would then detach a mount on that file.
   FUSE over io_uring is off on this machine's kernel, and fuser has no support for it.
 
-[Cached entries](mount-kernel-caching.md#guarded-entries-without-the-two-races) alone, in two alternating runs of a debug build at a load average of 100:
+[Cached entries](mount-kernel-caching.md#guarded-entries-without-the-two-races), since reverted, alone, in two alternating runs of a debug build at a load average of 100:
 
 | | Without | With |
 |---|---|---|

@@ -35,7 +35,7 @@ use crate::own_thread::is_own_thread;
 use crate::page_cache::{
     AttributeRequest, InodeDirectory, OWN_HANDLE, OwnEntry, RequestLimit, RequestType,
 };
-use crate::reply::{LookupReply, Opened, PermanentEntryReply, Reply, XattrReply};
+use crate::reply::{Opened, PermanentEntryReply, Reply, XattrReply};
 use crate::socket::connect_caller;
 use crate::usage::{read_usage, wait_for_usage};
 use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
@@ -51,8 +51,6 @@ const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_HAS_SYNCFS
     .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 /// The lowest protocol version that is known to keep a dentry after any failed revalidation.
 const FIRST_ABI_THAT_KEEPS_DENTRIES: fuser::Version = fuser::Version(7, 46);
-/// That of Linux 6.2.
-const FIRST_ABI_THAT_LOOKS_UP_RENAME_TARGETS: fuser::Version = fuser::Version(7, 38);
 /// High enough that read-ahead for a dead server does not queue other files' requests behind it.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
 
@@ -177,9 +175,6 @@ impl Filesystem for Adapter {
         if config.kernel_abi() < FIRST_ABI_THAT_KEEPS_DENTRIES {
             self.file_system.namespace.protect_dentries();
         }
-        if config.kernel_abi() >= FIRST_ABI_THAT_LOOKS_UP_RENAME_TARGETS {
-            self.file_system.namespace.enable_entry_timeouts();
-        }
         config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).expect("the count is not 0");
         Ok(())
     }
@@ -208,7 +203,6 @@ impl Filesystem for Adapter {
             Err(errno) => return reply.send_errno(errno),
         };
         let operation = self.file_system.look_up_entry(request.into(), key);
-        let reply = LookupReply { reply, namespace: &self.file_system.namespace, caller: request.into() };
         self.run_attribute_query(request, RequestType::Lookup, parent, reply, operation);
     }
 

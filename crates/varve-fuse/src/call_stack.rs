@@ -238,39 +238,6 @@ async fn wait_for_stack<T>(thread_id: u32, classify: impl Fn(&str) -> Option<T>)
     None
 }
 
-/// Returns whether the LOOKUP of `thread_id` revalidates a component that another one follows.
-pub(crate) fn is_parent_revalidation(thread_id: u32) -> bool {
-    let is_revalidation = |stack: &str| {
-        stack.contains("link_path_walk") && classify_lock(stack) == Some(KernelLock::None)
-    };
-    // A miss costs only a timeout, so this does not wait for the thread to sleep.
-    let classify = |stack: &str| classify_stack(stack).map(|_| is_revalidation(stack));
-    (0..UNDELAYED_READ_COUNT).find_map(|_| read_stack(thread_id, classify).unwrap_or(Some(false)))
-        == Some(true)
-}
-
-/// Returns whether `thread_id` has exited, or is outside of all functions that apply a reply to a
-/// dentry. For a thread that is on a CPU, it returns its CPU time instead.
-pub(crate) fn has_applied_entry_reply(thread_id: u32) -> Result<bool, Duration> {
-    let classify = |stack: &str| {
-        let is_complete = classify_stack(stack).is_some() || stack.contains(" asm_");
-        is_complete.then(|| !["fuse_", "rename", "rmdir"].iter().any(|name| stack.contains(name)))
-    };
-    if let Ok(Some(has_applied)) = read_stack(thread_id, classify) {
-        return Ok(has_applied);
-    }
-    match procfs::process::Process::new(thread_id.cast_signed()).and_then(|it| it.status()) {
-        Ok(status) if status.state.starts_with(['Z', 'X']) => Ok(true),
-        Ok(_) => read_cpu_time(thread_id).map_or(Ok(false), Err),
-        Err(error) => Ok(matches!(error, procfs::ProcError::NotFound(_))),
-    }
-}
-
-fn read_cpu_time(thread_id: u32) -> Option<Duration> {
-    let text = std::fs::read_to_string(format!("/proc/{thread_id}/schedstat")).ok()?;
-    text.split(' ').next()?.parse().ok().map(Duration::from_nanos)
-}
-
 /// Returns whether `thread_id` is known to have sent its request from the kernel's `function`.
 pub(crate) async fn is_in_function(thread_id: u32, function: &str) -> bool {
     let classify = |stack: &str| classify_stack(stack).map(|_| stack.contains(function));

@@ -6,8 +6,6 @@
 //!
 //! A directory can have several node numbers. Lookups from the root return the *primary* one.
 
-mod timeouts;
-
 use std::collections::BTreeMap;
 use std::time::Instant;
 
@@ -15,8 +13,6 @@ use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 use varve_proto::InodeId;
 
-pub(crate) use self::timeouts::CachedPosition;
-use self::timeouts::TimeoutState;
 use crate::convert::convert_inode;
 use crate::inode_table::DentryKey;
 
@@ -51,7 +47,6 @@ pub(crate) struct Dentry {
     pub(crate) pending_threads: Vec<u32>,
     /// `key` was the true position at some instant after this one.
     pub(crate) confirmation_time: Option<Instant>,
-    timeouts: TimeoutState,
 }
 
 impl Dentry {
@@ -81,10 +76,6 @@ pub(crate) struct DentryTable {
     positions: BTreeMap<DentryIndex, INodeNo>,
     /// The numbers that lookups may return for each directory. The last is the primary one.
     shared_numbers: FxHashMap<InodeId, Vec<INodeNo>>,
-    /// By parent, from the first timeout of one of its entries.
-    cached_positions: FxHashMap<INodeNo, Vec<CachedPosition>>,
-    /// See [`Self::find_cached_number`].
-    cached_numbers: BTreeMap<DentryIndex, (INodeNo, Instant)>,
 }
 
 fn get_index(key: &DentryKey) -> DentryIndex {
@@ -168,7 +159,6 @@ impl DentryTable {
             version: 0,
             pending_threads: Vec::new(),
             confirmation_time: None,
-            timeouts: TimeoutState::default(),
         };
         self.dentries.insert(number, dentry);
     }
@@ -204,7 +194,6 @@ impl DentryTable {
             let index = get_index(&std::mem::replace(&mut dentry.key, key));
             let former_index = dentry.former_index.replace(index);
             self.remove_position(former_index.filter(|&former| former != index), number);
-            self.move_timeout(number);
         }
         self.dentries.get_mut(&number).expect("the directory is cached")
     }
@@ -325,13 +314,10 @@ impl DentryTable {
 
     pub(crate) fn remove_dentry(&mut self, number: INodeNo) {
         self.record_removal(number);
-        if let Some(dentry) = self.dentries.remove(&number) {
-            self.forget_timeouts(number, dentry.timeouts);
-        }
+        self.dentries.remove(&number);
         if self.dentries.len() * 8 < self.dentries.capacity() {
             self.dentries.shrink_to(self.dentries.len() * 2);
             self.shared_numbers.shrink_to(self.dentries.len() * 2);
-            self.cached_positions.shrink_to(self.dentries.len() * 2);
         }
     }
 

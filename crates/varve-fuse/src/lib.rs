@@ -1,6 +1,6 @@
 //! The mount: an adapter between the kernel's FUSE requests and [`varve_client`].
 //!
-//! The kernel caches no attributes, so each system call reaches this process, and
+//! The kernel caches no entry and no attribute, so each system call reaches this process, and
 //! through it either a lease or a server. The kernel checks permissions, and so do the servers.
 //!
 //! `adapter`, `dispatch`, `reply` and `session` exchange messages with the kernel. [`Namespace`],
@@ -19,7 +19,6 @@ mod dentry_table;
 mod directory;
 mod dispatch;
 mod durability;
-mod entry_timeout;
 mod errno;
 mod exit_watchdog;
 mod file;

@@ -1,7 +1,6 @@
 //! Requests on entries and attributes, and the kernel's references that result from them.
 
 mod attribute_reads;
-mod cached_entries;
 mod entry_changes;
 mod entry_lookup;
 mod owner_watch;
@@ -53,7 +52,6 @@ pub struct Namespace {
     relocator: OnceLock<Arc<Relocator>>,
     notifier: OnceLock<Notifier>,
     protects_dentries: AtomicBool,
-    gives_entry_timeouts: AtomicBool,
 }
 
 impl Namespace {
@@ -68,7 +66,6 @@ impl Namespace {
             relocator: OnceLock::new(),
             notifier: OnceLock::new(),
             protects_dentries: AtomicBool::new(false),
-            gives_entry_timeouts: AtomicBool::new(false),
         }
     }
 
@@ -309,9 +306,7 @@ impl Namespace {
             client.mkdir_at(parent, key.name.clone(), mode, LayoutRequest::Default).await?;
         let attributes =
             create_partial_attributes(Node::Directory(created.handle), created.permissions);
-        let reply = self.register_entry(key, attributes.into());
-        self.inodes.lock().dentries.record_creation(reply.ino);
-        Ok(*reply)
+        Ok(*self.register_entry(key, attributes.into()))
     }
 
     pub(crate) async fn link_file(

@@ -1,21 +1,18 @@
 //! The latest lookups of each thread. The kernel splits one system call into several requests, and
 //! another node can change the entry between them.
 
-use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 use varve_proto::{Attributes, DirectoryHandle, MonotonicTime, Name, Node};
 
-use crate::entry_timeout::EntryTimeout;
 use crate::inode_table::DentryKey;
 
 /// Records in one generation.
 const GENERATION_CAPACITY: usize = 1 << 13;
 /// A rename has two operands.
 const MAX_ENTRY_COUNT: usize = 2;
-pub(crate) const MAX_GUARDED_COUNT: usize = 64;
 
 /// An entry that a lookup found.
 #[derive(Clone)]
@@ -29,7 +26,6 @@ pub(crate) struct FoundEntry {
     pub(crate) attributes: Option<Attributes>,
     /// The start of the lookup.
     pub(crate) link_time: MonotonicTime,
-    pub(crate) reply_time: Instant,
 }
 
 /// The inode in a thread's latest entry reply.
@@ -56,10 +52,6 @@ pub(crate) struct WalkState {
     pub(crate) contended_entries: Vec<(DirectoryHandle, Name)>,
     /// The thread may follow a symbolic link that contains `..`.
     pub(crate) has_parent_link: bool,
-    /// The directories in which it may have used a cached entry, up to `MAX_GUARDED_COUNT`.
-    pub(crate) guarded_directories: Vec<INodeNo>,
-    /// It repeats a rename that has looked up only one operand, until a lookup fails or follows another.
-    pub(crate) repeats_rename: bool,
 }
 
 #[derive(Default)]
@@ -71,14 +63,6 @@ pub(crate) struct ThreadRecord {
     entries: Vec<FoundEntry>,
     /// How many of them were found after the thread's last other request.
     adjacent_count: usize,
-    /// The key of its previous request, if that was a LOOKUP, and whether one of another key is adjacent.
-    latest_lookup: Option<(DentryKey, bool)>,
-    /// The directory of its previous request, if that was a GETATTR.
-    pub(crate) checked_directory: Option<INodeNo>,
-    /// That of its running LOOKUP, whose reply may have a timeout.
-    pub(crate) cacheable_key: Option<DentryKey>,
-    /// Those of its previous reply.
-    pub(crate) unconfirmed_timeouts: Vec<Arc<EntryTimeout>>,
 }
 
 impl ThreadRecord {
@@ -120,27 +104,9 @@ impl ThreadRecord {
         &self.entries[self.entries.len() - self.adjacent_count..]
     }
 
-    /// Call this for each LOOKUP.
-    pub(crate) fn record_lookup(&mut self, key: &DentryKey) {
-        let has_other_key = self.latest_lookup.as_ref().is_some_and(|it| it.1 || it.0 != *key);
-        self.walk.repeats_rename &= !has_other_key;
-        (self.latest_lookup, self.checked_directory) = (Some((key.clone(), has_other_key)), None);
-    }
-
-    /// Returns whether the adjacent lookups were of one key, and have found no directory but an inode.
-    pub(crate) fn follows_file_lookup(&self) -> bool {
-        matches!(self.latest_lookup, Some((_, false)))
-            && self.get_adjacent_entries().iter().any(|it| !it.node.is_directory())
-    }
-
     /// Call this for each request that is no LOOKUP.
     pub(crate) fn end_adjacency(&mut self) {
-        (self.adjacent_count, self.latest_lookup, self.checked_directory) = (0, None, None);
-    }
-
-    /// Call this for each LOOKUP and GETATTR, which the thread sends after it has applied all replies.
-    pub(crate) fn confirm_replies(&mut self, thread_id: u32) {
-        self.unconfirmed_timeouts.drain(..).for_each(|timeout| timeout.confirm_reply(thread_id));
+        self.adjacent_count = 0;
     }
 }
 

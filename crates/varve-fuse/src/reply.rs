@@ -12,12 +12,10 @@ use varve_client::Error;
 use varve_proto::limits::MAX_NAME_BYTES;
 use varve_proto::{Errno, FileLock, LockMode};
 
-use crate::caller::Caller;
 use crate::errno::RequestKind;
-use crate::namespace::Namespace;
 use crate::usage::Usage;
 
-/// How long the kernel may cache any reply but a [`LookupReply`]. A timeout starts when the caller next
+/// How long the kernel may cache any reply. A timeout starts when the caller next
 /// runs, which no lease can bound. See journal/mount-kernel-caching.md.
 const CACHE_TIMEOUT: Duration = Duration::ZERO;
 /// Inode numbers are never reused.
@@ -107,31 +105,6 @@ implement_replies! {
         )
     };
     fuser::ReplyIoctl: |reply, output: Vec<u8>| reply.ioctl(0, &output);
-}
-
-/// The reply to a LOOKUP of `caller`, whose entry may get a timeout.
-pub(crate) struct LookupReply {
-    pub(crate) reply: ReplyEntry,
-    pub(crate) namespace: &'static Namespace,
-    pub(crate) caller: Caller,
-}
-
-impl Reply for LookupReply {
-    type Value = FileAttr;
-
-    fn send_value(self, attributes: FileAttr) {
-        let entry_timeout = match attributes.kind {
-            fuser::FileType::Directory => {
-                self.namespace.start_entry_timeout(self.caller, attributes.ino)
-            }
-            _ => CACHE_TIMEOUT,
-        };
-        self.reply.entry_with_ttls(&CACHE_TIMEOUT, &entry_timeout, &attributes, GENERATION);
-    }
-
-    fn send_errno(self, errno: Errno) {
-        self.reply.send_errno(errno);
-    }
 }
 
 /// A reply whose entry the kernel never revalidates. It also keeps the attributes of a directory.

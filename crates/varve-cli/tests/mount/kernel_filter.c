@@ -4,7 +4,6 @@
 // HIDDEN_FILES    Refuses to open these files of /proc/TID.
 // MAX_PAGES       Lowers the pages per request in the reply to INIT, as `fs.fuse.max_pages_limit` does.
 // IGNORED_INVALIDATION_COUNT  This many invalidations of pages succeed without an effect, before each other one.
-// TICK_MS         Reports this resolution for all clocks, which lengthens the timeouts of cached entries.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -15,7 +14,6 @@
 #include <string.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
-#include <time.h>
 #include <unistd.h>
 #include <linux/fuse.h>
 
@@ -43,14 +41,6 @@ ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
             memset(name, 'x', position - name);
     }
     return byte_count;
-}
-
-int clock_getres(clockid_t clock, struct timespec *resolution) {
-    const char *tick = getenv("TICK_MS");
-    if (!tick)
-        return syscall(SYS_clock_getres, clock, resolution);
-    *resolution = (struct timespec){atoi(tick) / 1000, atoi(tick) % 1000 * 1000000};
-    return 0;
 }
 
 int open64(const char *path, int flags, ...) {

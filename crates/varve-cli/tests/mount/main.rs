@@ -4,7 +4,6 @@ mod appends;
 mod backups;
 mod bench;
 mod byte_model;
-mod cached_entries;
 mod cached_reads;
 mod changed_owners;
 mod changed_permissions;

@@ -27,18 +27,14 @@ impl Namespace {
             return Box::pin(relocator.get_attributes(caller.thread_id, number)).await;
         }
         let node = self.get_node(number);
-        let (entry, recent, previous_request) = self.with_record(caller, |record| {
-            record.confirm_replies(caller.thread_id);
+        let (entry, recent) = self.with_record(caller, |record| {
             let entry = record.find_adjacent_entry(node);
-            let previous_request = (record.checked_directory, record.follows_file_lookup());
             record.end_adjacency();
-            record.checked_directory = node.is_directory().then_some(number);
             // The record of `node` stays for the OPEN that may follow.
             let recent = record.walk.inode.filter(|recent| recent.attributes.node == node);
             record.walk.inode = recent.map(|it| RecentInode { awaits_creation_check: false, ..it });
-            (entry, recent, previous_request)
+            (entry, recent)
         });
-        let (checked_directory, follows_file_lookup) = previous_request;
         let client = caller.create_primary_client(&self.client);
         let result = match (node, recent) {
             // The file exists, so an error from this request would misreport the `open` call.
@@ -48,9 +44,6 @@ impl Namespace {
             (Node::Directory(directory), _) => {
                 if let Some(entry) = entry.as_ref().filter(|entry| entry.number == number) {
                     self.inodes.lock().dentries.record_arrival(number, &entry.key);
-                }
-                if self.guard_cached_entries(number, directory).await {
-                    self.record_guard(caller, number, follows_file_lookup).await?;
                 }
                 self.prepare_walk(&client, caller, number, entry.is_some()).await?;
                 let read = || self.read_directory_attributes(&client, caller, number, directory);
@@ -64,8 +57,7 @@ impl Namespace {
         let is_removed =
             result.as_ref().map_or_else(|it| *it == Errno::ENOENT, |it| it.link_count == 0);
         if is_removed
-            && let Some(entry) =
-                &entry.or_else(|| self.find_cached_entry(checked_directory?, number))
+            && let Some(entry) = &entry
             && self.is_path_stat(caller).await
         {
             let Ok(attributes) = result else {
@@ -89,18 +81,6 @@ impl Namespace {
             Box::pin(self.prepare_permission_check(caller, number, &refresh)).await?;
         }
         Ok(attributes.into())
-    }
-
-    /// Returns the entry of `number` in `parent`, if the kernel may have used it without a LOOKUP.
-    fn find_cached_entry(&self, parent: INodeNo, number: INodeNo) -> Option<FoundEntry> {
-        let key = {
-            let dentries = &self.inodes.lock().dentries;
-            dentries.find_dentry(number).filter(|_| dentries.has_had_timeout(number))?.key.clone()
-        };
-        let parent = self.get_directory(parent).ok().filter(|_| key.parent == parent)?;
-        let (node, link_time, reply_time) =
-            (self.get_node(number), Default::default(), Instant::now());
-        Some(FoundEntry { parent, key, node, number, attributes: None, link_time, reply_time })
     }
 
     /// If a path walk is in the directory `number`, corrects the dentries that it may use next.

@@ -23,29 +23,21 @@ impl Namespace {
         caller: Caller,
         keys: [&DentryKey; N],
     ) -> [Option<Operand>; N] {
-        let (mut operands, reply_time) = self.with_record(caller, |record| {
-            let entries = keys.map(|key| record.find_entry(key));
-            let operands =
-                entries.map(|it| it.map(|it| Operand { number: it.number, node: it.node }));
-            (operands, entries[0].map(|it| it.reply_time))
+        let operands = self.with_record(caller, |record| {
+            keys.map(|key| {
+                record.find_entry(key).map(|it| Operand { number: it.number, node: it.node })
+            })
         });
-        let inodes = self.inodes.lock();
-        let find_directory = |key: &DentryKey| {
-            let number = inodes.dentries.find_number(key)?;
-            let is_current = inodes.dentries.find_dentry(number)?.key == *key;
-            is_current.then(|| Operand { number, node: inodes.get_node(number) })
-        };
-        // A cached entry has no lookup, and the caller's record of it may be from an earlier call.
-        if let Some((number, time)) = inodes.dentries.find_cached_number(keys[0])
-            && Some(time) > reply_time
-        {
-            operands[0] = Some(Operand { number, node: inodes.get_node(number) });
-        }
         if operands[0].is_some() {
             return operands;
         }
         // Other threads' records have displaced that of the caller.
-        keys.map(find_directory)
+        let inodes = self.inodes.lock();
+        keys.map(|key| {
+            let number = inodes.dentries.find_number(key)?;
+            let is_current = inodes.dentries.find_dentry(number)?.key == *key;
+            is_current.then(|| Operand { number, node: inodes.get_node(number) })
+        })
     }
 
     /// Returns whether the kernel would decrement the link count of a file that keeps other links. That
@@ -119,7 +111,6 @@ impl Namespace {
             }
             result => result.map_err(|error| self.record_failure(caller, &[operand], error))?,
         };
-        self.end_cached_entry(caller, &key);
         if let Some(operand) = operand {
             self.inodes.lock().dentries.record_removal(operand.number);
         }
@@ -154,8 +145,6 @@ impl Namespace {
             }
             result => result.map_err(|error| self.record_failure(caller, &operands, error))?,
         };
-        self.end_cached_entry(caller, &source);
-        self.end_cached_entry(caller, &target);
         let dentries = &mut self.inodes.lock().dentries;
         if let Some(replaced) = replaced {
             dentries.record_removal(replaced.number);
@@ -178,8 +167,6 @@ impl Namespace {
         let operands = self.find_operands(caller, [&source, &target]);
         let result = client.exchange_at(source_entry, target_entry).await;
         result.map_err(|error| self.record_failure(caller, &operands, error))?;
-        self.end_cached_entry(caller, &source);
-        self.end_cached_entry(caller, &target);
         let dentries = &mut self.inodes.lock().dentries;
         for (operand, key) in operands.into_iter().zip([target, source]) {
             if let Some(operand) = operand {

@@ -1,11 +1,11 @@
 //! Chooses the node number in the reply to a LOOKUP, and follows what the kernel does with it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::INodeNo;
 use varve_client::engine::Clock;
 use varve_client::{BootClock, Error};
-use varve_proto::{DirectoryHandle, Errno, FileKind, Node};
+use varve_proto::{DirectoryHandle, Errno, Node};
 
 use super::Namespace;
 use crate::attributes::{ReplyAttributes, read_directory_permissions};
@@ -29,12 +29,6 @@ impl Namespace {
             return Box::pin(relocator.look_up_entry(caller.thread_id, key)).await;
         }
         let cached_number = self.inodes.lock().dentries.find_number(&key);
-        let is_cacheable = cached_number.is_some_and(|it| self.may_cache_entry(caller, it));
-        self.with_record(caller, |record| {
-            record.confirm_replies(caller.thread_id);
-            record.record_lookup(&key);
-            record.cacheable_key = is_cacheable.then(|| key.clone());
-        });
         // A revalidation of a dentry's former position detaches it too.
         let origin = match cached_number.filter(|&number| !self.has_dentry_at(number, &key)) {
             Some(_) => Some(LookupOrigin::read_origin(caller.thread_id).await),
@@ -42,10 +36,7 @@ impl Namespace {
         };
         let result = match self.find_reply(caller, &key, cached_number).await {
             Err(error) => {
-                self.with_record(caller, |record| {
-                    record.remove_entry(&key);
-                    record.walk.repeats_rename = false;
-                });
+                self.with_record(caller, |record| record.remove_entry(&key));
                 Err(self.convert_lookup_error(caller, error, cached_number).await)
             }
             result => result,
@@ -115,8 +106,6 @@ impl Namespace {
         });
         if let Some(source) = source.as_ref().filter(|_| !is_contended) {
             Box::pin(self.check_rename_ancestors(caller, source, key, cached_number)).await?;
-        } else if !is_contended && self.may_have_false_ancestor(caller, key, cached_number) {
-            Box::pin(self.check_cached_source(caller, key, cached_number)).await?;
         }
         let result = self.read_entry_as(caller, parent, key, cached_number).await;
         let node = result.as_ref().ok().map(|contents| contents.attributes.node);
@@ -144,11 +133,7 @@ impl Namespace {
                 number,
                 attributes,
                 link_time,
-                reply_time: Instant::now(),
             });
-            if matches!(node, Node::File(file) if file.kind == FileKind::Regular) {
-                record.walk.guarded_directories.clear();
-            }
             record.walk.inode = attributes.map(|attributes| RecentInode {
                 attributes,
                 link_time,

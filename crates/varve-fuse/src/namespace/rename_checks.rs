@@ -1,122 +1,20 @@
 //! Keeps the kernel from ending a rename by itself, on operands that were never true together.
 //!
-//! Only a rename sends two lookups without a request between them. A [cached](super::cached_entries)
-//! source has no lookup. If the kernel may then refuse wrongly, `ESTALE` makes it repeat the call with one.
+//! Only a rename sends two lookups without a request between them.
 
 use fuser::INodeNo;
 use varve_client::Error;
 use varve_proto::{Attributes, DirectoryHandle, Errno, Node};
 
 use super::Namespace;
-use crate::call_stack::{LookupOrigin, is_in_function};
+use crate::call_stack::LookupOrigin;
 use crate::caller::Caller;
 use crate::dentry_table::DentryState;
 use crate::inode_table::DentryKey;
-use crate::recent_lookup::{FoundEntry, MAX_GUARDED_COUNT};
+use crate::recent_lookup::FoundEntry;
 use crate::system_call::RenameKind;
 
-/// It is also in the names of the system calls, which no kernel changes.
-const RENAME_FUNCTION: &str = "rename";
-
 impl Namespace {
-    /// Follows the guard of the directory `number`, which has had cached entries. A rename checks the
-    /// permissions of its source's parent between its lookups and its `ENOTDIR`.
-    pub(super) async fn record_guard(
-        &self,
-        caller: Caller,
-        number: INodeNo,
-        follows_file_lookup: bool,
-    ) -> Result<(), Errno> {
-        self.with_record(caller, |record| {
-            let numbers = &mut record.walk.guarded_directories;
-            if numbers.len() < MAX_GUARDED_COUNT && !numbers.contains(&number) {
-                numbers.push(number);
-            }
-        });
-        let thread_id = caller.thread_id;
-        if follows_file_lookup
-            && is_in_function(thread_id, RENAME_FUNCTION).await
-            && !is_in_function(thread_id, "link_path_walk").await
-        {
-            // An operand in a snapshot sends its lookups elsewhere, also in the repetition.
-            let is_first = self.with_record(caller, |record| {
-                record.walk.repeats_rename = !record.walk.repeats_rename;
-                record.walk.repeats_rename
-            });
-            return if is_first { Err(Errno::ESTALE) } else { Ok(()) };
-        }
-        Ok(())
-    }
-
-    /// Returns the pairs that [`Self::check_rename_ancestors`] may have to check if the lookup of `target`
-    /// follows a cached source: an operand, and a parent below it. Returns `None` if there may be others.
-    fn list_ancestor_pairs(
-        &self,
-        caller: Caller,
-        target: &DentryKey,
-        target_number: Option<INodeNo>,
-    ) -> Option<Vec<(INodeNo, INodeNo)>> {
-        let parents = self.with_record(caller, |record| record.walk.guarded_directories.clone());
-        if parents.is_empty() || parents.len() == MAX_GUARDED_COUNT {
-            return parents.is_empty().then(Vec::new);
-        }
-        let dentries = &self.inodes.lock().dentries;
-        let sources = dentries.list_ancestors(target.parent);
-        let top_source = sources.filter(|&it| dentries.has_had_timeout(it)).last();
-        let mut pairs = Vec::from_iter(top_source.map(|source| (source, target.parent)));
-        if let Some(number) = target_number {
-            let is_below = |&parent: &_| dentries.list_ancestors(parent).any(|it| it == number);
-            pairs.extend(parents.into_iter().filter(is_below).map(|parent| (number, parent)));
-        }
-        Some(pairs)
-    }
-
-    /// Returns whether a lookup needs [`Self::check_cached_source`].
-    pub(super) fn may_have_false_ancestor(
-        &self,
-        caller: Caller,
-        target: &DentryKey,
-        target_number: Option<INodeNo>,
-    ) -> bool {
-        let Some(relocator) = self.relocator.get() else { return false };
-        self.list_ancestor_pairs(caller, target, target_number).is_none_or(|pairs| {
-            pairs.into_iter().any(|(_, parent)| !relocator.has_confirmed_ancestors(parent))
-        })
-    }
-
-    /// Like [`Self::check_rename_ancestors`], for a lookup that may follow a cached source.
-    pub(super) async fn check_cached_source(
-        &self,
-        caller: Caller,
-        target: &DentryKey,
-        target_number: Option<INodeNo>,
-    ) -> Result<(), Error> {
-        if !is_in_function(caller.thread_id, RENAME_FUNCTION).await {
-            self.with_record(caller, |record| record.walk.guarded_directories.clear());
-            return Ok(());
-        }
-        let is_retry = self.with_record(caller, |record| !record.walk.contended_entries.is_empty());
-        if is_retry || LookupOrigin::read_origin(caller.thread_id).await.is_walk {
-            return Ok(());
-        }
-        let pairs = self.list_ancestor_pairs(caller, target, target_number);
-        let mut needs_retry = pairs.is_none();
-        for (operand, parent) in pairs.into_iter().flatten() {
-            needs_retry =
-                needs_retry || self.may_be_false_ancestor(caller, operand, parent).await?;
-        }
-        if !needs_retry {
-            return Ok(());
-        }
-        let mut keys = vec![target.clone()];
-        {
-            let dentries = &self.inodes.lock().dentries;
-            let sources = dentries.list_ancestors(target.parent);
-            keys.extend(sources.filter_map(|it| Some(dentries.find_dentry(it)?.key.clone())));
-        }
-        Err(self.request_retry(caller, &Vec::from_iter(&keys)))
-    }
-
     /// Precedes the reply to a lookup that found `node` and may be that of a rename's target. Returns
     /// whether it needs an alias. With that or an absent target, the kernel sends RENAME.
     pub(super) async fn check_rename_operands(

@@ -35,11 +35,6 @@ impl Relocator {
     pub(crate) async fn send_recorded_attributes(self: &Arc<Self>, number: INodeNo) -> bool {
         let ancestors = self.list_ancestors(number);
         join_all(ancestors.iter().map(|&it| self.wait_for_pending_replies(it))).await;
-        // The walk needs a LOOKUP of `number`, which gets no new timeout before the refresh is complete.
-        let find_timeout = || self.inodes.lock().dentries.find_timeout(number);
-        while let Some(timeout) = find_timeout() {
-            timeout.poll_threads().await;
-        }
         let Some(path) = self.find_cached_path(number) else { return false };
         let relocator = self.clone();
         let walk_twice = move |thread_id| {

@@ -50,11 +50,6 @@ impl Relocator {
             || !self.list_unconfirmed(number, follows_lookup).is_empty()
     }
 
-    /// Returns whether leases confirm the dentries of `number` and of its ancestors.
-    pub(crate) fn has_confirmed_ancestors(&self, number: INodeNo) -> bool {
-        self.list_unconfirmed(number, false).is_empty()
-    }
-
     fn list_unconfirmed(&self, number: INodeNo, follows_lookup: bool) -> Vec<INodeNo> {
         if follows_lookup {
             let is_right =
