@@ -26,11 +26,21 @@ pub struct LogPrefix {
 }
 
 /// The condition for the delivery of an early frame: `prefix` is durable.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Stamp {
     pub(crate) prefix: LogPrefix,
-    /// The leader, and each follower that it awaited after appending `prefix`. A follower that it
-    /// awaits later becomes a member only with the whole log up to then.
+    /// Of the [`AwaitedSet`] that the leader had after appending `prefix`. A follower that it awaits
+    /// later becomes a member only with the whole log up to then.
+    set_version: u64,
+}
+
+/// The replicas whose reports prove that a batch is durable: a leader, and each follower that it awaits.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct AwaitedSet {
+    epoch: LeaderEpoch,
+    /// The leader raises it with each change.
+    version: u64,
+    /// Empty if only an announcement counts.
     members: SmallVec<[Member; 4]>,
 }
 
@@ -44,4 +54,6 @@ pub enum DirectAckMessage {
     Reports(SmallVec<[(ShardId, SyncReport); 4]>),
     /// From a leader. It precedes each frame that the shard sends after it has learned this.
     Durable(LogPrefix),
+    /// From a leader. On each connection, it precedes the first stamp that names the set.
+    AwaitedSet(ShardId, AwaitedSet),
 }

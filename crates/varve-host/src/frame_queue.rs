@@ -9,6 +9,9 @@ use varve_proto::{MetadataServerId, MonotonicTime, PeerTraffic};
 const PEER_RETAINED_BYTES: usize = 1 << 20;
 const CLIENT_RETAINED_BYTES: usize = 16 << 10;
 
+/// A frame on a commit connection takes further messages until it has this size.
+const SHARED_FRAME_BYTES: usize = 64 << 10;
+
 /// A client's connection to this server. The number is not reused while the server runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SocketId(pub u64);
@@ -32,10 +35,18 @@ struct FrameQueue {
 
 impl FrameQueue {
     #[inline]
-    fn push_frame(&mut self, append_payload: impl FnOnce(&mut Vec<u8>)) {
+    fn push_frame(&mut self, endpoint: Endpoint, append_payload: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
         append_payload(&mut self.bytes);
-        self.lengths.push_back(self.bytes.len() - start);
+        let length = self.bytes.len() - start;
+        match (endpoint, self.lengths.back_mut()) {
+            (Endpoint::Peer(_, PeerTraffic::Commit), Some(last_length))
+                if *last_length + length <= SHARED_FRAME_BYTES =>
+            {
+                *last_length += length
+            }
+            _ => self.lengths.push_back(length),
+        }
     }
 }
 
@@ -75,7 +86,7 @@ impl FrameQueues {
                 self.deferred.retain(|(other, _)| *other != endpoint);
             }
         }
-        queue.push_frame(append_payload);
+        queue.push_frame(endpoint, append_payload);
     }
 
     /// Like [`Self::push_frame`], but the frame waits until `deadline` for another one.
@@ -89,7 +100,7 @@ impl FrameQueues {
         if queue.lengths.is_empty() {
             self.deferred.push_back((endpoint, deadline));
         }
-        queue.push_frame(append_payload);
+        queue.push_frame(endpoint, append_payload);
     }
 
     pub(crate) fn get_next_deadline(&self) -> MonotonicTime {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use varve_core::{FatalError, ProtocolError, Replacement, ShardStateMachine};
-use varve_proto::codec::decode_value;
+use varve_proto::codec::decode_next;
 use varve_proto::{
     LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, SectionKind, ShardId, ShardSet,
     ShardStatus,
@@ -461,13 +461,19 @@ impl Host {
 
     /// After an error, the driver closes the connection.
     #[inline]
-    pub fn handle_frame(&mut self, sender: Endpoint, frame: &[u8]) -> Result<(), ProtocolError> {
+    pub fn handle_frame(
+        &mut self,
+        sender: Endpoint,
+        mut frame: &[u8],
+    ) -> Result<(), ProtocolError> {
         match sender {
             Endpoint::Client(socket) => {
                 self.clients.handle_frame(socket, frame, &mut self.shards, &mut self.context)
             }
             Endpoint::Peer(peer, _) => {
-                self.handle_peer_message(peer, decode_value(frame)?);
+                while !frame.is_empty() {
+                    self.handle_peer_message(peer, decode_next(&mut frame)?);
+                }
                 Ok(())
             }
         }
@@ -493,6 +499,9 @@ impl Host {
             }
             HostMessage::DirectAck(DirectAckMessage::Durable(prefix)) => {
                 self.peers.handle_durable_prefix(prefix, &mut self.shards)
+            }
+            HostMessage::DirectAck(DirectAckMessage::AwaitedSet(source, set)) => {
+                self.peers.handle_awaited_set(source, set, &mut self.shards)
             }
             HostMessage::Relay(message) => {
                 self.clients.handle_relay_message(peer, message, &self.shards, &mut self.context)

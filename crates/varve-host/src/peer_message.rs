@@ -1,4 +1,4 @@
-//! The frames between two servers. Each holds one message.
+//! The frames between two servers. Each holds one or more messages.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

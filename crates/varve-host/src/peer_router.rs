@@ -10,7 +10,7 @@ use varve_proto::{LeaderEpoch, MetadataServerId, ShardId};
 use varve_replica::SyncReport;
 
 use crate::Leadership;
-use crate::direct_ack::{HeldFrames, LogPrefix, Stamp};
+use crate::direct_ack::{AwaitedSet, HeldFrames, LogPrefix, Stamp};
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::LedShards;
 use crate::peer_message::HostMessage;
@@ -54,6 +54,7 @@ impl PeerRouter {
     ) {
         self.connected_servers.push(server);
         for (shard, led) in shards.iterate_running() {
+            led.early_sender.handle_connection(server);
             HostMessage::ShardStarted { shard, epoch: led.epoch }.send_to(server, queues);
         }
     }
@@ -251,6 +252,15 @@ impl PeerRouter {
         for (source, report) in reports {
             self.update_held(source, shards, |held| held.record_report(server, report));
         }
+    }
+
+    pub(crate) fn handle_awaited_set(
+        &mut self,
+        source: ShardId,
+        set: AwaitedSet,
+        shards: &mut LedShards,
+    ) {
+        self.update_held(source, shards, |held| held.record_awaited_set(set));
     }
 
     pub(crate) fn handle_durable_prefix(&mut self, durable: LogPrefix, shards: &mut LedShards) {

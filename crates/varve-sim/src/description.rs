@@ -68,7 +68,7 @@ pub(crate) fn describe_frame(source: Machine, destination: Machine, frame: &[u8]
     } else if let Machine::DataServer(_) = source {
         return vec![describe_data_frame::<DataReply>(frame)];
     } else if let (Machine::Server(_), Machine::Server(_)) = (source, destination) {
-        return match decode_value(frame).expect("the encoding is valid") {
+        let describe_message = |message| match message {
             HostMessage::ShardFrame { frame, .. } => describe_messages(source, destination, frame),
             HostMessage::EarlyFrame { stamp, frame, .. } => {
                 [vec![describe_value(stamp)], describe_messages(source, destination, frame)]
@@ -76,6 +76,7 @@ pub(crate) fn describe_frame(source: Machine, destination: Machine, frame: &[u8]
             }
             message => vec![describe_value(message)],
         };
+        return decode_all(frame).flat_map(describe_message).collect();
     }
     match ChannelHeader::split_frame(frame).expect("the encoding is valid") {
         (ChannelHeader { kind: SectionKind::Data, .. }, body) => {

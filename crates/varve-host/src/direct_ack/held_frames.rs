@@ -1,23 +1,32 @@
 //! A receiver's part: holds one shard's early frames until their batches are durable.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
+use smallvec::SmallVec;
 use varve_proto::MetadataServerId;
 use varve_replica::SyncReport;
 
-use super::{LogPrefix, Stamp};
+use super::{AwaitedSet, LogPrefix, Stamp};
 use crate::Leadership;
 
+/// Most frames hold one proof, or one vote with its grants.
+type FrameBytes = SmallVec<[u8; 128]>;
+
 struct HeldFrame {
-    stamp: Stamp,
+    prefix: LogPrefix,
+    /// `None` if the set of its stamp is unknown.
+    awaited_set: Option<Arc<AwaitedSet>>,
     destination: Leadership,
-    frame: Vec<u8>,
+    frame: FrameBytes,
 }
 
 #[derive(Default)]
 pub(crate) struct HeldFrames {
     /// From the shard's current route, in the order of their arrival.
     frames: VecDeque<HeldFrame>,
+    /// The latest of the latest leader.
+    awaited_set: Arc<AwaitedSet>,
     /// Each server's latest report. It may arrive before the frames that it covers.
     reports: Vec<(MetadataServerId, SyncReport)>,
     /// The latest announcement of a leader.
@@ -28,7 +37,18 @@ pub(crate) struct HeldFrames {
 
 impl HeldFrames {
     pub(crate) fn push_frame(&mut self, stamp: Stamp, destination: Leadership, frame: &[u8]) {
-        self.frames.push_back(HeldFrame { stamp, destination, frame: frame.to_vec() });
+        let Stamp { prefix, set_version } = stamp;
+        let is_known =
+            (self.awaited_set.epoch, self.awaited_set.version) == (prefix.epoch, set_version);
+        let awaited_set = is_known.then(|| self.awaited_set.clone());
+        let frame = SmallVec::from_slice(frame);
+        self.frames.push_back(HeldFrame { prefix, awaited_set, destination, frame });
+    }
+
+    pub(crate) fn record_awaited_set(&mut self, set: AwaitedSet) {
+        if set.epoch >= self.awaited_set.epoch {
+            self.awaited_set = Arc::new(set);
+        }
     }
 
     pub(crate) fn record_report(&mut self, server: MetadataServerId, report: SyncReport) {
@@ -42,11 +62,12 @@ impl HeldFrames {
         self.announced_prefix = Some(durable);
     }
 
-    fn is_durable(&self, stamp: &Stamp) -> bool {
-        let LogPrefix { epoch, position, .. } = stamp.prefix;
+    fn is_durable(&self, held: &HeldFrame) -> bool {
+        let LogPrefix { epoch, position, .. } = held.prefix;
+        let members = held.awaited_set.as_ref().map_or(&[][..], |set| &set.members);
         self.announced_prefix.is_some_and(|it| it.epoch == epoch && it.position >= position)
-            || !stamp.members.is_empty()
-                && stamp.members.iter().all(|member| {
+            || !members.is_empty()
+                && members.iter().all(|member| {
                     self.reports.iter().any(|(server, report)| {
                         *server == member.server
                             && report.incarnation == member.incarnation
@@ -58,10 +79,10 @@ impl HeldFrames {
 
     /// Removes the oldest frame if its batch is durable, and returns it with its destination.
     #[inline]
-    pub(crate) fn pop_durable_frame(&mut self) -> Option<(Leadership, Vec<u8>)> {
-        self.frames.front().filter(|held| self.is_durable(&held.stamp))?;
+    pub(crate) fn pop_durable_frame(&mut self) -> Option<(Leadership, FrameBytes)> {
+        self.frames.front().filter(|held| self.is_durable(held))?;
         let held = self.frames.pop_front()?;
-        self.delivered_prefix = Some(held.stamp.prefix);
+        self.delivered_prefix = Some(held.prefix);
         Some((held.destination, held.frame))
     }
 
@@ -95,9 +116,18 @@ mod tests {
         let members = servers
             .iter()
             .map(|&index| Member { server: MetadataServerId(index), incarnation: INCARNATION });
-        let stamp = Stamp { prefix: create_prefix(EPOCH, position), members: members.collect() };
+        let (prefix, version) = (create_prefix(EPOCH, position), position.into());
+        held.record_awaited_set(AwaitedSet {
+            epoch: prefix.epoch,
+            version,
+            members: members.collect(),
+        });
+        push_stamped_frame(held, Stamp { prefix, set_version: version });
+    }
+
+    fn push_stamped_frame(held: &mut HeldFrames, stamp: Stamp) {
         let destination = Leadership { shard: ShardId(1), epoch: LeaderEpoch(1) };
-        held.push_frame(stamp, destination, &[position]);
+        held.push_frame(stamp, destination, &[stamp.prefix.position.0 as u8]);
     }
 
     fn create_report(position: u8) -> SyncReport {
@@ -135,6 +165,24 @@ mod tests {
         }
         held.record_announcement(create_prefix(EPOCH, 10));
         assert_eq!(pop_positions(&mut held), [10]);
+    }
+
+    #[test]
+    fn frame_whose_set_is_unknown_needs_the_announcement() {
+        for (epoch, set_version) in [(EPOCH, 11), (EPOCH + 1, 10)] {
+            let mut held = HeldFrames::default();
+            push_frame(&mut held, 10, &[0]);
+            held.drop_frames(|_| true);
+            let prefix = create_prefix(epoch, 20);
+            push_stamped_frame(&mut held, Stamp { prefix, set_version });
+            held.record_report(
+                MetadataServerId(0),
+                SyncReport { epoch: prefix.epoch, ..create_report(20) },
+            );
+            assert!(pop_positions(&mut held).is_empty(), "epoch {epoch}");
+            held.record_announcement(prefix);
+            assert_eq!(pop_positions(&mut held), [20]);
+        }
     }
 
     #[test]

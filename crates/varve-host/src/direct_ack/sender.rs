@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use varve_proto::MetadataServerSet;
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
-use super::{DirectAckMessage, LogPrefix, Stamp, SyncReporter};
+use super::{AwaitedSet, DirectAckMessage, LogPrefix, Stamp, SyncReporter};
 use crate::context::Context;
 use crate::led_shards::LedShards;
 use crate::peer_router::PeerRouter;
@@ -53,18 +53,23 @@ pub(crate) fn send_early_frame(
         return peers.send_frame(prefix.shard, link, frame, shards, &mut context.queues);
     }
     let Some(receiver) = peers.find_server(link) else { return };
-    let awaited = context.logs.replicator.iterate_awaited(to_group(prefix.shard), prefix.epoch);
-    let mut members = SmallVec::from_iter(awaited);
-    // The replica has stopped leading, so the link is about to end.
-    if members.is_empty() {
+    let sender = &mut led.early_sender;
+    if sender.receivers.is_empty() && !sender.update_awaited_set(prefix, context) {
         return;
     }
-    // The shard is about to stop sending early. Until then, only the announcement counts.
-    if context.logs.replicator.awaits_watermarks(to_group(prefix.shard)) {
-        members.clear();
+    sender.receivers.insert(receiver);
+    let stamp = Stamp { prefix, set_version: sender.awaited_set.version };
+    if !sender.informed_servers.contains(receiver) {
+        sender.informed_servers.insert(receiver);
+        let set = sender.awaited_set.clone();
+        if receiver == context.config.server {
+            peers.handle_awaited_set(prefix.shard, set, shards);
+        } else {
+            HostMessage::DirectAck(DirectAckMessage::AwaitedSet(prefix.shard, set))
+                .send_to(receiver, &mut context.queues);
+        }
     }
-    led.early_sender.receivers.insert(receiver);
-    peers.send_stamped_frame(Stamp { prefix, members }, link, frame, shards, &mut context.queues);
+    peers.send_stamped_frame(stamp, link, frame, shards, &mut context.queues);
 }
 
 /// The servers that hold the early frames of one leadership.
@@ -72,11 +77,35 @@ pub(crate) fn send_early_frame(
 pub(crate) struct EarlySender {
     /// Of the frames since the last [`Self::request_reports`].
     receivers: MetadataServerSet,
+    awaited_set: AwaitedSet,
+    /// The servers that were sent `awaited_set` on their present connections.
+    informed_servers: MetadataServerSet,
     /// In the order of their positions.
     unannounced: VecDeque<(LogPrefix, MetadataServerSet)>,
 }
 
 impl EarlySender {
+    /// Precedes the early frames for `prefix`. Returns false if the replica has stopped leading.
+    fn update_awaited_set(&mut self, prefix: LogPrefix, context: &Context) -> bool {
+        let awaited = context.logs.replicator.iterate_awaited(to_group(prefix.shard), prefix.epoch);
+        let mut members = SmallVec::from_iter(awaited);
+        let is_leading = !members.is_empty();
+        // The shard is about to stop sending early. Until then, only the announcement counts.
+        if context.logs.replicator.awaits_watermarks(to_group(prefix.shard)) {
+            members.clear();
+        }
+        if members != self.awaited_set.members {
+            let version = self.awaited_set.version + 1;
+            self.awaited_set = AwaitedSet { epoch: prefix.epoch, version, members };
+            self.informed_servers = MetadataServerSet::EMPTY;
+        }
+        is_leading
+    }
+
+    pub(crate) fn handle_connection(&mut self, server: MetadataServerId) {
+        self.informed_servers.remove(server);
+    }
+
     /// Follows the early frames for `prefix`. A request shares the packet of its log batch.
     pub(crate) fn request_reports(
         &mut self,
