@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use varve_net::{
-    Connection, Hello, Purpose, ServerIdentity, ServerTable, append_frame_with, read_tcp_info,
+    Connection, DelayedAck, Hello, Purpose, ServerIdentity, ServerTable, append_frame_with,
+    read_tcp_info,
 };
 
 use crate::engine::{ConnectionId, Disconnection, Engine};
@@ -39,6 +40,7 @@ pub(super) async fn run_socket(
                 id,
                 engine: engine.clone(),
                 connection,
+                delayed_ack: DelayedAck::default(),
                 output: Vec::new(),
                 written_count: 0,
                 output_check_time: Instant::now(),
@@ -116,6 +118,7 @@ struct Pump {
     id: ConnectionId,
     engine: Arc<Engine>,
     connection: Connection,
+    delayed_ack: DelayedAck,
     output: Vec<u8>,
     /// Bytes of `output` that TLS has accepted.
     written_count: usize,
@@ -190,6 +193,7 @@ impl Pump {
             if self.output.is_empty() {
                 return Poll::Ready(Ok(()));
             }
+            self.delayed_ack.prepare_write((*stream).get_ref().0, Instant::now())?;
         }
     }
 }

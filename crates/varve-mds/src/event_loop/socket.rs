@@ -5,16 +5,13 @@ use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
-use varve_net::{Connection, FrameDecoder, Role, TlsStream, get_peer_role};
-
-/// Linux delays an acknowledgement by at least 40 ms, and each write sends the pending one.
-const MIN_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(30);
+use varve_net::{Connection, DelayedAck, FrameDecoder, Role, TlsStream, get_peer_role};
 
 pub(crate) struct TlsSocket {
     pub(super) stream: TcpStream,
     tls: rustls::Connection,
     pub(super) decoder: FrameDecoder,
-    last_write_time: Option<Instant>,
+    delayed_ack: DelayedAck,
 }
 
 impl TlsSocket {
@@ -33,8 +30,12 @@ impl TlsSocket {
         // The event loop bounds the output: it takes no frame for a socket that is blocked.
         tls.set_buffer_limit(None);
         let stream = TcpStream::from_std(stream.into_std()?);
-        let mut socket =
-            Box::new(Self { stream, tls, decoder: connection.decoder, last_write_time: None });
+        let mut socket = Box::new(Self {
+            stream,
+            tls,
+            decoder: connection.decoder,
+            delayed_ack: DelayedAck::default(),
+        });
         socket.decrypt_records()?;
         Ok(socket)
     }
@@ -90,13 +91,7 @@ impl TlsSocket {
 
     /// Encrypts `frames` and queues them for [`Self::flush_output`].
     pub(super) fn queue_output(&mut self, frames: &[u8]) -> io::Result<()> {
-        // Linux acknowledges each request on a sparse connection in a packet of its own. With
-        // delayed acknowledgements, the reply carries that. It turns them off when a delay expires.
-        let now = Instant::now();
-        let previous_time = self.last_write_time.replace(now);
-        if previous_time.is_none_or(|time| now - time >= MIN_ACKNOWLEDGEMENT_DELAY) {
-            rustix::net::sockopt::set_tcp_quickack(&self.stream, false)?;
-        }
+        self.delayed_ack.prepare_write(&self.stream, Instant::now())?;
         self.tls.writer().write_all(frames)
     }
 

@@ -171,6 +171,39 @@ fn restarted_participant_keeps_an_orphan_until_its_coordinator_returns() {
 }
 
 #[test]
+fn witness_reports_an_orphan_as_forgotten_while_its_coordinator_is_dead() {
+    let mut scenario = Scenario::new(1);
+    scenario.start_with_slow_coordinator();
+    assert!(scenario.has_participant_prepared());
+    scenario.cluster.apply_fault(Fault::CutPower(COORDINATOR));
+    scenario.cluster.apply_fault(Fault::CutPower(scenario.participant));
+    scenario.cluster.apply_fault(Fault::SetDiskLatency(COORDINATOR, MILLISECOND));
+    scenario.cluster.apply_fault(Fault::StartServer(COORDINATOR));
+    scenario.cluster.run_for(SECOND * 3);
+    scenario.cluster.apply_fault(Fault::KillServer(COORDINATOR));
+    scenario.cluster.apply_fault(Fault::StartServer(scenario.participant));
+    assert!(scenario.run_until_unlocked(scenario.participant, SECOND * 2));
+    scenario.check_renamed();
+}
+
+#[test]
+fn shard_whose_restart_keeps_leases_refuses_tentative_records() {
+    let mut cluster = start_cluster(4);
+    let source = cluster.create_directory("/source", &[2]);
+    let target = cluster.create_directory("/target", &[3]);
+    cluster.create_file("/source/first");
+    cluster.create_file("/source/file");
+    cluster.update_state_machine(ShardId(2), |shard| shard.set_shipping_tentative(true));
+    cluster.time_change(build_rename((source, "first"), (target, "first")));
+    let task = cluster.spawn_change(build_rename((source, "file"), (target, "file")));
+    cluster.run_for(MILLISECOND * 200);
+    assert!(!task.is_finished());
+    cluster.update_state_machine(ShardId(2), |shard| shard.set_shipping_tentative(false));
+    cluster.finish_task(&task).unwrap();
+    cluster.finish_scenario();
+}
+
+#[test]
 fn acknowledged_change_survives_a_participant_that_has_lost_its_proof() {
     let mut scenario = Scenario::new(1);
     let task = scenario.cluster.spawn_change(scenario.rename.clone());
