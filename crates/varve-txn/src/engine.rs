@@ -530,7 +530,8 @@ impl<P> Engine<P> {
     }
 
     /// Starts recovery of the transactions that wait for `peer`. One shard goes first for each,
-    /// so that proposers rarely compete; the others follow after a delay.
+    /// so that proposers rarely compete; the others follow after a delay, and meanwhile ask it for
+    /// the outcome, because it starts no recovery if it has that.
     pub fn handle_peer_down(&mut self, peer: ShardId, effects: &mut impl Effects) {
         self.reachable.remove(peer);
         let (shard, reachable) = (self.shard, self.reachable);
@@ -542,12 +543,18 @@ impl<P> Engine<P> {
             if let Phase::Prepared { header, .. } = &transaction.phase
                 && (header.id.coordinator == peer || is_deferring)
             {
-                let order = (header.participants & reachable)
-                    .iter()
-                    .take_while(|&other| other != shard)
-                    .count();
+                let live_participants = header.participants & reachable;
+                let order = live_participants.iter().take_while(|&other| other != shard).count();
                 // A refusal needs no ballot.
                 let order = if transaction.proof == Proof::Awaited { 0 } else { order };
+                if let Some(first) = live_participants.get_first()
+                    && order > 0
+                    && self.recovery_budget > 0
+                {
+                    self.recovery_budget -= 1;
+                    let poll = EngineMessage::create_poll(header.id);
+                    effects.send_engine_message(first.into(), poll, SendPolicy::AfterSync);
+                }
                 let delay = self.settings.retry_interval * order.min(4) as u32;
                 transaction.deadline = transaction.deadline.min(self.now + delay);
                 if let Some(recovery) = &mut transaction.recovery {

@@ -133,6 +133,13 @@ pub enum EngineMessage {
     },
 }
 
+impl EngineMessage {
+    /// Returns a query for the outcome of `id`, with a ballot that preempts none.
+    pub(crate) fn create_poll(id: TransactionId) -> Self {
+        Self::Query { id, ballot: Ballot::default(), is_witness: false }
+    }
+}
+
 /// A log record of the protocol, other than the transaction record itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EngineRecord {

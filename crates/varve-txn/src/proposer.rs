@@ -106,10 +106,9 @@ impl<P> Engine<P> {
         let Some((header, recovery)) = self.get_or_create_recovery(id) else { return false };
         let deferral_end = recovery.deferral_end;
         if now < deferral_end {
-            let message = EngineMessage::Query { id, ballot: Ballot::default(), is_witness: false };
             effects.send_engine_message(
                 header.participants & self.reachable,
-                message,
+                EngineMessage::create_poll(id),
                 SendPolicy::AfterSync,
             );
             self.get_or_create_transaction(id).deadline =

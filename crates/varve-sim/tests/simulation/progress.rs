@@ -9,6 +9,27 @@ use crate::file_support::create_config;
 use crate::support::*;
 
 #[test]
+fn participant_gets_the_outcome_of_a_dead_coordinator_from_another_without_a_delay() {
+    let mut cluster = start_cluster(5);
+    let parent = cluster.create_directory("/parent", &[2]);
+    cluster.wait_until_settled();
+    cluster.spawn_change(build_mkdir(parent, "child", &[2, 3, 4]));
+    let count_undecided =
+        |cluster: &Cluster, index| cluster.get_status(ShardId(index)).undecided_count;
+    assert!(cluster.run_until(SECOND, |cluster| count_undecided(cluster, 4) == 1));
+    cluster.set_blocked(get_machine(2), get_machine(4), true);
+    cluster.run_for(MILLISECOND * 20);
+    assert_eq!([3, 4].map(|index| count_undecided(&cluster, index)), [0, 1]);
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(2)));
+    assert!(
+        cluster.run_until(SECOND, |it| it.get_status(ShardId(4)).unreachable_peers == [ShardId(2)])
+    );
+    assert!(cluster.run_until(MILLISECOND * 20, |cluster| count_undecided(cluster, 4) == 0));
+    cluster.set_blocked(get_machine(2), get_machine(4), false);
+    cluster.finish_scenario();
+}
+
+#[test]
 fn resumed_server_counts_no_live_peer_as_down() {
     let mut cluster = start_cluster(3);
     for pause_milliseconds in (600..900).step_by(20) {
