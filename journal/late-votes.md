@@ -56,3 +56,50 @@ One forces late votes without replicas, where the audit also checks that the liv
 | A participant refused while it counted the coordinator as unreachable, and never told it | It answers the late proof with the outcome |
 
 Both cost time only. One seed also found a wrong `ENOENT` of a link with a filter, which did not depend on late votes and was fixed separately.
+
+Of the 16 bugs in `seeded-late-vote-bugs.toml`, random seeds catch 12, each within 500 seeds, and scripted tests catch 4. One more, a refusal that is sent before its fsync, survived 4,000 seeds:
+a coordinator starts a ballot as soon as its participant's link ends. A unit test checks that rule and the other two for deposed leaders.
+
+## Seeds
+
+The goal was a million passing seeds before any timing. The machine was shared, and the runs during the work stayed far below that. These had the final rules, on four successive builds:
+
+| Range | First seed | Runs | Seeds per core-second |
+|---|---|---|---|
+| Late votes without replicas | 500,000,000,000 | 112,000 | 27 |
+| Orphans with replicas | 1,050,000,000,000 | 23,600 | 5 |
+| Replicas | 1,000,000,000,000 | 13,000 | 8 |
+| Administration | 1,250,000,000,000 | 1,000 | 1.7 |
+| Storage faults | 1,500,000,000,000 | 9,000 | 6 |
+| Serial appends without replicas | 0 | 13,000 | 17 |
+| File contents, also with snapshots | 2 and 5 × 10^12 | 6,000 | |
+
+Three failed: the link above, a replay that added and removed a snapshot's history rows in one generation, which is fixed too, and a damaged object on a data server (seed 5000000002531 at d600bdd5).
+With the first version, one storage seed of 2,500 needed a second copy of a shard.
+
+A million on one commit take about 22 core-hours. Build with `cargo build --profile simulation -p varve-sim`, and run `target/simulation/varve-sim run --start S --count N`:
+
+| S | N |
+|---|---|
+| 500001000000 | 700000 |
+| 1050001000000 | 150000 |
+| 1000001000000 | 120000 |
+| 1175001000000 | 10000 |
+| 1250001000000 | 5000 |
+| 1500001000000 | 15000 |
+
+## Gain in the simulator
+
+`varve-sim overload overload`, one run of each build. Its latencies are those of all changes, local ones included, on a network with a long round trip.
+
+| | Serial appends | Late votes |
+|---|---|---|
+| Usual load, two windows: p50, ms | 37, 39 | 31, 32 |
+| p99, ms | 103, 86 | 108, 90 |
+| Saturated: cross-server operations per second | 85,000 | 88,200 |
+| Saturated: peer bytes per operation | 2,114 | 2,136 |
+
+The median falls by a sixth, and the p99 does not move. We did not find out what sets that tail.
+
+A server has one fsync in flight. If it has copies of both the coordinator's and the participant's shard, the two batches arrive one hop apart, and the second waits for the first one's fsync.
+With 16 servers and random placement, that applies to half of all pairs. So we expect the median of an idle rename to gain less than its best case. A second fsync in flight would remove that; it was not tried.

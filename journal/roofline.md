@@ -32,6 +32,23 @@ the other way: 3,072 processes already have 24 ms, with 4 segments. Both togethe
 One idle caller's link takes 1.5 ms. Its two fsyncs in series take 0.33 ms each on average, and each step waits for the slowest of three on one disk. Half of 1.6 ms would
 leave under 0.15 ms for six hops and four hand-offs between threads.
 
+## With late votes
+
+These are derived from the figures above, not measured. [Late votes](late-votes.md) shorten the path, and remove no work.
+
+| | Serial appends | Late votes |
+|---|---|---|
+| Hops and fsyncs in sequence | 6 and 2 | 5 and 1; 2 fsyncs if one server has copies of both shards |
+| An idle rename, with 0.5 ms for the slowest of three fsyncs and 0.15 ms per hop | 1.9 ms | 1.25 to 1.6 ms |
+| A loaded rename, in periods of the event loop | 5.8 | About 4.4 |
+| Messages per participant, without leases | 4 | 6 |
+
+So the CPU bounds stay: 190,000 per second, twice the earlier rate within 20 ms, needs at most 84 µs on each of 16 event loops that are always busy, against 89 at that rate's batch sizes.
+[Shared frames](frames-and-acknowledgements.md) and fewer system calls should save about 4% of that.
+
+A profile of late votes on a machine with a load average of 140 was as flat as the earlier ones: `memmove` had 3.7%, the allocator's fast path 2.1%, prefetching 1.5%, and the client cache's `IndexMap` 2.8%.
+Its rate was 30 times too low, so periodic work such as the scans of the transaction table is overstated in it. The next profile needs an idle machine.
+
 ## The first estimate
 
 Written before the first run, from the hardware figures that we were given and from counting messages. It is an
