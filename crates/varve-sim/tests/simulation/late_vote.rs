@@ -19,6 +19,8 @@ const SLOW_DISK_LATENCY: Duration = Duration::from_millis(100);
 struct Scenario {
     cluster: Cluster,
     rename: Change,
+    /// Its coordinator is that of `rename`, and logs only an error.
+    failing_change: Change,
     participant: MetadataServerId,
 }
 
@@ -40,7 +42,9 @@ impl Scenario {
         // A coordinator's first record is serial, because it follows the reservation of IDs.
         cluster.time_change(build_rename((source, "first"), (target, "first")));
         cluster.wait_until_settled();
-        Self { cluster, rename: build_rename((source, "file"), (target, "file")), participant }
+        let rename = build_rename((source, "file"), (target, "file"));
+        let failing_change = build_rename((source, "missing"), (source, "missing"));
+        Self { cluster, rename, failing_change, participant }
     }
 
     /// Starts the rename, and runs for half of the coordinator's append.
@@ -173,6 +177,10 @@ fn restarted_participant_keeps_an_orphan_until_its_coordinator_returns() {
 #[test]
 fn witness_reports_an_orphan_as_forgotten_while_its_coordinator_is_dead() {
     let mut scenario = Scenario::new(1);
+    // An earlier write keeps the record off the disk, where it could survive the power loss.
+    scenario.cluster.apply_fault(Fault::SetDiskLatency(COORDINATOR, SLOW_DISK_LATENCY));
+    scenario.cluster.spawn_change(scenario.failing_change.clone());
+    scenario.cluster.run_for(MILLISECOND * 5);
     scenario.start_with_slow_coordinator();
     assert!(scenario.has_participant_prepared());
     scenario.cluster.apply_fault(Fault::CutPower(COORDINATOR));

@@ -356,6 +356,8 @@ fn outdated_worker_neither_commits_a_repair_nor_deletes_a_copy() {
             scenario.start_repair_worker();
             scenario.cluster.run_for(MILLISECOND * delay_microseconds / 1000);
             scenario.cluster.apply_fault(Fault::PauseClient(0));
+            // A request in flight would race with the epoch that the next change names.
+            scenario.cluster.run_for(MILLISECOND * 2);
             removed_counts.push(
                 read_data_state(&mut scenario.cluster, &scenario.files[0]).removed_copies.len(),
             );
