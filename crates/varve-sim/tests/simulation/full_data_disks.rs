@@ -298,8 +298,24 @@ fn append_to_a_full_disk_returns_beside_a_reader_under_a_byte_limit() {
             client.set_quota(QuotaId::User(0), Some(1 << 30), None).await.unwrap()
         });
         cluster.run_for(2 * SECOND);
-        cluster.spawn_task(1, async move |_| while reader.read_at(0, 1).await.is_ok() {});
-        let result = cluster.run_task(0, async move |_| writer.append(&[2; 100_000]).await);
+        let (reader, deadline) = (Rc::new(reader), cluster.get_time() + 3600 * SECOND);
+        let start_read = |cluster: &mut Cluster| {
+            let reader = reader.clone();
+            (cluster.get_time(), cluster.spawn_task(1, async move |_| reader.read_at(0, 1).await))
+        };
+        let (mut start_time, mut read) = start_read(&mut cluster);
+        let append = cluster.spawn_task(0, async move |_| writer.append(&[2; 100_000]).await);
+        while !append.is_finished() {
+            assert!(cluster.run_event(deadline), "seed {seed}: the append did not return");
+            if read.is_finished() {
+                // A cached read takes no simulated time, so a loop of them would stop the clock.
+                if cluster.get_time() == start_time {
+                    cluster.run_for(MILLISECOND / 100);
+                }
+                (start_time, read) = start_read(&mut cluster);
+            }
+        }
+        let result = cluster.finish_task(&append);
         // The disk's reports of free space are sometimes outdated, which lets the append be buffered.
         let expected = [Err(Errno::ENOSPC.into()), Ok(LOG_SIZE)];
         assert!(expected.contains(&result), "seed {seed}: {result:?}");
