@@ -1,5 +1,8 @@
 //! `varve backup`, with trees that are changed through a mount.
 
+use anyhow::ensure;
+use varve_cluster::testing::expect_failure;
+
 use crate::fixture::MountedCluster;
 use crate::permissions::start_shared_mounts;
 
@@ -36,8 +39,8 @@ os.mkdir("source")
 "#;
 
 #[track_caller]
-fn run_backup_script(mounts: &MountedCluster, script: &str) {
-    mounts.run_python(&format!("PROGRAM = {:?}{HELPERS}{script}", env!("CARGO_BIN_EXE_varve")));
+fn run_backup_script(mounts: &MountedCluster, script: &str) -> String {
+    mounts.run_python(&format!("PROGRAM = {:?}{HELPERS}{script}", env!("CARGO_BIN_EXE_varve")))
 }
 
 #[test]
@@ -124,4 +127,21 @@ run_backup()
 assert describe_tree(sentinel) == sentinel_rows
 "#;
     run_backup_script(&mounts, script);
+}
+
+#[test]
+fn backup_has_the_time_of_a_directory_whose_entries_end_as_they_were() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+os.mkdir("source/directory"), os.utime("source/directory", (1000, 1000))
+run_backup()
+write_file("source/directory/file", b""), os.unlink("source/directory/file")
+run_varve("backup", "source", BACKUP)
+print(os.stat("source/directory").st_mtime_ns == os.stat(f"{BACKUP}/current/directory").st_mtime_ns)
+"#;
+    let output = run_backup_script(&mounts, script);
+    expect_failure("backup-1", || {
+        ensure!(output == "True\n", "the copy has the earlier modification time");
+        Ok(())
+    });
 }
