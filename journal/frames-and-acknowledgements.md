@@ -25,6 +25,7 @@ per operation. A participant logs the received bytes of a record, so it would al
 The new frames changed the simulator's random latencies, and a test of snapshots then had a transaction of its set-up in doubt. That showed a needless wait. When a coordinator dies, each participant delays its
 recovery by 100 ms for each one with a lower index. If the first has the outcome, it starts none, so the others only waited. They now ask it at once.
 A test of the repair worker failed for the same reason, in its own set-up: a paused worker's last request raised the epoch between the test's read and its change. It now lets that request arrive first.
+A test of full disks stopped the simulated clock with a loop of cached reads. It now advances the clock after such a read, and still fails without the fix that it guards.
 
 ## Acknowledgements
 
