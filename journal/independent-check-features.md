@@ -1,6 +1,6 @@
 # Independent check of snapshots, quotas, backups and late votes
 
-A tester who had written none of the code ran unchanged development builds from 8f124556 to d072723d, on one machine with a load of over 100.
+A tester who had written none of the code ran unchanged development builds from 8f124556 to 43f102bd, on one machine with a load of over 100.
 Unless stated otherwise, a cluster had default settings, 4 metadata servers, 2 data servers and 2 or 3 mounts. Each workload recorded its calls and their results.
 
 ## Finds
@@ -13,6 +13,7 @@ Each had a script that passed without its trigger, except the last two rows, whi
 | A snapshot has a state that its file never had | One process appends a record and then overwrites a count at offset 0. In 18 of 20 snapshots, the count exceeded the records. The size was frozen before the writers were fenced | Fixed in 879e7da4; 0 of 20 |
 | A snapshot has part of a running write | Two mounts alternate 2-byte writes, each of which changes the last byte and adds one. 25 of 25 snapshots had the changed byte without the added one | Open, after 879e7da4 |
 | `EDQUOT` at a usage of 0 | Two mounts append to a file, which is then removed. Its allowance stayed for over 80 s | Fixed in 5bef7340; the next write succeeds |
+| A write gives `EPERM`, but is applied | Two mounts extend a file. One is paused for 2.5 s while a third runs `chattr +i`. 17 of 56 files had one more write than had returned. Under random faults, the file never changed after `chattr` | Open |
 | A backup has an old time of a directory, with status 0 | A file is created and removed in it, or an entry is renamed and renamed back. The comparison counts only explicit times of directories | Open: backup-1 |
 | An incremental backup copies nothing, with status 1 | A new directory's path in the backup exceeds `PATH_MAX`. `apply_changes` returns that error instead of reporting it. The next run copies the other files | Open |
 | `rename(x, x)` gives `EPERM` | x is another user's directory in a sticky directory. The mount has looked it up, and another mount has then moved it to x | Open, and also in 613eebc |
@@ -25,14 +26,14 @@ The faults were kills of one, two or all servers, pauses of servers and mounts, 
 
 | Workload | Check | Runs |
 |---|---|---|
-| Two series of snapshots beside writes, truncations, replacements, shared appends and changes of names | Each file and tree has a state from the time of `create`. It stays the same on all mounts, on a new one, and after `restore`. fsck compares the copies | Before the fix, 150 snapshots with 8 wrong files, each beside a concurrent overwrite and extension. After it, 114 with 5, each of which had part of a running write |
+| Two series of snapshots beside writes, truncations, replacements, shared appends and changes of names | Each file and tree has a state from the time of `create`. It stays the same on all mounts, on a new one, and after `restore`. fsck compares the copies | Before the fix, 150 snapshots with 8 wrong files, each beside a concurrent overwrite and extension. After it, 154 with 5, each of which had part of a running write |
 | Nine writers at user, group and project limits | Contents equal a model; overwrites and `close` never give `EDQUOT`; the usage equals a walk; one writer then stores exactly the limit | 5 runs, 53,000 calls, over half of them refused |
-| Nine replacers of one name; `rm -r` beside a move of its tree; `chattr +i` beside up to three writers | No old target; nothing is removed after the move; an immutable file has exactly the writes that have returned | 4,886 replacements, 19 removals, 37 flags |
-| Reads, `sendfile`, mappings and locks beside writers | As in [independent-check-coherence](independent-check-coherence.md) | 3 runs, 351,000 calls |
-| `varve chaos` with three replicas and mounts | Linearizable | Seeds 11 and 12: 140,189 operations, 45 faults |
+| Nine replacers of one name; `rm -r` beside a move of its tree; `chattr +i` beside up to three writers | No old target; nothing is removed after the move; an immutable file has exactly the writes that have returned | 12,504 replacements, 45 removals, and 65 flags, of which 2 showed the `EPERM` above |
+| Reads, `sendfile`, mappings and locks beside writers | As in [independent-check-coherence](independent-check-coherence.md) | 4 runs, 563,000 calls |
+| `varve chaos` with three replicas and mounts | Linearizable | Seeds 11 to 13: 261,729 operations, 68 faults |
 | `scripts/run-audit` with a lost disk | No violation | 70 s, 27 faults |
 | Random trees and `varve backup`, with killed runs and servers | The copy has the same names, links, contents and attributes | 110 rounds; only backup-1 |
-| Directories under renames, exchanges and changes of permissions, with the cached entries that 4e1cdd23 has reverted | Results equal those of tmpfs | 16,000 calls; only the `EPERM` above |
+| Directories under renames, exchanges and changes of permissions, with the cached entries that 4e1cdd23 has reverted | Results equal those of tmpfs | 16,000 calls; only that of `rename(x, x)` differed |
 
 Single trials were right too: a clone on a full data disk and while a data server was down, reuse of a snapshot's name, deletion during a read, a killed and a paused writer,
 growth to six servers, `rotate`, an upgrade from a killed 613eebc cluster followed by a snapshot and a recount, and bad names, limits and operands as root and as a user.
