@@ -23,3 +23,18 @@ whose virtual CPUs waited for 18 to 75 s in runs of about 100 s. The commands ar
 | An idle mount's resident memory, MiB | 73 (73 to 75) | 37 |
 
 The bold figures are regressions. Beside `tail -F`, each append still took 15 metadata requests.
+
+Commit 4e1cdd2, with late votes turned off, has the state machine and no cached entries. The method is the same, with 2,000 lines in the log.
+
+| Measure | 613eebc | 4e1cdd2 |
+|---|---|---|
+| Append beside `tail -F`, µs | 3,780 (3,335 to 3,882) | 983 (857 to 988) |
+| Interleaved shared write | 1,914 (1,792 to 2,586) | 1,198 (1,196 to 1,231) |
+| `stat` at depth 6 | 331 (328 to 342) | 316 (311 to 338) |
+| `tar -x` of 200 files, ms | 1,752 (1,547 to 1,774) | 1,066 (1,015 to 1,137) |
+| Ten `ls -lR` | 1,261 (1,097 to 1,284) | 1,331 (1,072 to 1,431) |
+| Five `diff -r` | No result | 881 (854 to 917) |
+| `climate` on 16 servers and 16 mounts, cross-server operations per second | No result | 7,332 (5,914 to 7,634) |
+
+A timeout of 40 s ended the run of 613eebc during `diff`, and its `climate` then failed too. An earlier measurement of 613eebc, by another script, gave 9,630 per second, so **the last row may be a regression**.
+The mounts used about 560 µs of CPU time per operation. Compare that row first.

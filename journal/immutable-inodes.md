@@ -5,6 +5,9 @@
 **A file that is being written.** ext4 sets the flag at once, and later writes on open descriptors fail. Here a lease holder has returned writes that its shard has not seen, and refusing their commit would lose them.
 So the shard answers `EBUSY` while the file has a writer, and the client ends the writing and asks again. Once the flag is set, no new lease or write-sharing starts.
 
+**A shared write that the flag interrupts** may have reached the data servers, so that the fence includes it. Its repetition then got `EPERM`, which claims that nothing was applied.
+It now gives `EIO`, like a timeout. Reading the range back could turn most of these into a success, but not tell a write that was overwritten from one that never arrived.
+
 **Repair goes on.** Changes that only move or compare copies bypass the flag. Otherwise an immutable file would never regain a lost copy.
 
 `chattr +a` is not done: a lease holder would have to refuse its own overwrites, including those through mappings.

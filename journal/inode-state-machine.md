@@ -80,6 +80,8 @@ A thread with its own descriptor table must not wake a task: the first version d
   copies, and a local direct write drops the page before its request, so no order of notifications prevents it. The model makes both one step.
 - **READs that fail after 3 s.** An overtaken write can raise the size while the lowering still waits, and a local truncation can then block the next lowering. A file's first READ can meet a lowering without the lease.
   So can a read-only subscriber beside a truncation by a node with dirty pages. No right answer exists then, and the model permits a failure only in the first two cases.
+- **An old owner after an expired timer.** With `VARVE_MODEL_SEEDS=12000+250000`, `expired_timers_lose_no_store` fails at seed 46659: a `chown`'s notice proceeds after 5 s behind `WaitForLock`,
+  and the kernel still has the earlier owner. That configuration stopped there. The other four passed all those seeds.
 - **Facts from `/proc`.** A sleeping thread is taken to wait for a page, although it could sleep briefly on another lock. A closed file's first reply is still taken to have no predecessor.
 - **A mount that cannot call itself** lowers the size by programs' replies, and then fails the READs of that page.
 - **An overtaken write** still raises the size for a moment. An append that follows at once can leave a wrong offset, as in bytes-11.

@@ -150,7 +150,9 @@ impl<'a> SharedWrite<'a> {
                 (AccessMode::Shared, data) => return Ok(data),
                 (AccessMode::Exclusive, _) => self.file.state.lock().release_lease(),
                 (_, data) => {
-                    self.file.acquire_lease(self.client, &data, LeasePurpose::Write).await?
+                    let result =
+                        self.file.acquire_lease(self.client, &data, LeasePurpose::Write).await;
+                    result.map_err(|error| self.convert_refusal(error))?
                 }
             }
         }
@@ -161,7 +163,17 @@ impl<'a> SharedWrite<'a> {
             self.file.repeated_write_count.fetch_add(1, Relaxed);
         }
         self.file.expire_state();
-        self.file.gain_write_access(self.client, self.deadline).await
+        let result = self.file.gain_write_access(self.client, self.deadline).await;
+        result.map_err(|error| self.convert_refusal(error))
+    }
+
+    /// `EPERM` of a file that has become immutable would claim that no earlier attempt was applied.
+    fn convert_refusal(&self, error: Error) -> Error {
+        if error == Errno::EPERM && !self.unit_writes.is_empty() {
+            Errno::EIO.into()
+        } else {
+            error
+        }
     }
 
     /// Returns the append's offset, or `None` if the file's state has changed and nothing was

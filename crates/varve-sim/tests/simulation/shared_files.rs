@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use varve_client::File;
+use varve_client::{Error, File};
 use varve_proto::{
     AttributeChanges, ClientId, DataChange, DataState, Errno, Node, STRIPE_UNIT_BYTES, Space,
     Timestamp, WriteSummary,
@@ -12,7 +12,7 @@ use varve_sim::{Cluster, DataFault, Fault, Machine};
 use crate::file_support::{
     change_data, create_config, open_on_both_clients, open_shared_file, read_bytes, read_data_state,
 };
-use crate::support::{MILLISECOND, SECOND};
+use crate::support::{MILLISECOND, SECOND, Script, get_machine};
 
 /// Returns a write-shared file of five bytes, with stripes on two servers.
 pub(crate) fn open_write_shared_file(copy_count: u8) -> (Cluster, [Rc<File>; 2], DataState) {
@@ -151,4 +151,32 @@ fn refused_write_at_keeps_its_earlier_units() {
         file.read_at(offset, 100).await.unwrap()
     });
     assert_eq!(prefix[..], [1; 100]);
+}
+
+#[test]
+fn write_that_an_immutable_file_refuses_is_not_in_it() {
+    let mut interrupted_count = 0;
+    for event_count in 0..40 {
+        let (mut cluster, [file, reader], _) = open_write_shared_file(1);
+        let write = cluster.spawn_task(0, async move |_| file.write_at(0, b"second").await);
+        if cluster.run_events(event_count, || write.is_finished()) {
+            break;
+        }
+        cluster.set_blocked(Machine::Client(0), get_machine(0), true);
+        let flag = cluster.spawn_task(1, async |client| {
+            let node = client.stat("/file").await?.node;
+            client.set_immutable(node, true).await
+        });
+        interrupted_count += usize::from(cluster.run_until(SECOND * 5, |_| flag.is_finished()));
+        cluster.set_blocked(Machine::Client(0), get_machine(0), false);
+        cluster.finish_task(&flag).unwrap();
+        let result = cluster.finish_task(&write);
+        let contents = cluster.run_task(1, async move |_| reader.read_at(0, 10).await.unwrap());
+        match (result, &contents[..]) {
+            (Ok(()), b"second") | (Err(Error::Errno(Errno::EPERM)), b"first") => {}
+            (Err(Error::Errno(Errno::EIO)), b"first" | b"second") => {}
+            other => panic!("after {event_count} events: {other:?}"),
+        }
+    }
+    assert!(interrupted_count > 0, "the flag was never set during the write");
 }
