@@ -97,3 +97,9 @@ only the diff showed. Rules are those of the design. The seeded bugs were read, 
 | `clean_pages.rs`* | Lost only the assertions about two removed methods |
 | Replica oracle*, simulated `BelowReserve`*, scrub in the server's test harness* | A loss is accepted only in the next epoch; `Exhausted` still reports no free bytes; the scrub is delayed so that the intended read finds the damage |
 | Commands, error messages and object names | Follow the product, with equally exact expectations |
+
+## A recovery test that assumed one placement
+
+`unresponsive_member_needs_a_confirmation_and_its_rejected_copy_stays_usable` failed once in four full runs. It erases the shard's three targets, and also the server with the rejected copy if that is no longer one of them.
+It then has erased four of six voters, so `varve recover` rightly calls each copy "possibly outdated", but the test expected "not in sync". Placement by load probably made that branch reachable.
+The test now expects exactly one of the two states, by the count of erased servers.

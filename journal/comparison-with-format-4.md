@@ -34,7 +34,7 @@ Commit 4e1cdd2, with late votes turned off, has the state machine and no cached 
 | `tar -x` of 200 files, ms | 1,752 (1,547 to 1,774) | 1,066 (1,015 to 1,137) |
 | Ten `ls -lR` | 1,261 (1,097 to 1,284) | 1,331 (1,072 to 1,431) |
 | Five `diff -r` | No result | 881 (854 to 917) |
-| `climate` on 16 servers and 16 mounts, cross-server operations per second | No result | 7,332 (5,914 to 7,634) |
+| `climate` on 16 servers and 16 mounts, cross-server operations per second | 8,413 (7,678 to 8,635) | **7,624** (7,214 to 7,687) |
 
-A timeout of 40 s ended the run of 613eebc during `diff`, and its `climate` then failed too. An earlier measurement of 613eebc, by another script, gave 9,630 per second, so **the last row may be a regression**.
-The mounts used about 560 µs of CPU time per operation. Compare that row first.
+A timeout of 40 s ended the run of 613eebc during `diff`. The last row is from a separate comparison, and is **a regression of 9%**, although the mounts' CPU time per operation is the same, about 550 µs.
+Its cause is unknown. `climate` opens files with `O_RDWR`, so compare the requests and waits of an open and a close first.

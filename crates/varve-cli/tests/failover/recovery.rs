@@ -49,8 +49,10 @@ fn unresponsive_member_needs_a_confirmation_and_its_rejected_copy_stays_usable()
     std::fs::rename(moved, directory).unwrap();
     cluster.start_servers(&servers).unwrap();
     let report = cluster.run_command(["recover"]).stdout;
+    // If placement has moved the shard off that server, four of the six voters have lost their maps.
+    let state = if servers.len() == 4 { "possibly outdated" } else { "not in sync" };
     assert!(
-        report.contains(&format!("server {unresponsive}: not in sync, epoch {}", epoch.0 - 1)),
+        report.contains(&format!("server {unresponsive}: {state}, epoch {}", epoch.0 - 1)),
         "{report}"
     );
 }
