@@ -35,7 +35,10 @@ fn unresponsive_member_needs_a_confirmation_and_its_rejected_copy_stays_usable()
     let records = cluster.run_successfully(["log".as_ref(), "dump".as_ref(), saved.as_os_str()]);
     assert!(records.contains("rejected"), "{records}");
     cluster.start_all().unwrap();
-    wait_for_redundancy(&cluster, "all have rejoined", Redundancy::is_settled);
+    wait_for_redundancy(&cluster, "all have rejoined and vote", |redundancy| {
+        let map = &redundancy.map;
+        redundancy.is_settled() && map.voters.len() == 6 && map.next_voters.is_none()
+    });
 
     // A server can start on the saved directory, and then offers it for a recovery.
     let mut servers = get_first_targets(&cluster).to_vec();
