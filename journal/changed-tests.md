@@ -103,3 +103,11 @@ only the diff showed. Rules are those of the design. The seeded bugs were read, 
 `unresponsive_member_needs_a_confirmation_and_its_rejected_copy_stays_usable` failed once in four full runs. It erases the shard's three targets, and also the server with the rejected copy if that is no longer one of them.
 It then has erased four of six voters, so `varve recover` rightly calls each copy "possibly outdated", but the test expected "not in sync". Placement by load probably made that branch reachable.
 The test now expects exactly one of the two states, by the count of erased servers. An independent review by a model found that as strict, and added the wait for six voters, on which both states depend.
+
+## Races that a test had to win
+
+[Why each could fail](deterministic-ci.md). None of these changes has been reviewed yet.
+
+| Test | Change | Strictness |
+|---|---|---|
+| `no_removal_follows_the_move_of_a_higher_ancestor` | A stopped server owns the 20,000 files, instead of a stopped `rm` and ten attempts | All files must remain, where over 2,048 did, and the command must report the move. It fails if a batch has no path |

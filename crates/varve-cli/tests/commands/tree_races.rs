@@ -221,46 +221,33 @@ fn interrupted_find_prints_every_name_that_it_has_removed() {
     assert_eq!(printed_count + remaining_count, FILE_COUNT);
 }
 
-/// Moves a tree while `rm -r` is stopped in it. Returns its count of files then and after the
-/// command, unless the command had removed it.
-fn move_tree_during_removal(file_count: u64) -> Option<(u64, u64)> {
-    let cluster = TestCluster::start(PROGRAM, 2, 0);
-    create_files(&cluster, 1, file_count as usize);
-    run_with_client(&cluster, async |client| {
-        let node = Node::Directory(client.resolve_directory("/tree/0").await.unwrap());
-        let count_files = async || match client.get_attributes_of(node).await {
-            Err(error) if error == Errno::ENOENT => 0,
-            result => result.unwrap().size,
-        };
-        let mut remover =
-            BackgroundCommand::spawn_line(&cluster, "rm -rf varve:/tree --timeout 300");
-        let pid = rustix::process::Pid::from_child(remover.get_child());
-        while count_files().await + 100 > file_count {
-            assert!(remover.get_child().try_wait().unwrap().is_none() || count_files().await == 0);
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-        // A process that has not been reaped keeps its pid.
-        remover.get_child().try_wait().unwrap().is_none().then_some(())?;
-        rustix::process::kill_process(pid, Signal::STOP).unwrap();
-        let is_moved = client.rename("/tree", "/archive").await.is_ok();
-        let archived_count = count_files().await;
-        rustix::process::kill_process(pid, Signal::CONT).unwrap();
-        let output = tokio::task::spawn_blocking(|| remover.wait_for_output()).await.unwrap();
-        if !is_moved || (archived_count == 0 && output.exit_code == Some(0)) {
-            output.expect_success();
-        } else {
-            output.expect_failure(1, &["was moved"]);
-        }
-        is_moved.then_some((archived_count, count_files().await))
-    })
-}
-
+/// The stopped server owns the files, so their removals wait from before the move until after it.
 #[test]
 fn no_removal_follows_the_move_of_a_higher_ancestor() {
-    let mut attempts = (0..10).filter_map(|_| move_tree_during_removal(20_000));
-    let (archived_count, final_count) =
-        attempts.find(|&(count, _)| count > 2048).expect("rm was ahead in all attempts");
-    assert_eq!(final_count, archived_count);
+    const FILE_COUNT: usize = 20_000;
+    let cluster = start_cluster();
+    run_lines(
+        &cluster,
+        &["mkdir --servers 0 /tree", "mkdir --servers 1 /tree/0", "touch /tree/0/first"],
+    );
+    run_with_client(&cluster, async |client| {
+        let create_remote_file = async |index| {
+            client.create(format!("/remote/{index}"), 0o644).await?;
+            client.rename(format!("/remote/{index}"), format!("/tree/0/old-{index}")).await
+        };
+        for indexes in Vec::from_iter(0..FILE_COUNT).chunks(500) {
+            try_join_all(indexes.iter().map(create_remote_file)).await.unwrap();
+        }
+    });
+    cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
+    let remover = BackgroundCommand::spawn_line(&cluster, "rm -rf varve:/tree --timeout 300");
+    wait_until("the command removes its first file", || {
+        run_line(&cluster, "stat /tree/0/first").exit_code == Some(1)
+    });
+    run_lines(&cluster, &["mv varve:/tree varve:/archive --timeout 120"]);
+    cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
+    remover.wait_for_output().expect_failure(1, &["was moved"]);
+    assert_eq!(run_line(&cluster, "ls /archive/0").expect_success().lines().count(), FILE_COUNT);
 }
 
 #[test]
