@@ -54,5 +54,10 @@ that a set of two needs cost about as much as the disk does. Idle servers write 
 
 With real processes, the same minute has 13 takeovers, all from the first two pauses and the final return. In the simulation, no group pauses after the third.
 
+**A healthy server was blamed.** In seed 1000005000724, server 0 lost power and restarted at once. Server 1 needed 1.7 s to replace its dead connection for heartbeats. The others had never missed server 0,
+so they took that link for a partial partition, and made the higher index yield. That counted as server 1's sixth failure, and its backoff of 96 s outlasted the check's 60 s.
+A new connection now restarts the 3 s in which a peer's missing links count for nothing. Our first guess was that placement oscillated, but each move lowered its cost.
+A server that really fails that often would still exceed the check's bound, because the backoff grows to 300 s.
+
 **What failed.** The first version let no returning server join before the next tick. That shifted a join by 50 ms, and
 `record_waits_for_a_joining_follower` failed. Only a server with a recent failure now waits for the tick.

@@ -75,7 +75,7 @@ The goal was a million passing seeds before any timing. The machine was shared, 
 | File contents, also with snapshots | 2 and 5 × 10^12 | 6,000 | |
 
 A fifth build, with [shared frames](frames-and-acknowledgements.md), then ran 81,900 more: 55,000 with late votes without replicas, 18,900 with replicas, and 8,000 serial ones.
-One failed, and is open: in seed 1000005000724, copies still moved between servers 60 s after the last fault. Its trace shows a new placement at that time; we did not find its cause.
+One failed: in seed 1000005000724, copies still moved between servers 60 s after the last fault. A healthy server [had been taken for flapping](large-failures.md#a-server-that-flaps).
 
 Three of the first four builds' runs failed: the link above, a replay that added and removed a snapshot's history rows in one generation, which is fixed too, and a damaged object on a data server (seed 5000000002531 at d600bdd5).
 With the first version, one storage seed of 2,500 needed a second copy of a shard.

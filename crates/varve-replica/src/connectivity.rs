@@ -62,6 +62,11 @@ impl Connectivity {
         }
     }
 
+    /// `peer` may have restarted too quickly to be missed, and still be connecting to the others.
+    pub(crate) fn record_connection(&mut self, peer: MetadataServerId) {
+        self.servers.entry(peer).and_modify(|links| links.heard_start = None);
+    }
+
     /// Computes this server's report, and returns whether this server yields.
     pub(crate) fn update_report(
         &mut self,

@@ -279,6 +279,7 @@ impl Replicator {
     /// Reports a new connection to `peer`, which replaces any earlier one.
     pub fn connect_peer(&mut self, peer: MetadataServerId) {
         self.environment.health.set_connected(peer, true);
+        self.environment.connectivity.record_connection(peer);
         self.environment.send_message(peer, self.create_heartbeat());
         self.proposer.handle_connection(peer, &mut self.environment);
         for replica in &mut self.replicas {

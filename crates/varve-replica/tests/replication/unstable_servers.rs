@@ -137,3 +137,21 @@ fn flapping_server_is_replaced_like_a_dead_one() {
     }
     assert!(cluster.is_converged() && !is_member(&cluster, SERVER), "{}", cluster.format_state());
 }
+
+#[test]
+fn no_server_yields_while_a_quickly_restarted_one_reconnects() {
+    let mut cluster = start_cluster(4);
+    cluster.run_for(5 * SECOND);
+    let late_peer = MetadataServerId(3);
+    cluster.crash_server(SERVER);
+    cluster.split_network(&[SERVER], &[late_peer]);
+    cluster.start_server(SERVER);
+    let is_yielding = |cluster: &mut Cluster, server| {
+        cluster.get_replicator(server).unwrap().get_status().is_yielding
+    };
+    cluster.run_for(2 * SECOND);
+    assert!(!is_yielding(&mut cluster, late_peer));
+    // A link that stays broken is a partition.
+    cluster.run_for(3 * SECOND);
+    assert!(is_yielding(&mut cluster, late_peer));
+}
