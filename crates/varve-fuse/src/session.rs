@@ -108,7 +108,12 @@ impl Session {
         let trees = Box::leak(Box::new(SnapshotTrees::new(file_system.client.clone())));
         let adapter = Router {
             live: Adapter { file_system, dispatcher },
-            snapshots: create_snapshot_adapter(trees, &readers, has_explicit_timeout),
+            snapshots: create_snapshot_adapter(
+                trees,
+                &readers,
+                has_explicit_timeout,
+                flags.contains(&MountOption::RO),
+            ),
             has_catalog,
         };
         let mut config = create_config(source, "varve", is_shared)?;
@@ -153,9 +158,10 @@ fn create_snapshot_adapter(
     trees: &'static SnapshotTrees,
     readers: &Arc<ReaderPool>,
     has_explicit_timeout: bool,
+    is_read_only: bool,
 ) -> SnapshotAdapter {
     let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);
-    SnapshotAdapter { trees, dispatcher }
+    SnapshotAdapter { trees, dispatcher, is_read_only }
 }
 
 /// Mounts the snapshot that is the root of `trees`, and returns the thread that serves it until the unmount.
@@ -167,7 +173,7 @@ pub(crate) fn start_snapshot_session(
 ) -> anyhow::Result<JoinHandle<io::Result<()>>> {
     verify_procfs()?;
     let (trees, readers) = (Box::leak(Box::new(trees)), Arc::default());
-    let adapter = create_snapshot_adapter(trees, &readers, options.has_explicit_timeout);
+    let adapter = create_snapshot_adapter(trees, &readers, options.has_explicit_timeout, true);
     // With the type of a live mount, commands would take its paths for live ones.
     let mut config =
         create_config(config_path.canonicalize()?, "varve-snapshot", options.is_shared)?;

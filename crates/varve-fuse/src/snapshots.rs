@@ -1,7 +1,7 @@
 //! The read-only trees of snapshots: `/.snapshots` in a mount, and the mount of one snapshot.
 //!
-//! Nothing in them changes, so the kernel keeps their entries, attributes and pages, and they need
-//! none of the mount's leases. Only the name of a snapshot is looked up in each path walk.
+//! Nothing in them changes, so the kernel keeps their entries and pages, and they need none of the
+//! mount's leases. Only the name of a snapshot is looked up in each path walk.
 
 mod adapter;
 mod node_table;
@@ -18,20 +18,22 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_client::{Client, Error, File};
 use varve_proto::{
-    DirectoryEntry, DirectoryHandle, Errno, Name, Node, SNAPSHOT_DIRECTORY_NAME, SnapshotEpoch,
-    SnapshotName,
+    ACCESS_WRITE, DirectoryEntry, DirectoryHandle, Errno, Name, Node, SNAPSHOT_DIRECTORY_NAME,
+    SnapshotEpoch, SnapshotName,
 };
 
 pub(crate) use self::adapter::SnapshotAdapter;
 use self::node_table::{CATALOG_NUMBER, NodeTable, SnapshotNode, compute_number};
 pub(crate) use self::router::Router;
 use crate::attributes::create_internal_attributes;
+use crate::call_stack::{CallClassifier, KernelCall, StackClassifier};
 use crate::caller::Caller;
 use crate::convert::{convert_attributes, convert_name};
 use crate::directory::{DOT_OFFSET, ListedEntry, NAMES_OFFSET, OpenDirectories};
 use crate::file::convert_open_flags;
 use crate::handle_table::HandleTable;
 use crate::reply::Opened;
+use crate::system_call::SystemCall;
 
 /// Bounds the time for which a process inside a deleted snapshot still sees its entries.
 const CACHE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -135,6 +137,25 @@ impl SnapshotTrees {
         }
         // To tree walkers, a link count of 1 means "unknown".
         Ok(FileAttr { nlink: 1, ..create_internal_attributes(number, FileType::Directory, 0o555) })
+    }
+
+    /// Gives `EROFS` if `caller` waits for the attributes of `number` to answer `access` with `W_OK`.
+    /// The kernel decides that by itself, and takes only whole mounts for read-only.
+    async fn refuse_write_access(&self, caller: Caller, number: INodeNo) -> Result<(), Errno> {
+        let call = SystemCall::read_call(caller.thread_id).await;
+        if call.and_then(|it| it.find_access_mode()).is_none_or(|it| it & ACCESS_WRITE == 0) {
+            return Ok(());
+        }
+        let is_refused = match self.get_attributes(number)?.kind {
+            FileType::RegularFile | FileType::Symlink => true,
+            // It may be any component of the path.
+            FileType::Directory => {
+                let classifier: &dyn CallClassifier = &StackClassifier;
+                classifier.wait_for_call(caller.thread_id).await == KernelCall::PermissionCheck
+            }
+            _ => false,
+        };
+        if is_refused { Err(Errno::EROFS) } else { Ok(()) }
     }
 
     fn get_directory(&self, number: INodeNo) -> Result<(Arc<View>, DirectoryHandle), Errno> {

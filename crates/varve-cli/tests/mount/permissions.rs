@@ -235,3 +235,18 @@ wait_until(lambda: capture_errno(os.utime, descriptor, (1, 1)) == "ok")
 "#,
     );
 }
+
+#[test]
+fn moved_directory_is_renamed_to_its_own_name_in_a_sticky_directory() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script("mkdir -m 1777 sticky; mkdir sticky/old outside");
+    for path in ["sticky/old", "outside"] {
+        // The descriptor keeps the kernel's dentry at the old position.
+        mounts.run_script(&format!(
+            r#"exec 3< {path}; mv -T "$SECOND/{path}" "$SECOND/sticky/new"
+            {NON_MEMBER} perl -e 'rename("sticky/new", "sticky/new") or die $!'"#
+        ));
+        expect_denial(&mounts, NON_MEMBER, "mv sticky/new sticky/other", "not permitted");
+        mounts.run_script("rmdir sticky/new");
+    }
+}

@@ -87,6 +87,9 @@ for call, *arguments in changes:
         raise AssertionError((call, arguments))
     except OSError as error:
         assert error.errno in (errno.EROFS, errno.EXDEV), (call, arguments, error)
+for path in ["unchanged", "sub/symlink", "sub", ".", "..", f"{{FIRST}}/.snapshots"]:
+    assert os.access(path, os.R_OK) and not os.access(path, os.W_OK), path
+assert os.access(os.path.relpath(f"{{FIRST}}/tree/unchanged"), os.W_OK) and os.access("fifo", os.W_OK)
 "#
         ));
     }

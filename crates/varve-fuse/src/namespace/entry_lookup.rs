@@ -185,7 +185,7 @@ impl Namespace {
         contents: &mut EntryContents,
     ) -> INodeNo {
         let inode = contents.attributes.node.get_inode();
-        let mut hints = None;
+        let (mut hints, mut previous_number) = (None, None);
         loop {
             {
                 let mut inodes = self.inodes.lock();
@@ -207,7 +207,12 @@ impl Namespace {
                         && (keeps_parent || may_retry)
                         && dentries.is_primary(key.parent)
                         && !dentries.list_ancestors(key.parent).any(|ancestor| ancestor == number);
-                    if is_revalidation {
+                    let has_key =
+                        |it: &INodeNo| dentries.find_dentry(*it).is_some_and(|it| it.key == *key);
+                    // The kernel ends `rename(x, x)` by itself only if both lookups give one number.
+                    if let Some(alias) = previous_number.filter(|it| is_operand && has_key(it)) {
+                        return inodes.count_lookup(alias, contents);
+                    } else if is_revalidation {
                         return inodes.count_lookup(number, contents);
                     } else if is_operand {
                         return inodes.add_alias(key.clone(), contents);
@@ -225,6 +230,11 @@ impl Namespace {
                 }
             }
             let retry_time = self.with_record(caller, |record| record.walk.retry_time);
+            let previous =
+                self.with_record(caller, |it| it.find_adjacent_entry(contents.attributes.node));
+            previous_number = previous
+                .map(|entry| entry.number)
+                .filter(|&it| !self.inodes.lock().dentries.is_shared(it));
             let may_retry = retry_time.is_none_or(|time| time.elapsed() > RETRY_DURATION)
                 && self.relocator.get().is_some_and(|it| it.mount_point.is_attached());
             hints = Some((LookupOrigin::read_origin(caller.thread_id).await, may_retry));

@@ -27,16 +27,37 @@ use crate::xattr::{get_xattr, list_xattrs};
 pub(crate) struct SnapshotAdapter {
     pub(crate) trees: &'static SnapshotTrees,
     pub(crate) dispatcher: Dispatcher,
+    /// The kernel knows that the mount is read-only. Otherwise each permission check needs a request.
+    pub(crate) is_read_only: bool,
 }
 
-/// A reply whose attributes the kernel keeps, and whose entry it keeps for the given time.
-pub(super) struct CachedEntryReply(pub(super) ReplyEntry);
+impl SnapshotAdapter {
+    pub(super) fn get_attribute_timeout(&self) -> Duration {
+        if self.is_read_only { CACHE_TIMEOUT } else { Duration::ZERO }
+    }
+}
 
-impl Reply for CachedEntryReply {
+/// A reply with the time for which the kernel keeps its attributes.
+pub(super) struct CachedReply<R>(pub(super) R, pub(super) Duration);
+
+impl Reply for CachedReply<ReplyEntry> {
+    /// With the time for which the kernel keeps the entry.
     type Value = (FileAttr, Duration);
 
     fn send_value(self, (attributes, entry_timeout): Self::Value) {
-        self.0.entry_with_ttls(&CACHE_TIMEOUT, &entry_timeout, &attributes, Generation(0));
+        self.0.entry_with_ttls(&self.1, &entry_timeout, &attributes, Generation(0));
+    }
+
+    fn send_errno(self, errno: Errno) {
+        self.0.send_errno(errno);
+    }
+}
+
+impl Reply for CachedReply<ReplyAttr> {
+    type Value = FileAttr;
+
+    fn send_value(self, attributes: FileAttr) {
+        self.0.attr(&self.1, &attributes);
     }
 
     fn send_errno(self, errno: Errno) {
@@ -61,18 +82,23 @@ impl Filesystem for SnapshotAdapter {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (trees, caller, name) = (self.trees, request.into(), name.to_owned());
         let operation = async move { trees.look_up_entry(caller, parent, &name).await };
-        self.dispatcher.run_operation(request, MetadataRead, CachedEntryReply(reply), operation);
+        self.dispatcher.run_operation(request, MetadataRead, CachedReply(reply, self.get_attribute_timeout()), operation);
     }
 
     fn forget(&self, _: &Request, number: INodeNo, lookup_count: u64) {
         self.trees.nodes.forget_lookups(number, lookup_count);
     }
 
-    fn getattr(&self, _: &Request, number: INodeNo, _: Option<HandleNumber>, reply: ReplyAttr) {
-        match self.trees.get_attributes(number) {
-            Ok(attributes) => reply.attr(&CACHE_TIMEOUT, &attributes),
-            Err(errno) => reply.send_errno(errno),
-        }
+    fn getattr(&self, request: &Request, number: INodeNo, handle: Option<HandleNumber>, reply: ReplyAttr) {
+        let (trees, caller) = (self.trees, Caller::from(request));
+        let may_check_access = handle.is_none() && !self.is_read_only;
+        let reply = CachedReply(reply, self.get_attribute_timeout());
+        self.dispatcher.run_operation(request, MetadataRead, reply, async move {
+            if may_check_access {
+                trees.refuse_write_access(caller, number).await?;
+            }
+            Ok(trees.get_attributes(number)?)
+        });
     }
 
     fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {

@@ -7,7 +7,7 @@ use std::path::Path;
 use fuser::*;
 use varve_proto::{Errno, SNAPSHOT_DIRECTORY_NAME};
 
-use super::adapter::CachedEntryReply;
+use super::adapter::CachedReply;
 use super::node_table::{CATALOG_NUMBER, is_snapshot_number};
 use super::{CACHE_TIMEOUT, SnapshotAdapter};
 use crate::adapter::Adapter;
@@ -77,7 +77,8 @@ impl Filesystem for Router {
             return self.snapshots.lookup(request, parent, name, reply);
         }
         let attributes = self.snapshots.trees.get_attributes(CATALOG_NUMBER);
-        CachedEntryReply(reply).send_value((attributes.expect("it always exists"), CACHE_TIMEOUT));
+        let reply = CachedReply(reply, self.snapshots.get_attribute_timeout());
+        reply.send_value((attributes.expect("it always exists"), CACHE_TIMEOUT));
     }
 
     route_reads! {
