@@ -7,8 +7,8 @@ use std::pin::Pin;
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use varve_proto::{
-    Attributes, Change, DataServerStatus, DirectoryHandle, FileHandle, ListingId, MonotonicTime,
-    Name, SnapshotEpoch,
+    Attributes, Change, DataServerStatus, DirectoryHandle, Errno, FileHandle, ListingId,
+    MonotonicTime, Name, SnapshotEpoch,
 };
 
 pub(crate) use self::in_process::InProcess;
@@ -26,7 +26,8 @@ pub(crate) enum CallHandle {
 }
 
 /// In each method, `client` has this backend, and supplies the credentials and the timeout. Methods
-/// without a comment implement the method of [`Client`] with that name.
+/// without a comment implement the method of [`Client`] with that name. The defaults are those of a
+/// read-only backend that keeps no state.
 #[async_trait]
 pub(crate) trait Backend: Send + Sync {
     /// Returns whether a mount's process runs the calls.
@@ -51,18 +52,24 @@ pub(crate) trait Backend: Send + Sync {
     /// save nothing over single lookups.
     fn walk_directories<'a>(
         &'a self,
-        client: &'a Client,
-        directory: DirectoryHandle,
-        names: &mut dyn Iterator<Item = Name>,
-        deadline: MonotonicTime,
-    ) -> Option<BoxFuture<'a, Result<Vec<DirectoryHandle>, Error>>>;
+        _client: &'a Client,
+        _directory: DirectoryHandle,
+        _names: &mut dyn Iterator<Item = Name>,
+        _deadline: MonotonicTime,
+    ) -> Option<BoxFuture<'a, Result<Vec<DirectoryHandle>, Error>>> {
+        None
+    }
 
-    /// Releases the snapshot of `listing`, without waiting.
-    fn close_listing(&self, client: &Client, listing: ListingId);
+    /// Releases the snapshot of a listing, without waiting.
+    fn close_listing(&self, _: &Client, _: ListingId) {}
 
-    async fn prepare_request(&self, client: &Client, change: Change) -> Result<Request, Error>;
+    async fn prepare_request(&self, _: &Client, _: Change) -> Result<Request, Error> {
+        Err(Errno::EROFS.into())
+    }
 
-    async fn acknowledge_request(&self, client: &Client, request: &Request) -> Result<(), Error>;
+    async fn acknowledge_request(&self, _: &Client, _: &Request) -> Result<(), Error> {
+        Err(Errno::EROFS.into())
+    }
 
     async fn open_linked_file(
         &self,
@@ -74,24 +81,23 @@ pub(crate) trait Backend: Send + Sync {
 
     async fn create_open_file(
         &self,
-        client: &Client,
-        parent: DirectoryHandle,
-        name: Name,
-        mode: u16,
-        options: OpenOptions,
-    ) -> Result<(File, Attributes), Error>;
+        _client: &Client,
+        _parent: DirectoryHandle,
+        _name: Name,
+        _mode: u16,
+        _options: OpenOptions,
+    ) -> Result<(File, Attributes), Error> {
+        Err(Errno::EROFS.into())
+    }
 
-    async fn truncate_file(
-        &self,
-        client: &Client,
-        file: FileHandle,
-        size: u64,
-    ) -> Result<(), Error>;
+    async fn truncate_file(&self, _: &Client, _: FileHandle, _size: u64) -> Result<(), Error> {
+        Err(Errno::EROFS.into())
+    }
 
     async fn get_data_server_statuses(
         &self,
         client: &Client,
     ) -> Vec<Result<DataServerStatus, Error>>;
 
-    async fn close(&self, client: &Client);
+    async fn close(&self, _: &Client) {}
 }

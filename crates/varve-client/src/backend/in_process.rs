@@ -3,7 +3,6 @@
 use std::future::poll_fn;
 
 use async_trait::async_trait;
-use futures::future::BoxFuture;
 use varve_proto::{
     Attributes, Change, DataServerStatus, DirectoryHandle, FileHandle, ListingId, MonotonicTime,
     Name,
@@ -31,16 +30,6 @@ impl Backend for InProcess {
             deadline,
         )?;
         Ok(CallHandle::Engine(index))
-    }
-
-    fn walk_directories<'a>(
-        &'a self,
-        _: &'a Client,
-        _: DirectoryHandle,
-        _: &mut dyn Iterator<Item = Name>,
-        _: MonotonicTime,
-    ) -> Option<BoxFuture<'a, Result<Vec<DirectoryHandle>, Error>>> {
-        None
     }
 
     fn close_listing(&self, client: &Client, listing: ListingId) {

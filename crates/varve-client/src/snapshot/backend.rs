@@ -3,19 +3,18 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::try_join_all;
 use varve_proto::codec::encode_value;
 use varve_proto::{
-    Attributes, Change, DataServerStatus, DirectoryHandle, Errno, FileHandle, InodeId, Listing,
-    ListingId, MonotonicTime, Name, Node, Query, QueryOutput, ShardSet, SnapshotEpoch,
-    merge_stripes,
+    DataServerStatus, DirectoryHandle, Errno, FileHandle, InodeId, Listing, ListingId,
+    MonotonicTime, Node, Query, QueryOutput, ShardSet, SnapshotEpoch, merge_stripes,
 };
 
 use super::file::SnapshotFile;
 use crate::backend::{Backend, CallHandle};
 use crate::client::Shared;
 use crate::engine::{CallRequest, CallResponse, Engine};
-use crate::{Client, Error, File, OpenOptions, Request};
+use crate::{Client, Error, File, OpenOptions};
 
 struct SnapshotBackend {
     live: Arc<Shared>,
@@ -142,27 +141,6 @@ impl Backend for SnapshotBackend {
         self.get_live_client(client).at_snapshot(snapshot)
     }
 
-    fn walk_directories<'a>(
-        &'a self,
-        _: &'a Client,
-        _: DirectoryHandle,
-        _: &mut dyn Iterator<Item = Name>,
-        _: MonotonicTime,
-    ) -> Option<BoxFuture<'a, Result<Vec<DirectoryHandle>, Error>>> {
-        None
-    }
-
-    /// A shard keeps nothing for the listing of a snapshot.
-    fn close_listing(&self, _: &Client, _: ListingId) {}
-
-    async fn prepare_request(&self, _: &Client, _: Change) -> Result<Request, Error> {
-        Err(Errno::EROFS.into())
-    }
-
-    async fn acknowledge_request(&self, _: &Client, _: &Request) -> Result<(), Error> {
-        Err(Errno::EROFS.into())
-    }
-
     async fn open_linked_file(
         &self,
         client: &Client,
@@ -183,28 +161,10 @@ impl Backend for SnapshotBackend {
         .map(File::new)
     }
 
-    async fn create_open_file(
-        &self,
-        _: &Client,
-        _: DirectoryHandle,
-        _: Name,
-        _: u16,
-        _: OpenOptions,
-    ) -> Result<(File, Attributes), Error> {
-        Err(Errno::EROFS.into())
-    }
-
-    async fn truncate_file(&self, _: &Client, _: FileHandle, _: u64) -> Result<(), Error> {
-        Err(Errno::EROFS.into())
-    }
-
     async fn get_data_server_statuses(
         &self,
         client: &Client,
     ) -> Vec<Result<DataServerStatus, Error>> {
         self.get_live_client(client).get_data_server_statuses().await
     }
-
-    /// The connections belong to the live client.
-    async fn close(&self, _: &Client) {}
 }
