@@ -42,11 +42,43 @@ but its writers use their cached epoch without asking, so a barrier must reach t
 
 The simulator found the first four. It checks each byte against an interval, so it could not find the fifth. Its 11 seeded bugs each fail within 55 seeds.
 
-## Open bug
+## Part of a running shared write
 
-A linked clone shares its source's file until the truncation. If a write comes first, the clone is abandoned, and the write then changes bytes that the clone's checksums cover. A scrub before its reclamation
-counts it as damaged. Nothing reads it. About one simulated run in several thousand fails with `a crash has damaged an object`: seed 5000000002531 at d600bdd5.
-A data server would have to know that a clone is unfinished, for example from a flag in its row that the source's truncation clears.
+A snapshot had the size of its cut, and the bytes of its fence. A write that changed the last byte and added one in between was half in it, in 25 of 25 snapshots.
+
+| Option | Result |
+|---|---|
+| Each shared write reserves its range at the owner shard | One more round trip for each write, also without snapshots |
+| Freeze only at the fence, as for an exclusive lease | Appends are always pending on a busy file, and a truncation after the cut would enter the snapshot |
+| Freeze at the cut, and take the size again when the fence is confirmed | Kept. The barrier commits the size of each write that the objects have, and no client writes until it is confirmed |
+
+Appends survive a barrier, and write their ranges without a look at the frozen size. So the snapshot ends at the first pending one. That would cut a reserved write that also overwrites.
+The fence therefore waits for all ranges that were reserved at the cut, and until then the owner shard reserves only appends. The first commit after a cut no longer needs to raise the fence.
+A write that crosses a multiple of 1 MiB can still end there, as it can for a reader.
+
+Reading the code also showed that a cut directly after `BeginClone` let a client clone bytes whose writers were not fenced yet. The client now checks that in the state that it clones.
+
+## An abandoned linked clone
+
+A linked clone shares its source's file until the truncation. If a write comes first, the clone is abandoned, and the write changes bytes that the clone's checksums cover. A scrub before its reclamation
+counted it as damaged: seed 5000000002531 at d600bdd5. That seed passed at 8318f3ed, where the bug was still present, so a test of the object store reproduces it.
+
+| Option | Result |
+|---|---|
+| The scrub skips files with two names | It would skip the source too, and a later truncation leaves the clone with one name |
+| A write to the source deletes the clone | A repair writes to the source without abandoning the clone |
+| The clone's row has a mark, which its next epoch clears. The adoption starts that epoch | Kept |
+
+## `access` with `W_OK`
+
+With `default_permissions` the kernel sends no ACCESS, and only a whole mount can be read-only.
+
+| Option | Result |
+|---|---|
+| Clear the write bits | `cp -a` would restore wrong modes, and root still passes |
+| A read-only bind mount on `.snapshots` | `umount` of the mount would give `EBUSY` |
+| Refuse the lookup of the snapshot's name | Wrong for `ENOENT`, and for links that leave the snapshot |
+| The kernel keeps no attributes, and GETATTR gives `EROFS` to a caller that waits in such a call | Kept. It costs one request for each path component and `stat`, which the mount answers from memory. A read-only mount does not pay it |
 
 ## Mounts and backups
 
@@ -72,6 +104,4 @@ One run of a test build (`opt-level = 1`), with 3 metadata and 3 data servers on
 - Prefetch attributes in snapshots, as the live mount does for `find` and `tar`.
 - Let the simulator check that a file in a snapshot is a prefix of its writes.
 - Move retained files out of the reclaim queue, which the repair worker counts twice per second.
-- Let fsck check that the clones that a file lists exist. It checks their objects.
-- `access(W_OK)` succeeds below `/.snapshots`.
 - A backup copies a file again after a `chmod`, and nothing stops the deletion of its base.

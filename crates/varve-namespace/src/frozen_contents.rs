@@ -6,7 +6,7 @@ use std::ops::Range;
 use varve_proto::{
     DataState, FileKind, FrozenContents, InlineContents, InodeId, InodeRole, LateState,
     MODE_SETGID, MODE_SETUID, Permissions, QueueReason, Sharing, SnapshotEpoch, Timestamp,
-    WriterFence,
+    UnfencedWrites, WriterFence,
 };
 use varve_txn::coverage::record_mark;
 
@@ -54,20 +54,22 @@ impl SnapshotFile<'_> {
 
     /// Gives the present contents to all snapshots so far. Returns an inode to create as `new_id`.
     pub(crate) fn freeze_contents(&mut self, new_id: InodeId) -> Option<Inode> {
-        let (epochs, &Inode { size, times, permissions, .. }) =
-            (self.find_open_epochs(), self.inode);
+        let (epochs, &Inode { size, times, .. }) = (self.find_open_epochs(), self.inode);
         self.data.snapshots.epoch = self.data.snapshots.epoch.max(self.current_epoch);
         let has_late_writes = std::mem::take(&mut self.get_frozen().has_late_writes);
         let epochs = epochs?;
         if self.data.uses_objects(size) && size > self.data.get_frozen_size() {
             record_mark("contents_frozen");
             let is_shared = self.data.lease.sharing.is_shared();
+            let reserved_end = size.max(self.data.lease.reserved_size);
             let frozen = self.get_frozen();
             if std::mem::replace(&mut frozen.size, size) == 0 {
                 frozen.first_epoch = epochs.start;
             }
             if is_shared {
                 frozen.fence = WriterFence::Required;
+                let first_epoch = frozen.unfenced_writes.map_or(epochs.start, |it| it.first_epoch);
+                frozen.unfenced_writes = Some(UnfencedWrites { first_epoch, reserved_end });
             }
         }
         if !has_late_writes {
@@ -80,14 +82,38 @@ impl SnapshotFile<'_> {
             retain_clone(&mut data, epochs.clone(), size);
             create_clone(data, size, times.change)
         });
-        self.get_frozen().late_states.push(LateState {
-            epochs,
-            size,
-            modify_time: times.modify,
-            mode: permissions.mode,
-            inline_clone: inline_clone.is_some().then_some(new_id),
-        });
+        self.add_late_state(epochs, size, inline_clone.is_some().then_some(new_id));
         inline_clone
+    }
+
+    /// Replaces any earlier state of `epochs`.
+    fn add_late_state(
+        &mut self,
+        epochs: Range<SnapshotEpoch>,
+        size: u64,
+        inline_clone: Option<InodeId>,
+    ) {
+        let (modify_time, mode) = (self.inode.times.modify, self.inode.permissions.mode);
+        let states = &mut self.get_frozen().late_states;
+        states.retain(|state| state.epochs.start < epochs.start);
+        states.push(LateState { epochs, size, modify_time, mode, inline_clone });
+    }
+
+    /// Ends a fence that has taken effect. Its barrier has committed the size of each write that the
+    /// objects have, and no later write has started.
+    fn confirm_fence(&mut self) {
+        match self.data.get_writer_fence() {
+            WriterFence::Required if self.data.lease.sharing.is_shared() => return,
+            WriterFence::Raised(epoch) if epoch > self.data.fencing.confirmed_epoch => return,
+            _ => self.get_frozen().fence = WriterFence::Confirmed,
+        }
+        let Some(writes) = self.get_frozen().unfenced_writes.take() else { return };
+        // These appends follow the cut, and write their ranges without a check of the frozen size.
+        let starts = self.data.lease.pending_appends.iter().map(|append| append.start);
+        let size = starts.fold(self.inode.size, u64::min);
+        self.get_frozen().size = size;
+        let epochs = self.limit_epochs(writes.first_epoch..self.data.snapshots.epoch);
+        self.add_late_state(epochs, size, None);
     }
 
     /// Permits changes of all bytes. Readers of a snapshot learn that from the new epoch.
@@ -98,25 +124,21 @@ impl SnapshotFile<'_> {
 
     fn clear_frozen_size(&mut self) {
         let frozen = self.get_frozen();
-        (frozen.size, frozen.first_epoch, frozen.pending_clone) = Default::default();
+        (frozen.size, frozen.first_epoch, frozen.pending_clone, frozen.unfenced_writes) =
+            Default::default();
     }
 
     /// Forgets what only deleted snapshots have used, and a fence that has taken effect.
     pub(crate) fn remove_obsolete_state(&mut self) {
+        self.confirm_fence();
         let (retention, sharing) = (self.retention, self.data.lease.sharing);
         // Without a writer, the next overwrite raises the epoch anyway.
         if sharing == Sharing::None && self.find_frozen_epochs().is_none() {
             self.clear_frozen_size();
         }
-        let confirmed_epoch = self.data.fencing.confirmed_epoch;
         let frozen = self.get_frozen();
         frozen.late_states.retain(|state| retention.includes_any(state.epochs.clone()));
         frozen.clones.retain(|(epochs, _)| retention.includes_any(epochs.clone()));
-        match frozen.fence {
-            WriterFence::Required if sharing.is_shared() => {}
-            WriterFence::Raised(epoch) if epoch > confirmed_epoch => {}
-            _ => frozen.fence = WriterFence::Confirmed,
-        }
         self.data.snapshots.frozen.take_if(|frozen| **frozen == FrozenContents::default());
     }
 
@@ -125,7 +147,9 @@ impl SnapshotFile<'_> {
     pub(crate) fn retain_file(&mut self, id: InodeId) -> bool {
         let is_retained = self.data.is_retained();
         let old_size = if is_retained { self.data.get_frozen_size() } else { self.inode.size };
-        if self.find_open_epochs().is_some() {
+        if self.data.get_unfenced_writes().is_some() {
+            return true;
+        } else if self.find_open_epochs().is_some() {
             if self.data.get_unsealed_epoch().is_some() {
                 return true;
             }
@@ -167,6 +191,7 @@ pub(crate) fn create_clone(data: DataState, size: u64, time: Timestamp) -> Inode
         link_count: 0,
         size,
         times: Times::new(time),
+        positions: Default::default(),
         extension: Some(Box::new(InodeExtension { data: Some(data), ..Default::default() })),
     }
 }

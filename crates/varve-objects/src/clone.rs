@@ -12,7 +12,7 @@ use crate::failure::Failure;
 use crate::object::LockedObject;
 use crate::range_lock::{ALL_UNITS, Access};
 use crate::read::read_unit;
-use crate::row::{Damage, UnitRow, UnitRows};
+use crate::row::{Damage, ObjectHistory, UnitRow, UnitRows};
 
 /// Units whose rows one request reads.
 const MAX_LISTED_UNIT_COUNT: usize = 128;
@@ -68,6 +68,9 @@ pub(crate) fn clone_units<D: Disk>(
         row.status.modify_time = source.row.status.modify_time;
         row.status.version = Some(version);
         (row.is_name_durable, row.damage) = (true, row.damage.or(damage));
+        if method == CloneMethod::Link {
+            row.history = ObjectHistory::LinkedClone;
+        }
         Some(row)
     })?;
     Ok(DataOutput::Cloned { status: row.expect("a clone keeps its object").status, end_offset })

@@ -227,6 +227,7 @@ impl<'a, D: Disk> LockedObject<'a, D> {
                 tracing::error!(object = %self.id, "an object has discarded writes");
                 ObjectHistory::DiscardedWrites
             }
+            ObjectHistory::LinkedClone => ObjectHistory::NoOverwrite,
             history => history,
         };
         self.database.append_change(self.id, change, |row, _| {

@@ -52,6 +52,9 @@ pub enum ObjectHistory {
     /// The inode has never had the epoch or the time of such a write. The object applies epochs, and refuses
     /// all else until an operator accepts its bytes.
     DiscardedWrites,
+    /// A clone shares its source's file, and no snapshot has adopted it, which would start an epoch.
+    /// A write to the source abandons it, and changes bytes that its checksums cover.
+    LinkedClone,
 }
 
 impl ObjectHistory {

@@ -155,7 +155,9 @@ impl ObjectScrub {
         // A shared lock suffices to change the row, because it keeps the contents unchanged.
         let mut object =
             LockedObject::lock_units(database, self.id, index..index + 1, Access::Shared)?;
-        if object.row.damage > Some(Damage::BadBlocks) {
+        if object.row.damage > Some(Damage::BadBlocks)
+            || object.row.history == ObjectHistory::LinkedClone
+        {
             return Ok(None);
         }
         object.is_being_scrubbed = true;

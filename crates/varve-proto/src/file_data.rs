@@ -179,7 +179,7 @@ pub enum DataChange {
     /// later range would then follow a hole, it renews the reservation instead, and gives `EBUSY`.
     CancelReservation { holder: ClientId, sequence: u64, end: u64, is_append: bool },
     /// Fixes the contents that the latest snapshot gets, and raises the file's [`crate::WriterFence`].
-    /// Gives `EBUSY` while an append below the frozen size is pending, or while an exclusive lease
+    /// Gives `EBUSY` while an append from before the cut is pending, or while an exclusive lease
     /// from before the cut lasts, unless that has `unresponsive_generation`.
     SealContents { unresponsive_generation: Option<FileGeneration> },
     /// Gives the file a [`crate::PendingClone`], whose open lease `holder` then has. If no snapshot

@@ -29,6 +29,7 @@ pub struct FrozenContents {
     pub size: u64,
     pub first_epoch: SnapshotEpoch,
     pub fence: WriterFence,
+    pub unfenced_writes: Option<UnfencedWrites>,
     /// The holder of the exclusive lease has committed writes since a cut.
     pub has_late_writes: bool,
     pub late_states: Vec<LateState>,
@@ -50,7 +51,16 @@ pub enum WriterFence {
     Raised(DataEpoch),
 }
 
-/// The file at the end of an exclusive lease, for the snapshots that were cut during that lease.
+/// The shared writes that may be running at a cut. One can change frozen bytes and extend the file, so
+/// the snapshots from `first_epoch` on get the size at the confirmation of the [`WriterFence`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnfencedWrites {
+    pub first_epoch: SnapshotEpoch,
+    /// The fence waits for the pending appends that start below this offset.
+    pub reserved_end: u64,
+}
+
+/// The file at the end of an exclusive lease or at a fence, for the snapshots that were cut before it.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LateState {
     pub epochs: Range<SnapshotEpoch>,
@@ -102,6 +112,10 @@ impl DataState {
 
     pub fn get_writer_fence(&self) -> WriterFence {
         self.snapshots.frozen.as_ref().map_or(WriterFence::Confirmed, |frozen| frozen.fence)
+    }
+
+    pub fn get_unfenced_writes(&self) -> Option<UnfencedWrites> {
+        self.snapshots.frozen.as_ref()?.unfenced_writes
     }
 
     pub fn get_role(&self) -> &InodeRole {

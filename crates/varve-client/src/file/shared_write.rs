@@ -11,6 +11,7 @@ use varve_proto::{
 };
 
 use super::open_file::{LeasePurpose, OpenFile};
+use super::protocol::cloning::seal_contents;
 use super::protocol::sharing::complete_barrier;
 use super::protocol::starvation::StarvationGuard;
 use super::protocol::stripe::StripeIo;
@@ -92,6 +93,10 @@ impl<'a> SharedWrite<'a> {
             }
             if offset < data.get_frozen_size() {
                 write.clone_contents(&data).await?;
+            } else if data.lease.sharing == Sharing::SharedAppend
+                && data.get_unfenced_writes().is_some()
+            {
+                write.wait_for_fence(&data).await?;
             } else if write.reserve_range(&data, offset).await?
                 && write.try_write(&data, offset).await?
             {
@@ -111,6 +116,14 @@ impl<'a> SharedWrite<'a> {
             }
             result => result,
         }
+    }
+
+    /// Works on the fence of a snapshot, until which the owner shard reserves only appends.
+    async fn wait_for_fence(&mut self, data: &DataState) -> Result<(), Error> {
+        self.release_reservation(data).await?;
+        let owner_shard = self.file.get_owner_shard(self.client);
+        Box::pin(seal_contents(owner_shard, self.deadline)).await?;
+        owner_shard.check_deadline(self.deadline)
     }
 
     /// Keeps appends out of the write's range. Returns false if that must be repeated.

@@ -2,7 +2,8 @@
 
 use varve_proto::{
     Barrier, ChangeOutput, ClientId, CloneMethod, CopyVersions, DataChange, DataState, Errno,
-    FileGeneration, FileHandle, FileKind, InodeId, InodeRole, PendingClone, Sharing, WriterFence,
+    FileGeneration, FileHandle, FileKind, InodeId, InodeRole, MAX_FILE_BYTES, PendingClone,
+    Sharing, WriterFence,
 };
 use varve_txn::coverage::record_mark;
 
@@ -64,16 +65,10 @@ impl Planner<'_> {
             DataChange::FinishClone { clone, size, ref versions } => {
                 self.finish_clone((inode, data), clone, size, versions)?
             }
-            // The snapshot has the size from its cut, and all that is written below it until the fence.
-            // So no write may return, and then be followed by an unfenced one.
-            DataChange::CommitShared { .. }
-                if data.lease.sharing == Sharing::Shared
-                    && data.lease.pending_appends.is_empty() =>
+            // The fence cuts off the appends that are pending then, so none may also overwrite.
+            DataChange::ReserveWrite { start, .. }
+                if start < data.get_frozen_size() || data.get_unfenced_writes().is_some() =>
             {
-                return self.seal_contents((inode, data), None).map(|()| None);
-            }
-            // Here the fence must wait for appends, but each other write passes this check.
-            DataChange::ReserveWrite { start, .. } if start < data.get_frozen_size() => {
                 record_mark("reservation_of_frozen_bytes_refused");
                 return Ok(Some(ChangeOutput::ContentsFrozen));
             }
@@ -143,7 +138,7 @@ impl Planner<'_> {
             data.may_differ |= data.layout.is_mirrored();
         } else if data.get_writer_fence() != WriterFence::Required {
             return Ok(());
-        } else if data.lease.pending_appends.iter().any(|append| append.start < old_size) {
+        } else if has_append_before_cut(data) {
             record_mark("snapshot_waited_for_append");
             return Err(Errno::EBUSY.into());
         } else {
@@ -178,8 +173,10 @@ impl Planner<'_> {
             return Ok(None);
         }
         match self.find_pending_clone((inode, data), CloneMethod::Link)? {
-            Some((pending, clone)) if pending.is_linked && size == 0 => {
+            Some((pending, mut clone)) if pending.is_linked && size == 0 => {
                 record_mark("linked_clone_adopted");
+                // This cuts nothing. The data servers scrub the clone once they have the new epoch.
+                get_data_mut(&mut clone).truncate_objects(MAX_FILE_BYTES);
                 self.adopt_clone((inode, data), pending.inode, clone)?;
                 Ok(None)
             }
@@ -299,6 +296,14 @@ impl Planner<'_> {
         }
         self.replace_inode(FileHandle { inode: id, kind: clone.kind }, clone)
     }
+}
+
+/// Returns whether a pending append was reserved before the cut. One that starts at the reserved size
+/// or later is the repetition of an earlier write.
+fn has_append_before_cut(data: &DataState) -> bool {
+    let end = data.get_unfenced_writes().map_or(0, |writes| writes.reserved_end);
+    let mut starts = data.lease.pending_appends.iter().map(|append| append.start);
+    starts.any(|start| start < end || start >= data.lease.reserved_size)
 }
 
 fn get_data_mut(clone: &mut Inode) -> &mut DataState {

@@ -119,3 +119,26 @@ fn bad_block_stays_bad_in_a_copy() {
     let reply = server.execute_request(request, &[]);
     assert!(matches!(reply, Err(DataError::DamagedObject { .. })), "{reply:?}");
 }
+
+#[test]
+fn linked_clone_that_a_write_has_abandoned_is_not_damaged() {
+    let (mut server, _) = start_server(1);
+    send_clone(&server, CloneMethod::Link).unwrap().unwrap();
+    server.write_bytes(&create_reference(), 0, &[9; 30_000]).unwrap();
+    server.restart_server(true);
+    assert_eq!(server.run_scrub().damaged_object_count, 0);
+    // The clone then has the file's only name.
+    assert!(server.read_object(&create_truncated_source()).is_empty());
+    assert_eq!(server.run_scrub().damaged_object_count, 0);
+}
+
+#[test]
+fn scrub_finds_a_bad_block_of_an_adopted_linked_clone() {
+    let (server, contents) = start_server(1);
+    send_clone(&server, CloneMethod::Link).unwrap().unwrap();
+    assert!(server.read_object(&create_truncated_source()).is_empty());
+    let clone = ObjectReference { epoch: create_target().epoch.get_next(), ..create_target() };
+    assert!(server.read_object(&clone) == contents);
+    server.disk.corrupt_block(clone.id).unwrap();
+    assert_eq!(server.run_scrub().damaged_object_count, 1);
+}

@@ -1,5 +1,6 @@
 //! The contents of files in snapshots.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use varve_client::{Error, File, OpenOptions};
@@ -177,4 +178,51 @@ fn each_deletion_frees_the_objects_that_only_its_snapshot_had() {
     assert!(fixture.read_file(Some("first")) == OLD_BYTES);
     fixture.delete_snapshot("first");
     fixture.wait_until(|cluster| count_objects(cluster) == 0);
+}
+
+/// Two clients take turns to write `[1, 2]` over the last byte. With `has_appends`, client 0 instead
+/// appends `[3]`. So only part of a write leaves 1 as the last byte.
+fn check_extending_overwrites(has_appends: bool) {
+    let mut fixture = Fixture::new();
+    fixture.write_file(OLD_BYTES.len(), &[2]).unwrap();
+    let (write_count, is_stopping) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
+    let tasks = [0, 1].map(|index| {
+        let (write_count, is_stopping) = (write_count.clone(), is_stopping.clone());
+        fixture.cluster.spawn_task(index, async move |client| {
+            let file = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
+            while !is_stopping.get() {
+                if write_count.get() % 2 != index {
+                    client.get_data_service().unwrap().engine.sleep(MILLISECOND / 10).await;
+                    continue;
+                } else if has_appends && index == 0 {
+                    file.append(&[3]).await.unwrap();
+                } else {
+                    let offset = OLD_BYTES.len() + write_count.get();
+                    file.write_at(offset as u64, &[1, 2]).await.unwrap();
+                }
+                write_count.set(write_count.get() + 1);
+            }
+        })
+    });
+    let names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+    for name in names {
+        let min_count = write_count.get() + 10;
+        fixture.wait_until(|_| write_count.get() >= min_count);
+        fixture.create_snapshot(name);
+    }
+    is_stopping.set(true);
+    fixture.wait_until(|_| tasks.iter().all(|task| task.is_finished()));
+    for name in names {
+        assert_ne!(fixture.read_file(Some(name)).last(), Some(&1), "snapshot {name}");
+    }
+}
+
+#[test]
+fn snapshot_has_all_or_none_of_a_shared_write_that_overwrites_and_extends() {
+    check_extending_overwrites(false);
+}
+
+#[test]
+fn snapshot_has_all_or_none_of_a_write_that_overwrites_and_extends_beside_appends() {
+    check_extending_overwrites(true);
 }

@@ -85,7 +85,10 @@ async fn try_clone(
         return Ok(true);
     };
     let PendingClone { inode, method, source_digest, .. } = pending;
-    if source_digest != data.compute_clone_digest(state.size, method) {
+    // A cut may have followed `BeginClone`.
+    if source_digest != data.compute_clone_digest(state.size, method)
+        || data.get_unfenced_writes().is_some()
+    {
         return Ok(false);
     }
     let Some(clone) = find_data(OwnerShard { inode, ..owner_shard }).await? else {
