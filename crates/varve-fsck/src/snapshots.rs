@@ -73,6 +73,11 @@ pub(crate) async fn check_snapshots(
             let ScanResponse::History(result) = response else { continue };
             running.remove(shard);
             sums.iter_mut().zip(result.digests).for_each(|(sum, it)| *sum = sum.wrapping_add(it));
+            for (epoch, inode) in result.missing_contents {
+                let found = snapshots.iter().find(|it| it.0 == epoch);
+                let (_, name) = found.ok_or_else(create_response_error)?;
+                add_fault(report, name, format!("the contents of inode {inode} are missing"), None);
+            }
             if !result.is_index_complete {
                 let cause = format!(
                     "or in an earlier one, the history of shard {shard} differs from its index"

@@ -11,10 +11,13 @@ use varve_namespace::{HistoryKey, Inode, StoreKey, StoreReader, Stripe, Versione
 use varve_proto::{DirectoryHandle, FileHandle, InodeId, Name, Node, ShardId, SnapshotEpoch};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::clone_check::find_snapshots_without_contents;
 use crate::pass::{MAX_STEP_KEY_COUNT, summarize_stripe};
 use crate::{Fact, HistoryDigests, StoredEntry};
 
 const LIVE_END: SnapshotEpoch = SnapshotEpoch(u32::MAX);
+/// Bounds [`HistoryDigests::missing_contents`].
+const MAX_MISSING_CONTENTS_COUNT: usize = 1000;
 
 pub(crate) struct HistoryPass {
     shard: ShardId,
@@ -24,6 +27,7 @@ pub(crate) struct HistoryPass {
     differences: Vec<u64>,
     /// Rows add to it, and their index keys subtract.
     index_digest: u64,
+    missing_contents: Vec<(SnapshotEpoch, InodeId)>,
     /// The remaining ranges of keys.
     ranges: Vec<(Vec<u8>, Vec<u8>)>,
     buffer: Vec<u8>,
@@ -51,6 +55,7 @@ impl HistoryPass {
             snapshots,
             differences,
             index_digest: 0,
+            missing_contents: Vec::new(),
             ranges: ranges.collect(),
             buffer: Vec::new(),
         }
@@ -64,7 +69,7 @@ impl HistoryPass {
         let Some((start, end)) = self.ranges.pop() else {
             return self.finish_pass(store).map(Some);
         };
-        let mut key_count = 0;
+        let (mut key_count, mut file_rows) = (0, Vec::new());
         store.scan_range(&start, &end, &mut |key, value| {
             if key_count == MAX_STEP_KEY_COUNT {
                 self.ranges.push((key.to_vec(), end.clone()));
@@ -76,6 +81,13 @@ impl HistoryPass {
                 Some(HistoryKey::Row { key, end }) => {
                     self.index_digest = self.index_digest.wrapping_add(hash_row(key, end));
                     self.add_version(key, value, end);
+                    if let Some(StoreKey::Inode(id)) = StoreKey::decode(key)
+                        && let Ok(row) = Versioned::<Inode>::decode(value)
+                        && row.value.get_data().is_some()
+                        && row.value.link_count > 0
+                    {
+                        file_rows.push((id, row.value, row.epoch..end));
+                    }
                 }
                 Some(HistoryKey::Index { key, end }) => {
                     self.index_digest = self.index_digest.wrapping_sub(hash_row(key, end));
@@ -84,7 +96,25 @@ impl HistoryPass {
             }
             ControlFlow::Continue(())
         })?;
+        // In a snapshot that has the live version of an inode, the file has its own objects.
+        for (id, version, epochs) in file_rows {
+            if self.missing_contents.len() < MAX_MISSING_CONTENTS_COUNT {
+                let snapshots = &self.snapshots[self.find_indexes(epochs)];
+                let snapshots = find_snapshots_without_contents(
+                    (self.shard, store),
+                    (id, &version),
+                    snapshots,
+                )?;
+                self.missing_contents.extend(snapshots.into_iter().map(|snapshot| (snapshot, id)));
+            }
+        }
         Ok(None)
+    }
+
+    /// Returns the indexes of the snapshots of `epochs`.
+    fn find_indexes(&self, epochs: Range<SnapshotEpoch>) -> Range<usize> {
+        let find_index = |epoch| self.snapshots.partition_point(|it| *it < epoch);
+        find_index(epochs.start)..find_index(epochs.end.max(epochs.start))
     }
 
     fn finish_pass(&mut self, store: &dyn StoreReader) -> io::Result<HistoryDigests> {
@@ -100,7 +130,11 @@ impl HistoryPass {
             *sum = sum.wrapping_add(*difference);
             Some(*sum)
         });
-        Ok(HistoryDigests { digests: sums.collect(), is_index_complete: self.index_digest == 0 })
+        Ok(HistoryDigests {
+            digests: sums.collect(),
+            is_index_complete: self.index_digest == 0,
+            missing_contents: std::mem::take(&mut self.missing_contents),
+        })
     }
 
     fn add_version(&mut self, key: &[u8], value: &[u8], end: SnapshotEpoch) {
@@ -109,8 +143,7 @@ impl HistoryPass {
     }
 
     fn add_digest(&mut self, epochs: Range<SnapshotEpoch>, digest: u64) {
-        let [start, end] = [epochs.start, epochs.end]
-            .map(|epoch| self.snapshots.partition_point(|it| *it < epoch));
+        let Range { start, end } = self.find_indexes(epochs);
         self.differences[start] = self.differences[start].wrapping_add(digest);
         self.differences[end] = self.differences[end].wrapping_sub(digest);
     }

@@ -1,5 +1,6 @@
 //! The part of fsck that runs on a metadata server: scans of its store, and their messages.
 
+mod clone_check;
 mod fact;
 mod fault;
 

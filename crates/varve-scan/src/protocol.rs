@@ -74,6 +74,8 @@ pub struct HistoryDigests {
     pub digests: Vec<u64>,
     /// Each row has its index key, and each index key its row.
     pub is_index_complete: bool,
+    /// Some of the files that have lost their clone, each with a snapshot that needs it.
+    pub missing_contents: Vec<(SnapshotEpoch, InodeId)>,
 }
 
 /// Counts of what a scan has read. The root and its entries count once.

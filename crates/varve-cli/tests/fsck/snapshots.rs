@@ -55,3 +55,35 @@ async fn replaced_disk_refuses_its_part_of_earlier_snapshots_and_joins_later_one
         assert_eq!(run_fsck(&cluster, &[])["clean"], true);
     }
 }
+
+#[tokio::test]
+async fn lost_clone_is_reported_in_exactly_the_snapshots_that_need_it() {
+    let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 3, 1);
+    let fixture = Fixture { cluster, tree: Default::default() };
+    let (cluster, client) = (&fixture.cluster, create_client(&fixture.cluster));
+    let file = client.create_and_open("/file", 0o644).await.unwrap();
+    for (byte, name) in [(1, "first"), (2, "second"), (3, "third")] {
+        file.write_at(0, &vec![byte; 300_000]).await.unwrap();
+        client.create_snapshot(&name.parse().unwrap()).await.unwrap();
+    }
+    let state = client.get_file_state(file.get_handle().inode, 0).await.unwrap();
+    let (_, clone) = state.data.unwrap().snapshots.frozen.unwrap().clones[1];
+    file.close().await.unwrap();
+    client.close().await;
+    assert_eq!(run_fsck(cluster, &[])["clean"], true);
+
+    fixture.change_stores(|stores| {
+        for key in [StoreKey::Inode(clone), StoreKey::Queue(clone)] {
+            stores.delete_key(clone.get_owner_shard().to_index(), &key);
+        }
+    });
+    let report = run_fsck(cluster, &[]);
+    let faults = report["faults"].as_array().unwrap().iter();
+    let faults = Vec::from_iter(faults.filter(|fault| fault["kind"] == "damaged_snapshot"));
+    let is_expected =
+        |message: &str| message.contains("\"second\"") && message.contains("contents");
+    assert!(
+        matches!(faults[..], [it] if is_expected(it["message"].as_str().unwrap())),
+        "{report:#}"
+    );
+}
