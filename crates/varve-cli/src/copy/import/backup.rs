@@ -2,6 +2,7 @@
 
 mod directory;
 mod local_inode;
+mod short_path;
 mod transfer;
 
 use std::ffi::OsStr;

@@ -23,6 +23,7 @@ use varve_log::server_directory::replace_file;
 use varve_proto::{DirectoryEntry, InodeId, Node};
 
 use super::State;
+use super::short_path::ShortPath;
 
 const STATE_NAME: &str = "varve-backup.json";
 /// A prime, because inode numbers differ mostly in their middle bits.
@@ -97,8 +98,8 @@ impl BackupDirectory {
         rustix::fs::syncfs(&self.file).with_context(|| format!("cannot sync {:?}", self.path))
     }
 
-    pub(super) fn get_current_path(&self, path: &Path) -> PathBuf {
-        self.path.join("current").join(path)
+    pub(super) fn open_current_path(&self, path: &Path) -> io::Result<ShortPath> {
+        ShortPath::open_path(&self.path.join("current").join(path))
     }
 
     pub(super) fn get_staging_path(&self, inode: InodeId) -> PathBuf {
@@ -133,7 +134,7 @@ impl BackupDirectory {
         let (staging_path, index_path) = (self.get_staging_path(inode), self.get_index_path(inode));
         if !is_equal {
             permit_error(ErrorKind::NotFound, self.discard_entry(path))?;
-            return fs::rename(staging_path, self.get_current_path(path));
+            return fs::rename(staging_path, self.open_current_path(path)?);
         }
         if permit_error(ErrorKind::NotFound, fs::rename(&staging_path, &index_path))?.is_none() {
             create_private_directory(
@@ -146,7 +147,8 @@ impl BackupDirectory {
 
     /// Makes `path` a name of the copy of `inode`. Returns false if the index has none.
     pub(super) fn link_file(&self, inode: InodeId, path: &Path) -> io::Result<bool> {
-        let (index_path, current_path) = (self.get_index_path(inode), self.get_current_path(path));
+        let (index_path, current_path) =
+            (self.get_index_path(inode), self.open_current_path(path)?);
         let Some(copy) = permit_error(ErrorKind::NotFound, index_path.symlink_metadata())? else {
             return Ok(false);
         };
@@ -159,7 +161,12 @@ impl BackupDirectory {
     }
 
     pub(super) fn create_directory(&self, path: &Path) -> io::Result<()> {
-        DirBuilder::new().mode(0o700).create(self.get_current_path(path))
+        DirBuilder::new().mode(0o700).create(self.open_current_path(path)?)
+    }
+
+    /// Gives the directory `inode` in `staging` the name `path`.
+    pub(super) fn attach_directory(&self, inode: InodeId, path: &Path) -> io::Result<()> {
+        fs::rename(self.get_staging_path(inode), self.open_current_path(path)?)
     }
 
     /// Gives the directory `path` the subdirectories among `entries`, and no name that they lack.
@@ -173,7 +180,7 @@ impl BackupDirectory {
                 .iter()
                 .map(|it| (OsStr::from_bytes(it.name.as_bytes()), it.node.is_directory())),
         );
-        for entry in fs::read_dir(self.get_current_path(path))?.collect::<io::Result<Vec<_>>>()? {
+        for entry in fs::read_dir(self.open_current_path(path)?)?.collect::<io::Result<Vec<_>>>()? {
             let name = entry.file_name();
             if missing_entries.get(&*name) == Some(&entry.file_type()?.is_dir()) {
                 missing_entries.remove(&*name);
@@ -192,7 +199,7 @@ impl BackupDirectory {
         node: Node,
         will_return: bool,
     ) -> io::Result<()> {
-        let current_path = self.get_current_path(path);
+        let current_path = self.open_current_path(path)?;
         match (node, will_return) {
             (Node::Directory(_), true) => {
                 fs::rename(current_path, self.get_staging_path(node.get_inode()))
@@ -210,7 +217,7 @@ impl BackupDirectory {
     }
 
     fn discard_entry(&self, path: &Path) -> io::Result<()> {
-        self.move_to_removed(&self.get_current_path(path), Some(path))
+        self.move_to_removed(&self.open_current_path(path)?, Some(path))
     }
 
     /// Moves `old_path` to `path` in this run's part of `removed`, or to a numbered name there.

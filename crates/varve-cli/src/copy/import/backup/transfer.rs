@@ -13,11 +13,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{BinaryBytes, ProgressBar};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::spawn_blocking;
-use varve_client::{Client, Error, SnapshotChange, SnapshotChangeKind, Symlinks};
+use varve_client::{Client, Error, SnapshotChange, SnapshotChangeKind};
 use varve_proto::{DirectoryHandle, Node};
 
 use super::directory::BackupDirectory;
 use super::local_inode::{copy_attributes, create_copy};
+use super::resolve_source;
 use crate::client::{find_client_error, report_error};
 use crate::copy::import::source::Source;
 use crate::text::write_stdout;
@@ -162,7 +163,7 @@ impl Transfer {
     async fn copy_directory_attributes(&self, path: &Path, node: Node) -> Result<()> {
         let source = self.read_source(path, node).await?;
         self.run_blocking(path, move |it, path| {
-            copy_attributes(&source, &it.get_current_path(path))
+            copy_attributes(&source, &it.open_current_path(path)?)
         })
         .await
     }
@@ -239,9 +240,7 @@ impl Transfer {
         for &EntryChange { node, old_path, new_path, .. } in changes.iter().rev() {
             let Some(path) = old_path else { break };
             let result = self.directory.detach_entry(path, node, new_path.is_some());
-            result.with_context(|| {
-                format!("cannot move {:?}", self.directory.get_current_path(path))
-            })?;
+            result.with_context(|| format!("cannot move the copy of {path:?}"))?;
         }
         changes.sort_unstable_by_key(|change| change.new_path);
         for change in changes
@@ -249,15 +248,11 @@ impl Transfer {
             .filter(|it| it.node.is_directory() && it.kind != SnapshotChangeKind::Modified)
         {
             let Some(path) = change.new_path else { continue };
-            let current_path = self.directory.get_current_path(path);
             let result = match change.old_path {
-                Some(_) => std::fs::rename(
-                    self.directory.get_staging_path(change.node.get_inode()),
-                    &current_path,
-                ),
+                Some(_) => self.directory.attach_directory(change.node.get_inode(), path),
                 None => self.directory.create_directory(path),
             };
-            result.with_context(|| format!("cannot create {current_path:?}"))?;
+            result.with_context(|| format!("cannot create the copy of {path:?}"))?;
         }
 
         let files = changes.iter().filter(|change| !change.node.is_directory());
@@ -267,11 +262,9 @@ impl Transfer {
         self.copy_trees(trees.map(|(path, handle)| (path.into(), *handle)).collect()).await?;
         let finish_directory = async |path: PathBuf| {
             let copy_attributes = async {
-                let source_path = self.source_path.join(&path);
-                let node = self.clients[0]
-                    .resolve_path(source_path.as_os_str().as_bytes(), Symlinks::NoFollow)
-                    .await?;
-                self.copy_directory_attributes(&path, node).await
+                let handle =
+                    resolve_source(&self.clients[0], &self.source_path.join(&path)).await?;
+                self.copy_directory_attributes(&path, Node::Directory(handle)).await
             };
             self.check_result(&path, copy_attributes.await)
         };
