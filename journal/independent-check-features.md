@@ -11,14 +11,14 @@ Each had a script that passed without its trigger, except the last two rows, whi
 |---|---|---|
 | A user replaces all snapshots on later mounts | `varve mkdir -p MOUNT/.snapshots/daily` as an ordinary user created a real `/.snapshots` | Fixed in 252021f6; checked again |
 | A snapshot has a state that its file never had | One process appends a record and then overwrites a count at offset 0. In 18 of 20 snapshots, the count exceeded the records. The size was frozen before the writers were fenced | Fixed in 879e7da4; 0 of 20 |
-| A snapshot has part of a running write | Two mounts alternate 2-byte writes, each of which changes the last byte and adds one. 25 of 25 snapshots had the changed byte without the added one | Open, after 879e7da4 |
+| A snapshot has part of a running write | Two mounts alternate 2-byte writes, each of which changes the last byte and adds one. 25 of 25 snapshots had the changed byte without the added one | [Fixed](snapshot-contents.md#part-of-a-running-shared-write) |
 | `EDQUOT` at a usage of 0 | Two mounts append to a file, which is then removed. Its allowance stayed for over 80 s | Fixed in 5bef7340; the next write succeeds |
 | A write gives `EPERM`, but is applied | Two mounts extend a file. One is paused for 2.5 s while a third runs `chattr +i`. 17 of 56 files had one more write than had returned. Under random faults, the file never changed after `chattr` | It now gives `EIO`; not checked again |
-| A backup has an old time of a directory, with status 0 | A file is created and removed in it, or an entry is renamed and renamed back. The comparison counts only explicit times of directories | Open: backup-1 |
-| An incremental backup copies nothing, with status 1 | A new directory's path in the backup exceeds `PATH_MAX`. `apply_changes` returns that error instead of reporting it. The next run copies the other files | Open |
-| `rename(x, x)` gives `EPERM` | x is another user's directory in a sticky directory. The mount has looked it up, and another mount has then moved it to x | Open, and also in 613eebc |
+| A backup has an old time of a directory, with status 0 | A file is created and removed in it, or an entry is renamed and renamed back. The comparison counts only explicit times of directories | [Fixed](snapshots.md) |
+| An incremental backup copies nothing, with status 1 | A new directory's path in the backup exceeds `PATH_MAX`. `apply_changes` returns that error instead of reporting it. The next run copies the other files | Fixed: long paths start at an ancestor's descriptor, so they are copied too |
+| `rename(x, x)` gives `EPERM` | x is another user's directory in a sticky directory. The mount has looked it up, and another mount has then moved it to x | Also in 613eebc. Fixed: each of the two lookups got an alias of its own, so the kernel saw two directories |
 | `snapshot create` exits 75 and blames server 0 | A dead mount has buffered writes. The default timeout of 30 s was below the open lease term | 8023b642 raises it to 180 s; not checked again |
-| `access(W_OK)` succeeds in a snapshot | | Open. The write gives `EROFS` |
+| `access(W_OK)` succeeds in a snapshot | | [Fixed](snapshot-contents.md#access-with-w_ok) |
 
 ## What held
 

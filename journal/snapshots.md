@@ -30,6 +30,24 @@ have shown them as empty. The seal is also where file contents wait for their wr
 **Diff starts from stripes.** A new entry has no history row, but its stripe has one. So a shard lists its changed stripes from the index, and compares their entries. One new name in a large directory
 thus reads that stripe twice. Rows for absent keys would avoid that, and would add a row to every create after a snapshot.
 
+**An inode records where its entries are.** Naming one modified file used to scan all entries of all shards.
+
+| Option | Result |
+|---|---|
+| An index from inodes to entries | One more key for each create, rename and link |
+| The client records the path by which it opened the file | It misses the other hard links, and later renames |
+| A sum of the positions | It commutes and has a fixed size, but names only a file with one link |
+| A sorted list of directories and name hashes in the inode | Kept. It takes up to 19 bytes for each link |
+
+Each transaction that changes a file's entry already changes its inode, and the record has all steps. So the list needs no step or message. Links commit in any order, and the replicas must end with equal bytes.
+That needs the whole name hash, which also selects the entry's lock, and an escrow lock that cannot pass the list's limit of 16. A file from format 4 never gets a list, because a replica that replays
+a record of that format must get the result that the others have stored. Diff checks each position, and scans if one is wrong or missing.
+
+**A directory whose entries end as they were** still has a new modification time (backup-1). Its stripe's version has changed, but so it does for a `chmod` or a move.
+The client therefore compares the merged times of each such directory in both snapshots.
+
+**fsck follows each history row of a file to its contents,** as a reader does. A clone is on its file's shard, so that takes point reads and no exchange.
+
 ## The simulator
 
 It found that a replay could add and remove one row in the same generation of the store, and that cleanup waited for the periodic checkpoint, so that it never ended on an idle shard.

@@ -44,7 +44,7 @@ pub(crate) enum SnapshotCommand {
     Diff {
         old: SnapshotName,
         new: SnapshotName,
-        /// Print #INODE for a file that is only modified, which saves a scan of all names
+        /// Print #INODE for a modified file whose paths only a scan of all names would find
         #[arg(long)]
         inodes: bool,
         #[command(flatten)]

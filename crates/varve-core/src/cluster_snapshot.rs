@@ -157,7 +157,7 @@ impl CheckpointSummary {
                 }
             }
             for action in record.iterate_updates(shard).filter(|it| actions.contains(it)) {
-                namespace.apply_action(action, record.header.id, record.time);
+                record.apply_update(action, &mut namespace);
             }
         }
         let mut batch = WriteBatch::default();

@@ -157,7 +157,7 @@ impl Database {
 
     #[inline]
     pub(crate) fn apply_update(&mut self, record: &TransactionRecord, action: &Action) {
-        self.namespace.apply_action(action, record.header.id, record.time);
+        record.apply_update(action, &mut self.namespace);
         self.update_count += 1;
     }
 

@@ -80,6 +80,13 @@ impl TransactionRecord {
         self.iterate_steps(shard).filter(move |_| is_success).map(|(_, step)| &step.action)
     }
 
+    /// Applies `action`, which is one of [`Self::iterate_updates`].
+    #[inline]
+    pub(crate) fn apply_update(&self, action: &Action, namespace: &mut varve_namespace::Namespace) {
+        namespace.apply_action(action, self.header.id, self.time);
+        namespace.update_entry_positions(action, &self.steps);
+    }
+
     pub(crate) fn collect_locks(&self, shard: ShardId) -> LockSet {
         let mut locks = LockSet::default();
         self.iterate_steps(shard).for_each(|(_, step)| step.action.add_locks(&mut locks));

@@ -70,6 +70,7 @@ fn list_inodes() -> Vec<Inode> {
         link_count: 3,
         size: 4500,
         times: Times { access: Timestamp(10), modify: TIME, change: Timestamp(TIME.0 + 20) },
+        positions: Default::default(),
         extension: extension.map(Box::new),
     };
     variants.map(create_inode).into()

@@ -19,7 +19,7 @@ use crate::history::{History, HistoryWrites};
 use crate::{HistoryRow, Inode, StoreKey, Stripe, Versioned, WriteBatch, create_decode_error};
 
 /// Estimated memory of a slot, with its share of the hash table and its name.
-const SLOT_BYTES: usize = 160;
+const SLOT_BYTES: usize = 184;
 
 #[derive(Debug, Clone, Copy)]
 pub struct CacheLimits {

@@ -1,6 +1,6 @@
 //! The keys in the store.
 
-use varve_proto::{ClientId, InodeId, LockClass, LockOwner, Name, SessionId};
+use varve_proto::{ClientId, EntryPosition, InodeId, LockClass, LockOwner, Name, SessionId};
 
 pub(crate) const ENTRY_PREFIX: u8 = b'e';
 /// The module `history` defines the keys with these two prefixes.
@@ -79,6 +79,14 @@ impl StoreKey {
         let (mut start, mut end) = (Vec::new(), Vec::new());
         append_entry_key(directory, 0, b"", &mut start);
         append_entry_key(directory, u64::MAX, b"", &mut end);
+        (start, end)
+    }
+
+    /// Returns the range that holds the `Entry` keys at `position`.
+    pub fn get_position_range(position: EntryPosition) -> (Vec<u8>, Vec<u8>) {
+        let (mut start, mut end) = (Vec::new(), Vec::new());
+        append_entry_key(position.directory, position.name_hash, b"", &mut start);
+        append_entry_key(position.directory, position.name_hash.saturating_add(1), b"", &mut end);
         (start, end)
     }
 

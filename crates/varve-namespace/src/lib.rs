@@ -4,6 +4,7 @@
 mod action;
 mod apply;
 mod cache;
+mod entry_positions;
 mod file_locks;
 mod file_usage;
 mod file_writers;

@@ -7,11 +7,10 @@ mod versioned;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    Attributes, ContentState, DataState, DirectoryEntry, DirectoryHandle, FileHandle, FileKind,
-    InodeId, Node, Permissions, QueueReason, Sharing, TimeOffsets, Timestamp,
+    Attributes, ContentState, DataState, DirectoryEntry, DirectoryHandle, EntryPositions,
+    FileHandle, FileKind, InodeId, Node, Permissions, QueueReason, Sharing, TimeOffsets, Timestamp,
 };
 
-use self::encoding::{StoredPermissions, deserialize_extension, serialize_extension};
 pub use self::versioned::{Versioned, decode_stored_value};
 use crate::Xattrs;
 use crate::frozen_contents::find_retained_reason;
@@ -52,15 +51,15 @@ impl From<EncodedTimes> for Times {
 }
 
 /// Any inode other than a directory.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Inode {
     pub kind: FileKind,
-    #[serde(with = "StoredPermissions")]
     pub permissions: Permissions,
     pub link_count: u32,
     pub size: u64,
     pub times: Times,
-    #[serde(serialize_with = "serialize_extension", deserialize_with = "deserialize_extension")]
+    /// Empty in a file that has had many links, or that an earlier format has created.
+    pub positions: EntryPositions,
     pub extension: Option<Box<InodeExtension>>,
 }
 

@@ -67,10 +67,11 @@ impl Namespace {
     pub fn add_locks(&mut self, action: &Action, locks: &mut LockSet) {
         action.add_locks(locks);
         if let Action::AddLink { file } | Action::DropLink { file } = action
-            && let Ok(&Inode { link_count, .. }) = self.get_inode(*file)
+            && let Ok(inode) = self.get_inode(*file)
         {
+            let (link_count, max_count) = (inode.link_count, inode.get_commuting_link_count());
             let max_holder_count =
-                link_count.saturating_sub(1).min(MAX_LINK_COUNT.saturating_sub(link_count));
+                link_count.saturating_sub(1).min(max_count.saturating_sub(link_count));
             locks.insert(get_inode_lock(file.inode), LockMode::Escrow { max_holder_count });
         }
     }

@@ -1,8 +1,9 @@
 //! The requests with which a client compares two snapshots, one shard at a time.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{InodeId, Name, Node, ShardId, SnapshotEpoch};
+use crate::{DirectoryHandle, InodeId, Name, Node, ShardId, SnapshotEpoch};
 
 /// Compares the snapshot of a [`crate::Query::AtSnapshot`] with an earlier one. It requires root.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub enum DiffTask {
     ListChanges,
     /// Returns the `entries` of this directory's stripe that differ.
     CompareStripe(InodeId),
+    /// Returns the `entries` of the later snapshot at this position.
+    ReadEntries(EntryPosition),
     /// Returns the `entries` of the later snapshot that name one of the sorted `files`. It scans all
     /// large stripes, or all small ones.
     FindEntries { files: Vec<InodeId>, is_in_large_stripes: bool },
@@ -31,8 +34,7 @@ pub enum DiffTask {
 pub struct DiffPage {
     /// Those whose stripe on this shard may have other entries, or is gone.
     pub changed_directories: Vec<InodeId>,
-    /// Those with other contents or attributes, each with its later count of names.
-    pub modified_nodes: Vec<(Node, u32)>,
+    pub modified_nodes: Vec<ModifiedNode>,
     pub entries: Vec<ChangedEntry>,
     /// `None` in the last page.
     pub next_cursor: Option<Vec<u8>>,
@@ -45,3 +47,35 @@ pub struct ChangedEntry {
     pub old: Option<Node>,
     pub new: Option<Node>,
 }
+
+/// A node with other contents or attributes, as the later snapshot has it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModifiedNode {
+    pub node: Node,
+    pub name_count: u32,
+    pub positions: EntryPositions,
+}
+
+impl ModifiedNode {
+    pub fn from_directory(directory: DirectoryHandle) -> Self {
+        Self { node: Node::Directory(directory), name_count: 1, positions: EntryPositions::new() }
+    }
+}
+
+/// Where an entry is, without its name. Part of the disk format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryPosition {
+    pub directory: InodeId,
+    pub name_hash: u64,
+}
+
+impl EntryPosition {
+    #[inline]
+    pub fn new(directory: InodeId, name: &Name) -> Self {
+        Self { directory, name_hash: name.get_hash() }
+    }
+}
+
+/// The sorted positions of all entries that name a file, or none. A repair does not update them, so
+/// their reader checks them.
+pub type EntryPositions = SmallVec<[EntryPosition; 1]>;

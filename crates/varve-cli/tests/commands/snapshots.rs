@@ -105,17 +105,46 @@ fn diff_lists_a_moved_tree_once_and_every_name_of_a_modified_file() {
         Vec::from_iter(run_line(&cluster, "snapshot diff old new").expect_success().lines()),
         expected
     );
-    let changes =
-        &run_line(&cluster, "snapshot diff old new --inodes --json").expect_json()["changes"];
-    assert_eq!(
-        (&changes[0]["change"], &changes[0]["new_path"]),
-        (&"modified".into(), &Value::Null)
-    );
-    assert_eq!(changes.as_array().unwrap().len(), expected.len() - 1);
+    let output = run_line(&cluster, "snapshot diff old new --inodes");
+    assert_eq!(Vec::from_iter(output.expect_success().lines()), expected);
     assert_eq!(run_line(&cluster, "snapshot diff new new").expect_success(), "");
     run_line(&cluster, "snapshot diff new old").expect_failure(1, &["earlier one first"]);
     run_line(&cluster, "snapshot diff old absent")
         .expect_failure(1, &["\"absent\"", "no such snapshot"]);
+}
+
+#[test]
+fn diff_scans_only_for_the_names_of_a_file_with_many_links() {
+    let cluster = TestCluster::start(PROGRAM, 3, 1);
+    let paths = String::from_iter((0..200).map(|index| format!(" /large/{index}")));
+    run_lines(&cluster, &["mkdir /large /small", &format!("touch /small/many{paths}")]);
+    for index in 0..16 {
+        run_lines(&cluster, &[&format!("ln /small/many /small/{index}")]);
+    }
+    run_lines(
+        &cluster,
+        &[
+            "mv /large/1 /large/2",
+            "ln /large/2 /small/link",
+            "ln /large/3 /top",
+            "rm /large/3",
+            "snapshot create old",
+            "chmod 600 /large/0 /large/2 /top /small/many",
+            "snapshot create new",
+        ],
+    );
+    let list_paths = |line| {
+        let changes = run_line(&cluster, line).expect_json()["changes"].take();
+        Vec::from_iter(changes.as_array().unwrap().iter().map(|it| it["new_path"].clone()))
+    };
+    let expected_paths =
+        [None, Some("/large/0"), Some("/large/2"), Some("/small/link"), Some("/top")];
+    assert_eq!(
+        list_paths("snapshot diff old new --json --inodes"),
+        expected_paths.map(Value::from)
+    );
+    let paths = list_paths("snapshot diff old new --json");
+    assert!(paths.len() == 4 + 17 && paths.iter().all(Value::is_string), "{paths:?}");
 }
 
 #[test]

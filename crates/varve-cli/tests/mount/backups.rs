@@ -1,8 +1,5 @@
 //! `varve backup`, with trees that are changed through a mount.
 
-use anyhow::ensure;
-use varve_cluster::testing::expect_failure;
-
 use crate::fixture::MountedCluster;
 use crate::permissions::start_shared_mounts;
 
@@ -136,12 +133,36 @@ fn backup_has_the_time_of_a_directory_whose_entries_end_as_they_were() {
 os.mkdir("source/directory"), os.utime("source/directory", (1000, 1000))
 run_backup()
 write_file("source/directory/file", b""), os.unlink("source/directory/file")
-run_varve("backup", "source", BACKUP)
-print(os.stat("source/directory").st_mtime_ns == os.stat(f"{BACKUP}/current/directory").st_mtime_ns)
+run_backup()
 "#;
-    let output = run_backup_script(&mounts, script);
-    expect_failure("backup-1", || {
-        ensure!(output == "True\n", "the copy has the earlier modification time");
-        Ok(())
-    });
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn backup_follows_changes_whose_paths_exceed_path_max() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+def enter_bottom(top, step=lambda name: None):
+    os.chdir(top)
+    for name in ["d" * 250] * 40:
+        step(name), os.chdir(name)
+def check_backup():
+    os.chdir(FIRST), run_varve("backup", "source", BACKUP)
+    rows = []
+    for top in [f"{FIRST}/source", f"{BACKUP}/current"]:
+        enter_bottom(top), rows.append(describe_tree("."))
+    assert rows[0] == rows[1], rows
+    enter_bottom(f"{FIRST}/source")
+run_backup()
+enter_bottom("source", os.mkdir)
+os.makedirs("a/b"), write_file("a/file", b"first"), write_file("removed", b""), os.symlink("a", "link")
+os.setxattr("a", "user.a", b"1")
+check_backup()
+os.rename("a", "c"), os.rmdir("c/b"), os.unlink("removed"), write_file("c/file", b"second")
+check_backup()
+# The run then compares all names.
+run_varve("snapshot", "delete", *os.listdir(f"{FIRST}/.snapshots")), os.unlink("link")
+check_backup()
+"#;
+    run_backup_script(&mounts, script);
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use varve_proto::{
-    ChangedEntry, DiffPage, DiffRequest, DiffTask, DirectoryHandle, Errno, InodeId, Name, Node,
-    Query, QueryOutput, ShardId, ShardSet, SnapshotCut,
+    ChangedEntry, DiffPage, DiffRequest, DiffTask, DirectoryHandle, EntryPosition, Errno, InodeId,
+    ModifiedNode, Name, Node, Query, QueryOutput, ShardId, ShardSet, SnapshotCut,
 };
 
 use crate::{Client, Error};
@@ -15,10 +15,10 @@ const CONCURRENCY: usize = 128;
 /// Files whose names one scan looks for. Each of its requests lists them.
 const MAX_SCANNED_FILE_COUNT: usize = 1 << 19;
 
-/// Whether a comparison names the files that are modified, but not added or renamed.
+/// Whether a comparison names a modified file whose inode lacks the positions of its entries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum DiffPaths {
-    /// An inode does not record its names, so the shards scan their entries until all are found.
+    /// The shards scan their entries until all are found.
     All,
     /// Such a file has no path, and the time depends only on the changed directories and inodes.
     WithoutScan,
@@ -29,7 +29,8 @@ pub enum SnapshotChangeKind {
     Removed,
     Added,
     Renamed,
-    /// The contents, the modification time, the owner, the mode or an extended attribute.
+    /// The contents, the modification time, the owner, the mode or an extended attribute. The time of
+    /// a directory with other changes among its entries counts only if it was set explicitly.
     Modified,
 }
 
@@ -120,6 +121,7 @@ async fn list_subdirectories(
 
 struct Comparison {
     old: SnapshotCut,
+    old_client: Client,
     new_client: Client,
     shards: ShardSet,
 }
@@ -191,6 +193,32 @@ impl Comparison {
         Ok(links)
     }
 
+    /// Returns those of the changed `directories` that have the same entries, but another modification time.
+    async fn find_touched_directories(
+        &self,
+        mut directories: BTreeSet<InodeId>,
+        links: &BTreeMap<Node, Links>,
+    ) -> Result<Vec<ModifiedNode>, Error> {
+        for (node, Links { removed, added }) in links {
+            removed.iter().chain(added).for_each(|(parent, _)| _ = directories.remove(parent));
+            if added.is_empty() {
+                directories.remove(&node.get_inode());
+            }
+        }
+        let compare_times = async |inode| {
+            let directory = self.new_client.locate_directory(inode).await?.0;
+            let node = Node::Directory(directory);
+            let (old, new) = futures::try_join!(
+                self.old_client.get_attributes_of(node),
+                self.new_client.get_attributes_of(node)
+            )?;
+            Ok((old.modify_time != new.modify_time)
+                .then(|| ModifiedNode::from_directory(directory)))
+        };
+        let nodes = run_concurrently(directories.into_iter().map(&compare_times)).await?;
+        Ok(nodes.into_iter().flatten().collect())
+    }
+
     /// Returns the entries that name the sorted `files`, which have the given counts of names.
     async fn find_entries(&self, files: &[(Node, u32)]) -> Result<Vec<ChangedEntry>, Error> {
         let expected_count: usize = files.iter().map(|(_, count)| *count as usize).sum();
@@ -213,22 +241,54 @@ impl Comparison {
         Ok(entries)
     }
 
+    /// Returns the entries at `position`. A repair may have removed its directory.
+    async fn read_entries(&self, position: EntryPosition) -> Result<Vec<ChangedEntry>, Error> {
+        let directory = match self.new_client.locate_directory(position.directory).await {
+            Err(error) if error == Errno::ENOENT => return Ok(Vec::new()),
+            result => result?.0,
+        };
+        let shard = directory.get_hash_shards(position.name_hash).get_first().ok_or(Errno::EIO)?;
+        Ok(self.read_page(shard, DiffTask::ReadEntries(position), Vec::new()).await?.entries)
+    }
+
+    /// Returns the entries of `modified` that the later snapshot has added, or if possible all.
+    async fn locate_node(
+        &self,
+        modified: &ModifiedNode,
+        links: Option<&Links>,
+    ) -> Result<Vec<Location>, Error> {
+        let mut locations = BTreeSet::from_iter(links.iter().flat_map(|it| it.added.clone()));
+        if locations.len() < modified.name_count as usize {
+            for &position in &modified.positions {
+                let entries = self.read_entries(position).await?.into_iter();
+                let entries = entries.filter(|entry| entry.new == Some(modified.node));
+                locations.extend(entries.map(|entry| (entry.directory, entry.name)));
+            }
+        }
+        Ok(locations.into_iter().collect())
+    }
+
     /// Returns the known entries of each of the modified `nodes`.
     async fn locate_nodes(
         &self,
-        nodes: Vec<(Node, u32)>,
+        nodes: Vec<ModifiedNode>,
         links: &BTreeMap<Node, Links>,
         paths: DiffPaths,
     ) -> Result<BTreeMap<Node, Vec<Location>>, Error> {
+        let locate_node = async |modified: ModifiedNode| {
+            let known = self.locate_node(&modified, links.get(&modified.node)).await?;
+            Ok((modified.node, modified.name_count, known))
+        };
         let (mut locations, mut unnamed_files) = (BTreeMap::new(), Vec::new());
-        for (node, name_count) in nodes {
-            let mut added = links.get(&node).map_or(Vec::new(), |links| links.added.clone());
-            if paths == DiffPaths::All && !node.is_directory() && added.len() < name_count as usize
+        for (node, name_count, mut known) in
+            run_concurrently(nodes.into_iter().map(&locate_node)).await?
+        {
+            if paths == DiffPaths::All && !node.is_directory() && known.len() < name_count as usize
             {
-                added.clear();
+                known.clear();
                 unnamed_files.push((node, name_count));
             }
-            locations.insert(node, added);
+            locations.insert(node, known);
         }
         unnamed_files.sort_unstable();
         for files in unnamed_files.chunks(MAX_SCANNED_FILE_COUNT) {
@@ -273,8 +333,12 @@ impl Client {
             return Err(Errno::EINVAL.into());
         }
         let (old_client, new_client) = (self.at_snapshot(old.epoch)?, self.at_snapshot(new.epoch)?);
-        let comparison =
-            Comparison { old, new_client, shards: ShardSet::from_count(new.shard_count) };
+        let comparison = Comparison {
+            old,
+            old_client,
+            new_client,
+            shards: ShardSet::from_count(new.shard_count),
+        };
         let (mut stripes, mut modified_nodes) = (Vec::new(), Vec::new());
         let tasks =
             comparison.shards.iter().map(|it| comparison.read_all_pages(it, DiffTask::ListChanges));
@@ -283,10 +347,12 @@ impl Client {
                 .extend(page.changed_directories.into_iter().map(|directory| (shard, directory)));
             modified_nodes.extend(page.modified_nodes);
         }
+        let directories = stripes.iter().map(|(_, directory)| *directory).collect();
         let links = comparison.compare_stripes(stripes).await?;
+        modified_nodes.extend(comparison.find_touched_directories(directories, &links).await?);
         let modified_nodes = comparison.locate_nodes(modified_nodes, &links, paths).await?;
 
-        let [mut old_paths, mut new_paths] = [&old_client, &comparison.new_client]
+        let [mut old_paths, mut new_paths] = [&comparison.old_client, &comparison.new_client]
             .map(|client| DirectoryPaths { client, locations: BTreeMap::new() });
         for (node, links) in links.iter().filter(|(node, _)| node.is_directory()) {
             old_paths

@@ -10,8 +10,8 @@ use varve_namespace::{
     scan_history_index,
 };
 use varve_proto::{
-    ChangedEntry, DiffPage, DiffRequest, DiffTask, FileHandle, InodeId, Node, ShardId,
-    SnapshotEpoch,
+    ChangedEntry, DiffPage, DiffRequest, DiffTask, FileHandle, InodeId, ModifiedNode, Node,
+    ShardId, SnapshotEpoch,
 };
 
 use super::SnapshotView;
@@ -46,16 +46,20 @@ fn create_entry(key: &[u8], old: Option<Node>, new: Option<Node>) -> io::Result<
     }
 }
 
-/// Returns up to `PAGE_KEY_COUNT + 1` entries of `directory`, from the key `cursor` on.
-fn read_entries(view: &SnapshotView<'_>, directory: InodeId, cursor: &[u8]) -> io::Result<Entries> {
+/// Returns up to `PAGE_KEY_COUNT + 1` entries of `directory`, with keys in `start..end`.
+fn read_entries(
+    view: &SnapshotView<'_>,
+    directory: InodeId,
+    (start, end): &(Vec<u8>, Vec<u8>),
+) -> io::Result<Entries> {
     let Some(stripe) = read_stripe(view, directory)? else { return Ok(Entries::new()) };
     if let Some(entries) = stripe.inline_entries {
         let entries =
             entries.into_iter().map(|it| (StoreKey::Entry(directory, it.name).encode(), it.node));
-        return Ok(entries.filter(|(key, _)| **key >= *cursor).collect());
+        return Ok(entries.filter(|(key, _)| (start..end).contains(&key)).collect());
     }
-    let ((start, end), mut entries) = (StoreKey::get_entry_range(directory), Entries::new());
-    scan_fallibly(view, cursor.clamp(&start, &end), &end, |key, value| {
+    let mut entries = Entries::new();
+    scan_fallibly(view, start, end, |key, value| {
         entries.push((key.into(), decode_pair(key, value)?));
         Ok(if entries.len() > PAGE_KEY_COUNT {
             ControlFlow::Break(())
@@ -95,6 +99,12 @@ impl Comparison<'_> {
             (DiffTask::ListChanges, Some(old)) => self.list_changes(old, cursor, &mut page)?,
             (DiffTask::CompareStripe(directory), _) => {
                 self.compare_stripe(*directory, cursor, &mut page)?
+            }
+            (DiffTask::ReadEntries(position), _) => {
+                let range = StoreKey::get_position_range(*position);
+                for (key, node) in read_entries(&self.new, position.directory, &range)? {
+                    page.entries.push(create_entry(&key, None, Some(node))?);
+                }
             }
             (DiffTask::FindEntries { files, is_in_large_stripes }, _) => {
                 self.find_entries(files, *is_in_large_stripes, cursor, &mut page)?
@@ -150,8 +160,9 @@ impl Comparison<'_> {
                 if let Some(new) = self.new.read_inode(inode)?
                     && old.read_inode(inode)?.is_some_and(|old| is_file_modified(&old, &new))
                 {
-                    let file = FileHandle { inode, kind: new.kind };
-                    page.modified_nodes.push((Node::File(file), new.link_count));
+                    let node = Node::File(FileHandle { inode, kind: new.kind });
+                    let (name_count, positions) = (new.link_count, new.positions);
+                    page.modified_nodes.push(ModifiedNode { node, name_count, positions });
                 }
             }
             Some(StoreKey::Stripe(inode)) => {
@@ -166,7 +177,7 @@ impl Comparison<'_> {
                     page.changed_directories.push(inode);
                 }
                 if is_owner_shard && new.is_some_and(|new| is_directory_modified(&old, &new)) {
-                    page.modified_nodes.push((Node::Directory(old.handle), 1));
+                    page.modified_nodes.push(ModifiedNode::from_directory(old.handle));
                 }
             }
             _ => {}
@@ -180,8 +191,10 @@ impl Comparison<'_> {
         cursor: &[u8],
         page: &mut DiffPage,
     ) -> io::Result<()> {
-        let old = self.old.as_ref().map(|old| read_entries(old, directory, cursor)).transpose()?;
-        let (old, new) = (old.unwrap_or_default(), read_entries(&self.new, directory, cursor)?);
+        let (start, end) = StoreKey::get_entry_range(directory);
+        let range = (cursor.clamp(&start, &end).to_vec(), end);
+        let old = self.old.as_ref().map(|old| read_entries(old, directory, &range)).transpose()?;
+        let (old, new) = (old.unwrap_or_default(), read_entries(&self.new, directory, &range)?);
         // Both lists are complete below this key.
         let ends = [&old, &new].into_iter().filter_map(|entries| entries.get(PAGE_KEY_COUNT));
         page.next_cursor = ends.map(|(key, _)| key.clone()).min();

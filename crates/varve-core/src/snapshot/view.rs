@@ -41,7 +41,7 @@ impl<'a> SnapshotView<'a> {
                 namespace.check_applicable(action).map_err(|error| {
                     create_decode_error(&StoreKey::get_history_range().0, error)
                 })?;
-                namespace.apply_action(action, record.header.id, record.time);
+                record.apply_update(action, &mut namespace);
             }
         }
         let mut batch = WriteBatch::default();

@@ -1,8 +1,9 @@
 //! create, mknod and symlink. The inode is made on the shard of its entry.
 
 use varve_proto::{
-    CapabilitySet, ChangeOutput, DataEpoch, DataPolicy, DirectoryHandle, Errno, FileHandle,
-    InodeId, MODE_MASK, MODE_SETGID, Name, NewFile, Node, Permissions, check_symlink_target,
+    CapabilitySet, ChangeOutput, DataEpoch, DataPolicy, DirectoryHandle, EntryPosition, Errno,
+    FileHandle, InodeId, MODE_MASK, MODE_SETGID, Name, NewFile, Node, Permissions,
+    check_symlink_target,
 };
 
 use super::PlanResult;
@@ -86,8 +87,9 @@ impl Planner<'_> {
         let id = InodeId::new(self.context.id, shard);
         let node = Node::File(FileHandle { inode: id, kind });
         let size = extension.as_ref().map_or(0, |extension| extension.symlink_target.len() as u64);
-        let inode =
-            Inode { kind, permissions, link_count: 1, size, times: Times::new(time), extension };
+        let (times, positions) =
+            (Times::new(time), [EntryPosition::new(parent.inode, name)].into());
+        let inode = Inode { kind, permissions, link_count: 1, size, times, positions, extension };
         self.growth = Growth::from_charges(None, inode.get_charge());
         let reason = inode.get_queue_reason();
         self.set_entry(parent, name, old_entry, Some(node))?;

@@ -11,11 +11,14 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
-use varve_proto::{DirectoryEntry, DirectoryHandle, Permissions, TimeOffsets};
+use varve_proto::{
+    DirectoryEntry, DirectoryHandle, EntryPosition, EntryPositions, FileKind, Permissions,
+    TimeOffsets,
+};
 
 use super::data_encoding::{DataField, build_data_state, list_data_fields};
 use super::migration::{Format1Extension, Format2DataState, OptionalStripeFields, unwrap_offsets};
-use crate::{InodeExtension, ParentLink, ReservedFields, Stripe, Times, Xattrs};
+use crate::{Inode, InodeExtension, ParentLink, ReservedFields, Stripe, Times, Xattrs};
 
 /// The form of all formats, which is independent of that in messages.
 #[derive(Serialize, Deserialize)]
@@ -89,17 +92,54 @@ enum EncodedExtension<'a> {
     #[serde(skip_serializing)]
     Format1(Box<Format1Extension>),
     Fields(Vec<InodeField<'a>>),
+    /// With `None` in place of `Absent`.
+    Positions(Cow<'a, [EntryPosition]>, Option<Vec<InodeField<'a>>>),
 }
 
-pub(crate) fn serialize_extension<S: Serializer>(
-    extension: &Option<Box<InodeExtension>>,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    let Some(InodeExtension { device, symlink_target, xattrs, data, reserved }) =
-        extension.as_deref()
-    else {
-        return EncodedExtension::Absent.serialize(serializer);
-    };
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Inode")]
+struct EncodedInode<'a> {
+    kind: FileKind,
+    #[serde(with = "StoredPermissions")]
+    permissions: Permissions,
+    link_count: u32,
+    size: u64,
+    times: Times,
+    extension: EncodedExtension<'a>,
+}
+
+impl Serialize for Inode {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { kind, permissions, link_count, size, times, .. } = *self;
+        let extension =
+            match (&self.positions[..], self.extension.as_deref().map(list_inode_fields)) {
+                ([], None) => EncodedExtension::Absent,
+                ([], Some(fields)) => EncodedExtension::Fields(fields),
+                (positions, fields) => EncodedExtension::Positions(positions.into(), fields),
+            };
+        EncodedInode { kind, permissions, link_count, size, times, extension }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Inode {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let EncodedInode { kind, permissions, link_count, size, times, extension } =
+            EncodedInode::deserialize(deserializer)?;
+        let (positions, extension) = match extension {
+            EncodedExtension::Absent => Default::default(),
+            EncodedExtension::Format1(stored) => (Cow::default(), Some(Box::new((*stored).into()))),
+            EncodedExtension::Fields(fields) => (Cow::default(), Some(build_extension(fields)?)),
+            EncodedExtension::Positions(positions, fields) => {
+                (positions, fields.map(build_extension).transpose()?)
+            }
+        };
+        let positions = EntryPositions::from_slice(&positions);
+        Ok(Self { kind, permissions, link_count, size, times, positions, extension })
+    }
+}
+
+fn list_inode_fields(extension: &InodeExtension) -> Vec<InodeField<'_>> {
+    let InodeExtension { device, symlink_target, xattrs, data, reserved } = extension;
     let mut fields = Vec::new();
     if *device != 0 {
         fields.push(InodeField::Device(*device));
@@ -116,17 +156,12 @@ pub(crate) fn serialize_extension<S: Serializer>(
     if let Some(reserved) = reserved {
         fields.extend(reserved.list_fields().map(InodeField::Reserved));
     }
-    EncodedExtension::Fields(fields).serialize(serializer)
+    fields
 }
 
-pub(crate) fn deserialize_extension<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<Box<InodeExtension>>, D::Error> {
-    let fields = match EncodedExtension::deserialize(deserializer)? {
-        EncodedExtension::Absent => return Ok(None),
-        EncodedExtension::Format1(stored) => return Ok(Some(Box::new((*stored).into()))),
-        EncodedExtension::Fields(fields) => fields,
-    };
+fn build_extension<E: serde::de::Error>(
+    fields: Vec<InodeField<'_>>,
+) -> Result<Box<InodeExtension>, E> {
     let mut extension = Box::<InodeExtension>::default();
     for field in fields {
         match field {
@@ -145,7 +180,7 @@ pub(crate) fn deserialize_extension<'de, D: Deserializer<'de>>(
             }
         }
     }
-    Ok(Some(extension))
+    Ok(extension)
 }
 
 #[derive(Serialize, Deserialize)]
