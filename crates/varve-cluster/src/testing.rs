@@ -21,8 +21,9 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
+use varve_net::ServerAddress;
 
-use crate::{ClusterSpecification, LocalCluster, PortRange};
+use crate::{ClusterSpecification, LocalCluster, PortRange, Signal};
 
 /// The ports that tests reserve. They are below the ephemeral range.
 pub const TEST_PORTS: Range<u16> = 10000..20000;
@@ -147,6 +148,21 @@ impl TestCluster {
         self.temporary_directory.path().join(name)
     }
 
+    /// Like [`LocalCluster::signal_server`], but `STOP` has taken effect on return. Until one thread
+    /// has been scheduled to receive that signal, the others still answer requests.
+    pub fn signal_server(
+        &self,
+        server: impl Into<ServerAddress>,
+        signal: Signal,
+    ) -> anyhow::Result<()> {
+        let server = server.into();
+        self.cluster.signal_server(server, signal)?;
+        if signal == Signal::STOP {
+            wait_until("the server has stopped", || self.get_pid(server).is_none_or(is_stopped));
+        }
+        Ok(())
+    }
+
     /// Runs `varve` with `arguments` on this cluster.
     pub fn run_command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> CommandOutput {
         CommandOutput::capture(self.create_command().args(arguments))
@@ -189,6 +205,14 @@ impl Drop for TestCluster {
             eprintln!("cannot clean up the test cluster: {error:#}");
         }
     }
+}
+
+/// After one thread of a process has stopped, no other returns from the kernel.
+fn is_stopped(process_id: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten();
+    threads
+        .flat_map(|thread| std::fs::read_to_string(thread?.path().join("status")))
+        .any(|status| status.contains("\nState:\tT"))
 }
 
 /// Calls `condition` until it holds. Panics with `description` after two minutes.
