@@ -8,15 +8,23 @@ use crate::fixture::MountedCluster;
 fn concurrent_appends_leave_the_offsets_of_their_records() {
     let script = r#"
 from concurrent.futures import ThreadPoolExecutor
-def append_records(root):
-    descriptor = os.open(f"{root}/log", os.O_WRONLY | os.O_APPEND)
-    return {os.write(descriptor, b"x") and os.lseek(descriptor, 0, os.SEEK_CUR) for _ in range(50)}
-def count_distinct_offsets():
+def open_log():
     write_file("log", b"")
-    offsets = set().union(*ThreadPoolExecutor().map(append_records, (FIRST, SECOND)))
-    assert read_file("log") == b"x" * 100 and offsets <= set(range(1, 101)), offsets
-    return len(offsets)
-print(all(count_distinct_offsets() == 100 for _ in range(100)))
+    return [os.open(f"{root}/log", os.O_WRONLY | os.O_APPEND) for root in (FIRST, SECOND)]
+def append_records(descriptor):
+    return {os.write(descriptor, b"x") and os.lseek(descriptor, 0, os.SEEK_CUR) for _ in range(50)}
+offsets = set().union(*ThreadPoolExecutor().map(append_records, open_log()))
+assert read_file("log") == b"x" * 100 and offsets <= set(range(1, 101)), offsets
+os.unlink("log")
+descriptors, calls = open_log(), []
+# Each kernel chooses its offset before the other mount can report an append.
+with pause_servers(*(f"mds-{index}" for index in range(4))):
+    for descriptor in descriptors:
+        calls.append(call := Call(os.write, descriptor, b"x"))
+        # A buffered append returns at once, and the exit of its process waits instead.
+        wait_until(lambda: b"request_wait_answer" in read_file(f"/proc/{call.process_id}/wchan") or b"zombie" in read_file(f"/proc/{call.process_id}/status"))
+assert [call.wait_for_result() for call in calls] == ["ok"] * 2 and read_file("log") == b"xx"
+print({os.lseek(descriptor, 0, os.SEEK_CUR) for descriptor in descriptors} == {1, 2})
 "#;
     let Some(mounts) = MountedCluster::start() else { return };
     let output = mounts.run_contents_script(script);

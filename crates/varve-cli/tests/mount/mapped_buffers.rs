@@ -17,9 +17,10 @@ mapping = mmap.mmap(target, 0)
 mapping[0] = 0
 with pause_servers("data-0", "data-1"):
     read = ThreadPoolExecutor().submit(os.preadv, source, [mapping], 0)
-    time.sleep(0.3)
-    second_mapping = Call(mmap.mmap, target, 0)
-    time.sleep(0.3)
+    wait_for_kernel_function("request_wait_answer")
+    is_mapped = mmap.mmap(-1, 1)
+    second_mapping = Call(lambda: (mmap.mmap(target, 0), is_mapped.write_byte(1)))
+    wait_until(lambda: is_mapped[0])
 assert read.result() == PAGE_BYTES and second_mapping.wait_for_result() == "ok"
 print(set(mapping[:]) == set(b"i"))
 "#

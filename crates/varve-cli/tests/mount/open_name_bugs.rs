@@ -35,13 +35,18 @@ print(*sorted(results))
 fn getcwd_lags_behind_a_rename() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"
-def lags_behind_rename(index):
-    os.mkdir(f"{FIRST}/old"), os.chdir(f"{FIRST}/old")
-    os.rename(f"{SECOND}/old", f"{SECOND}/{index}")
-    return os.readlink("/proc/self/cwd") != f"{FIRST}/{index}"
-print("old path" if any(map(lags_behind_rename, range(1000))) else "ok")
+os.mkdir("old"), os.chdir("old")
+with pause_processes([find_mount_process(FIRST)]):
+    os.rename(f"{SECOND}/old", f"{SECOND}/new")
+    path = os.readlink("/proc/self/cwd")
+wait_until(lambda: os.readlink("/proc/self/cwd") == f"{FIRST}/new")
+print(os.path.basename(path))
 "#;
-    expect_failure("names-8", || check_output(&mounts, script, "ok"));
+    let output = mounts.run_contents_script(script);
+    expect_failure("names-8", || {
+        anyhow::ensure!(output == "new\n", "the working directory was {output:?}");
+        Ok(())
+    });
 }
 
 #[test]
