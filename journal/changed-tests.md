@@ -111,3 +111,24 @@ The test now expects exactly one of the two states, by the count of erased serve
 | Test | Change | Strictness |
 |---|---|---|
 | `no_removal_follows_the_move_of_a_higher_ancestor` | A stopped server owns the 20,000 files, instead of a stopped `rm` and ten attempts | All files must remain, where over 2,048 did, and the command must report the move. It fails if a batch has no path |
+| `getcwd_lags_behind_a_rename` (names-8) | The mount is paused during one rename, instead of up to 1,000 renames | The same expected failure. New: the path must become right afterwards |
+| `concurrent_appends_leave_the_offsets_of_their_records` (bytes-11) | Both appends start while the metadata servers are paused, instead of up to 100 rounds | The same expected failure. One round of the race remains for its checks of contents and offsets, where the first collision used to end the rounds |
+| The two remapping tests of `mapped_buffers.rs` (bytes-6) | Wait for the read's request and for the second `mmap`, instead of 0.3 s each | Stricter: that `mmap` must return during the read |
+| `TestCluster::signal_server` | Returns from `STOP` once the server has stopped | No assertion changes |
+| Property tests in `.ci/run` | A fixed seed | The same count of cases. Repeated CI runs no longer try new ones; `scripts/test.sh` still does |
+
+## Review of the changes that came with late votes and snapshots
+
+A model that had written none of these changes reviewed them, and made the restorations.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `outdated_worker_*` | Weaker: a wait of 2 ms removed the worker's request in flight | No wait. The test's own change may be refused once, and only if the epoch has risen |
+| `append_to_a_full_disk_returns_*` | As strict: the same deadline and results, and only a cached read is followed by 10 µs | Unchanged |
+| `sendfile_reaches_the_returned_appends_*` (bytes-49) | Weaker: 20 s instead of 600 s, whatever the rate. The bug had shown in 4 of 1,663 appends | 20 s and at least 4,000 appends, which miss that rate once in 15,000 runs |
+| `seeks_in_growing_files_*` (bytes-50) | One pause instead of three. Each of its 24 readers had failed with a probability of about a half, so more pauses add nothing | Unchanged |
+| Three of `durable_writes.rs` | Weaker: no default mount | From Linux 6.18, the mounts without the barrier have the default options again. Behind the barrier, a default mount may not buffer |
+| `unknown_disk_versions_*` | Weaker: no log that needs recovery | A second test kills the servers |
+| `interrupted_copy_resumes_*` | Weaker: the erased server never had to finish | It must in some seed of each of the four faults. It does in all 24 |
+| `discard_changes`, `is_stopped`, `refusal_of_unproven_record_before_fsync` | The earlier assessments were read and accepted | Unchanged |
+| `EIO` of snapshot reads in storage runs; `snapshot_prepares_newer_epoch` | Still weaker | Not restored |

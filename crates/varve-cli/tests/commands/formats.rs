@@ -37,15 +37,26 @@ fn read_all_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[test]
 fn unknown_disk_versions_are_refused_with_nothing_changed() {
+    check_unknown_disk_versions(false);
+}
+
+#[test]
+fn unknown_disk_versions_are_refused_before_the_recovery_of_a_log() {
+    check_unknown_disk_versions(true);
+}
+
+fn check_unknown_disk_versions(is_killed: bool) {
     let cluster = TestCluster::start(PROGRAM, 1, 1);
     run_lines(&cluster, &["touch /kept"]);
-    // A rewritten identity file makes the directory a copy, which needs a clean stop.
-    cluster.stop_all().unwrap();
+    match is_killed {
+        true => cluster.kill_servers(&cluster.list_servers().unwrap()).unwrap(),
+        false => cluster.stop_all().unwrap(),
+    }
     let (metadata_server, data_server) =
         (MetadataServerId(0).into(), ServerAddress::from_data_index(0));
     for (server, file_name, version_prefix) in [
-        (metadata_server, "identity.toml", &b"disk_version = "[..]),
-        (metadata_server, "log/header", b"VARVELOG"),
+        (metadata_server, "log/header", &b"VARVELOG"[..]),
+        (metadata_server, "identity.toml", b"disk_version = "),
         (data_server, "identity.toml", b"data_format_version = "),
     ] {
         let directory = cluster.get_server_directory(server);
@@ -71,6 +82,11 @@ fn unknown_disk_versions_are_refused_with_nothing_changed() {
         }
         assert!(read_all_files(&directory) == files, "{server} changed its directory");
         fs::write(directory.join(file_name), original_bytes).unwrap();
+    }
+    if is_killed {
+        // A rewritten identity file makes the directory a copy, which needs a clean stop or this.
+        fs::remove_file(cluster.get_server_directory(metadata_server).join("log-fingerprint"))
+            .unwrap();
     }
     cluster.start_all().unwrap();
     assert_eq!(run_line(&cluster, "ls /").expect_success(), "kept\n");

@@ -5,11 +5,16 @@
 use anyhow::ensure;
 use varve_cluster::testing::{expect_failure, require_root};
 
-use crate::fixture::{WRITABLE_MAPPINGS, require_writable_mappings};
+use crate::fixture::{WRITABLE_MAPPINGS, get_kernel_version, require_writable_mappings};
 
 /// Under this command, a mount takes any kernel for one that sends no SYNCFS.
 const BARRIER_LAUNCHER: &str = "setarch --uname-2.6";
 const LAUNCHERS: [&str; 2] = ["", BARRIER_LAUNCHER];
+
+/// Returns no option where a mount under `launcher` must buffer its writes by default.
+fn get_buffering_option(launcher: &str) -> &'static str {
+    if launcher.is_empty() && get_kernel_version() >= [6, 18] { "" } else { "--buffer-writes" }
+}
 
 /// Runs `script` in a third mount that `launcher` starts, and asserts that its loop device is freed.
 fn run_on_mount(launcher: &str, options: &str, script: &str) -> Option<String> {
@@ -90,9 +95,8 @@ mount.kill()
 print(read_file(f"{SECOND}/file"))
 "#;
     for launcher in LAUNCHERS {
-        let Some(output) = run_on_mount(launcher, "--buffer-writes --timeout 3", script) else {
-            return;
-        };
+        let options = format!("{} --timeout 3", get_buffering_option(launcher));
+        let Some(output) = run_on_mount(launcher, &options, script) else { return };
         assert_eq!(output, "b'new'\n", "{launcher:?}");
     }
 }
@@ -110,7 +114,7 @@ with ThreadPoolExecutor() as pool, pause_servers("data-0", "data-1"):
     assert call.result(30) != "ok"
 "#;
     for launcher in LAUNCHERS {
-        run_on_mount(launcher, "--buffer-writes", script);
+        run_on_mount(launcher, get_buffering_option(launcher), script);
     }
 }
 

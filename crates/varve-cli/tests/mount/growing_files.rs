@@ -23,11 +23,12 @@ def create_calls(index, root):
             has_failed[0] = 1
     return append_record, send_last_byte, lambda: os.pread(reader, 9000, max(sum(appended_bytes) - 900, 0))
 with repeat_calls(*create_calls(0, FIRST), *create_calls(1, SECOND)):
-    for _ in iterate_for(20):
-        if has_failed[0]:
-            print("sendfile gives the end of the file below a returned append")
-            break
-        time.sleep(0.01)
+    time.sleep(20)
+    # One append in 400 has shown the bug, and a loaded machine makes few in that time.
+    for append_count in range(0, 4001, 100):
+        wait_until(lambda: has_failed[0] or sum(appended_bytes) >= 300 * append_count)
+if has_failed[0]:
+    print("sendfile gives the end of the file below a returned append")
 "#;
     check_script(script);
 }

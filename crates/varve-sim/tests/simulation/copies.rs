@@ -98,6 +98,7 @@ fn shard_with_one_copy_precedes_the_copies_that_have_started_before() {
 fn interrupted_copy_resumes_while_its_keys_change() {
     let seeds = std::env::var("VARVE_COPY_SEEDS").unwrap_or("0..24".into());
     let (first_seed, end_seed) = seeds.split_once("..").expect("the format is FIRST..END");
+    let mut has_receiver_finished = std::collections::BTreeMap::<_, bool>::new();
     for seed in first_seed.parse::<u64>().unwrap()..end_seed.parse().unwrap() {
         let mut cluster = start_filled_cluster(ClusterConfig::new(4, seed), &[0]);
         let ([leader, follower, receiver], read_time) =
@@ -132,6 +133,8 @@ fn interrupted_copy_resumes_while_its_keys_change() {
             assert!(restart_count < 15, "seed {seed}: the copy does not finish");
         }
         assert!(take_marks().contains_key("copy_resumed"), "seed {seed}");
+        *has_receiver_finished.entry(seed % 4).or_default() |=
+            find_copy(&cluster, receiver).is_some();
         cluster.run_for(60 * SECOND);
         cluster.wait_until_replicated();
         cluster.check_stores();
@@ -141,6 +144,8 @@ fn interrupted_copy_resumes_while_its_keys_change() {
             assert_eq!(disk.list_stores().len(), 3, "seed {seed}: server {server}");
         }
     }
+    // A substitute's copy does not show that the restarted receiver resumes its own.
+    assert!(has_receiver_finished.values().all(|&it| it), "by fault: {has_receiver_finished:?}");
 }
 
 /// A checkpoint frees the log at the next tick, which may follow the end of the copy.

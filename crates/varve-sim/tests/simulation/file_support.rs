@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use varve_client::{File, OpenOptions};
+use varve_client::{Error, File, OpenOptions};
 use varve_proto::{Change, DataChange, DataState};
 use varve_sim::{Cluster, ClusterConfig, SimulatedShardAccess, run_campaign};
 
@@ -80,11 +80,19 @@ pub(crate) fn read_data_state(cluster: &mut Cluster, file: &File) -> DataState {
 }
 
 /// Sends `change` from client 1.
-pub(crate) fn change_data(cluster: &mut Cluster, file: &File, change: DataChange) {
+pub(crate) fn try_change_data(
+    cluster: &mut Cluster,
+    file: &File,
+    change: DataChange,
+) -> Result<(), Error> {
     let inode = file.get_handle().inode;
     cluster.run_task(1, async move |client| {
-        client.change(Change::Data { inode, change }).await.unwrap()
-    });
+        client.change(Change::Data { inode, change }).await.map(drop)
+    })
+}
+
+pub(crate) fn change_data(cluster: &mut Cluster, file: &File, change: DataChange) {
+    try_change_data(cluster, file, change).unwrap();
 }
 
 /// Runs `cluster` for `duration`, and serves the calls of the workers of `shard`.

@@ -15,7 +15,7 @@ use varve_sim::{Cluster, DataFault, Fault, Machine, Task};
 
 use crate::file_support::{
     OPEN_LEASE_TERM, change_data, open_on_both_clients, read_bytes, read_data_state,
-    start_with_short_open_lease_term,
+    start_with_short_open_lease_term, try_change_data,
 };
 use crate::support::{MILLISECOND, SECOND};
 
@@ -124,11 +124,7 @@ impl Scenario {
 
     /// Leaves the first stripe with only its primary.
     fn remove_other_copies(&mut self) {
-        self.change_data(|data| {
-            let copies = &data.layout.stripes[0].copies[1..];
-            let changes = copies.iter().map(|copy| CopyChange::Remove(copy.get_id())).collect();
-            DataChange::ChangeCopies { epoch: data.fencing.epoch, changes }
-        });
+        self.change_data(create_copy_removal);
     }
 
     /// Gives the first stripe an in-sync copy, and sends it no bytes.
@@ -137,6 +133,12 @@ impl Scenario {
         let versions = Default::default();
         self.change_data(|data| DataChange::FinishRepair { epoch: data.fencing.epoch, versions });
     }
+}
+
+fn create_copy_removal(data: DataState) -> DataChange {
+    let copies = &data.layout.stripes[0].copies[1..];
+    let changes = copies.iter().map(|copy| CopyChange::Remove(copy.get_id())).collect();
+    DataChange::ChangeCopies { epoch: data.fencing.epoch, changes }
 }
 
 /// A shard whose queue always has this inode.
@@ -356,13 +358,17 @@ fn outdated_worker_neither_commits_a_repair_nor_deletes_a_copy() {
             scenario.start_repair_worker();
             scenario.cluster.run_for(MILLISECOND * delay_microseconds / 1000);
             scenario.cluster.apply_fault(Fault::PauseClient(0));
-            // A request in flight would race with the epoch that the next change names.
-            scenario.cluster.run_for(MILLISECOND * 2);
-            removed_counts.push(
-                read_data_state(&mut scenario.cluster, &scenario.files[0]).removed_copies.len(),
-            );
+            let data = read_data_state(&mut scenario.cluster, &scenario.files[0]);
+            removed_counts.push(data.removed_copies.len());
 
-            scenario.remove_other_copies();
+            let (epoch, change) = (data.fencing.epoch, create_copy_removal(data));
+            if let Err(error) = try_change_data(&mut scenario.cluster, &scenario.files[0], change) {
+                // The worker's last request has arrived first.
+                scenario.change_data(|data| {
+                    assert!(data.fencing.epoch > epoch, "{delay_microseconds} µs: {error}");
+                    create_copy_removal(data)
+                });
+            }
             if returns_to_secondary {
                 scenario.add_empty_copy(scenario.secondary);
                 scenario.write_bytes(1, b"later");
