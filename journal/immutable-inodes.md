@@ -6,7 +6,8 @@
 So the shard answers `EBUSY` while the file has a writer, and the client ends the writing and asks again. Once the flag is set, no new lease or write-sharing starts.
 
 **A shared write that the flag interrupts** may have reached the data servers, so that the fence includes it. Its repetition then got `EPERM`, which claims that nothing was applied.
-It now gives `EIO`, like a timeout. Reading the range back could turn most of these into a success, but not tell a write that was overwritten from one that never arrived.
+The first fix gave `EIO`, like a timeout. Reading the range back cannot tell a write that was overwritten from one that never arrived, but the primary's write IDs can, and `ReadUnit` already returns them.
+The client now reads one byte of each unit, which makes its copies equal, and then looks for its ID. The write succeeds if all units have theirs, and gives `EPERM` or a short count otherwise.
 
 **Repair goes on.** Changes that only move or compare copies bypass the flag. Otherwise an immutable file would never regain a lost copy.
 

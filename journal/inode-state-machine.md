@@ -30,7 +30,7 @@ A pending reply is proven by its thread's next request, a request under the file
 ## The model
 
 It has the kernel's attribute version, size, file lock, page locks, read-ahead, in-place zeroing and write-back, and stalls any thread at any step. It cannot run the earlier code. Instead,
-each of these changes was made to the new code, and failed within the default 3,000 seeds:
+each of these changes was made to the new code, and failed within 3,000 seeds:
 
 | Change | First failure |
 |---|---|
@@ -76,12 +76,10 @@ A thread with its own descriptor table must not wake a task: the first version d
 
 ## What remains
 
-- **A preempted reader.** `filemap_read` finds the page and then reads the size, without a lock. If the page is dropped and the size raised in between, it copies padding. `FUSE_NOTIFY_STORE` raises before it
-  copies, and a local direct write drops the page before its request, so no order of notifications prevents it. The model makes both one step.
-- **READs that fail after 3 s.** An overtaken write can raise the size while the lowering still waits, and a local truncation can then block the next lowering. A file's first READ can meet a lowering without the lease.
-  So can a read-only subscriber beside a truncation by a node with dirty pages. No right answer exists then, and the model permits a failure only in the first two cases.
-- **An old owner after an expired timer.** With `VARVE_MODEL_SEEDS=12000+250000`, `expired_timers_lose_no_store` fails at seed 46659: a `chown`'s notice proceeds after 5 s behind `WaitForLock`,
-  and the kernel still has the earlier owner. That configuration stopped there. The other four passed all those seeds.
+- **A preempted reader** is [fixed, with two exceptions](bug-bytes-51-preempted-reader.md).
+- **READs that fail after 3 s.** The model permits no failure any more, unless a timer expires beside a runnable thread: see [bytes-52](bug-bytes-52-truncation-blocks-lowering.md). It lacks three cases. A mapped file's
+  first READ can meet a lowering without the lease. So can a read-only subscriber beside a truncation by a node with dirty pages. And a READ that waits for an outage cannot be told from that one, so it fails too,
+  if another node shrinks the file and extends it again meanwhile.
 - **Facts from `/proc`.** A sleeping thread is taken to wait for a page, although it could sleep briefly on another lock. A closed file's first reply is still taken to have no predecessor.
 - **A mount that cannot call itself** lowers the size by programs' replies, and then fails the READs of that page.
 - **An overtaken write** still raises the size for a moment. An append that follows at once can leave a wrong offset, as in bytes-11.

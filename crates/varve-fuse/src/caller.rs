@@ -123,7 +123,7 @@ impl Caller {
     }
 
     fn read_groups(self) -> Result<Vec<u32>, Errno> {
-        let status = self.read_status_text().map_err(|error| self.report_error(error))?;
+        let status = read_status_text(self.thread_id).map_err(|error| self.report_error(error))?;
         // Parsing all fields would take longer than reading them.
         let line = status.lines().find_map(|line| line.strip_prefix("Groups:"));
         let groups: Vec<u32> = line
@@ -205,15 +205,15 @@ impl Caller {
     }
 
     fn read_status(self) -> procfs::ProcResult<Status> {
-        Status::from_buf_read(self.read_status_text()?.as_bytes())
+        Status::from_buf_read(read_status_text(self.thread_id)?.as_bytes())
     }
+}
 
-    fn read_status_text(self) -> std::io::Result<String> {
-        let mut bytes = Vec::with_capacity(STATUS_BUFFER_BYTES);
-        std::fs::File::open(format!("/proc/{}/status", self.thread_id))?.read_to_end(&mut bytes)?;
-        // A thread's name can be any bytes.
-        Ok(String::from_utf8_lossy(&bytes).into_owned())
-    }
+pub(crate) fn read_status_text(thread_id: u32) -> std::io::Result<String> {
+    let mut bytes = Vec::with_capacity(STATUS_BUFFER_BYTES);
+    std::fs::File::open(format!("/proc/{thread_id}/status"))?.read_to_end(&mut bytes)?;
+    // A thread's name can be any bytes.
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 #[cfg(test)]

@@ -36,6 +36,17 @@ impl CallerMemory {
         File::open(format!("/proc/{}/mem", self.thread_id))?.read_exact_at(buffer, address)
     }
 
+    /// Returns whether the thread itself can read the byte at `address`.
+    pub(crate) fn is_readable(self, address: u64) -> bool {
+        let mut byte = 0_u8;
+        let local = iovec { iov_base: (&raw mut byte).cast(), iov_len: 1 };
+        let remote = iovec { iov_base: address as *mut _, iov_len: 1 };
+        // SAFETY: the call writes only `byte`, and `remote` is in another process.
+        unsafe {
+            libc::process_vm_readv(self.thread_id.cast_signed(), &local, 1, &remote, 1, 0) == 1
+        }
+    }
+
     /// Fails unless the thread itself may write to `address`.
     pub(crate) fn write_bytes(self, address: u64, data: &[u8]) -> io::Result<()> {
         let local = iovec { iov_base: data.as_ptr().cast_mut().cast(), iov_len: data.len() };

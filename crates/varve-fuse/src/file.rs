@@ -170,6 +170,9 @@ impl OpenFiles {
         let subscription = client.subscribe_to_file(file.get_handle().inode).await?;
         let is_read_only = flags.acc_mode() == OpenAccMode::O_RDONLY;
         let mut open_flags = self.page_cache.context.mapping_mode.get_open_flags(is_read_only);
+        if is_read_only {
+            reference.file.add_reading_thread(thread_id);
+        }
         // The reply to a create has the attributes.
         if !is_create {
             let (keeps_pages, has_unknowable_size) =
@@ -336,6 +339,7 @@ impl OpenFiles {
         match fills_pages {
             true => {
                 let _read = open_file.release_delay.begin_page_read();
+                reference.file.add_reading_thread(thread_id);
                 let data = reference.file.read_pages(file, offset, length).await?;
                 if self.page_cache.context.has_mapped_file() {
                     self.durability.require_sync()?;
@@ -384,7 +388,11 @@ impl OpenFiles {
             };
             let byte_count = match data {
                 Some(data) => {
-                    Box::pin(open_file.write_data(&mut call, offset, &data, &mut mode)).await?
+                    match Box::pin(open_file.write_data(&mut call, offset, &data, &mut mode)).await
+                    {
+                        Ok(byte_count) => byte_count,
+                        Err(error) => return Box::pin(call.abandon()).await.and(Err(error)),
+                    }
                 }
                 None => byte_count,
             };

@@ -43,6 +43,7 @@ mod session;
 mod snapshots;
 mod socket;
 mod system_call;
+mod thread_state;
 mod usage;
 mod xattr;
 

@@ -23,6 +23,7 @@ mod notifier;
 mod page_reads;
 mod range_set;
 mod read_pacing;
+mod reading_threads;
 mod remaining_pages;
 mod request_limit;
 mod truncation;

@@ -54,6 +54,17 @@ pub(crate) use test_both_write_modes;
 
 /// Returns what `varve cluster start` chooses for these server counts.
 pub(crate) fn get_default_specification() -> ClusterSpecification {
+    // An emulated machine is too slow for replicas, and its kernel's behaviour does not depend on them.
+    if std::env::var_os("VARVE_TEST_SINGLE_SERVER").is_some() {
+        return ClusterSpecification {
+            metadata_server_count: 1,
+            data_server_count: DATA_SERVER_COUNT,
+            replica_count: 1,
+            data_replica_count: 1,
+            shard_count: None,
+            ..Default::default()
+        };
+    }
     ClusterSpecification {
         metadata_server_count: METADATA_SERVER_COUNT,
         data_server_count: DATA_SERVER_COUNT,

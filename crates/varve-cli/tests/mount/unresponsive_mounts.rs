@@ -195,6 +195,49 @@ with repeat_calls(lambda: read_tail(reader), lambda: read_cached_pages(reader, 0
     run_script(MountedCluster::start(), &[APPEND_FUNCTIONS, script].concat());
 }
 
+/// The mount skips the wait for a request of a recalled append only if another request follows.
+#[test]
+fn long_append_that_is_cut_short_waits_for_a_paused_mount() {
+    let script = r#"
+import resource
+REQUEST_BYTES, third = 1 << 20, f"{os.environ['LOCAL']}/third"
+os.mkdir(third)
+subprocess.check_call([PROGRAM, "mount", "--config", f"{os.environ['CLUSTER']}/cluster.toml", third])
+def protect_second_half(address):
+    assert LIBC.mprotect(ctypes.c_void_p(address + REQUEST_BYTES), REQUEST_BYTES, 0) == 0
+def limit_file_size(_):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 + REQUEST_BYTES, resource.RLIM_INFINITY))
+def append_record(name, cut_call):
+    buffer = mmap.mmap(-1, 2 * REQUEST_BYTES)
+    cut_call(get_address(buffer))
+    assert os.write(os.open(name, os.O_WRONLY | os.O_APPEND), buffer) == REQUEST_BYTES
+def keep_open(names):
+    for name in names:
+        os.open(f"{SECOND}/{name}", os.O_RDONLY)
+    is_open[0] = 1
+    wait_until(lambda: is_open[0] == 2)
+cases, is_open = {"address": protect_second_half, "limit": limit_file_size}, mmap.mmap(-1, 1)
+for name in cases:
+    write_file(name, b"x")
+subscriber = start_process(keep_open, cases)
+wait_until(lambda: is_open[0])
+with pause_processes([find_mount_process(SECOND)]):
+    appends = [start_process(append_record, *case) for case in cases.items()]
+    for name in cases:
+        wait_until(lambda: os.stat(f"{third}/{name}").st_size == 1 + REQUEST_BYTES)
+        # This recalls the lease.
+        assert os.pread(os.open(f"{third}/{name}", os.O_RDWR), 1, 0) == b"x"
+    time.sleep(1)
+    assert list(map(is_running, appends)) == [True, True]
+is_open[0] = 2
+assert {call.wait_for_result() for call in (*appends, subscriber)} == {"ok"}
+subprocess.check_call(["umount", "--lazy", third])
+"#;
+    if varve_cluster::testing::require_root() {
+        run_script(MountedCluster::start(), script);
+    }
+}
+
 /// A deadlock would last for the open lease term.
 #[test]
 fn nodes_that_append_truncate_and_read_all_finish() {

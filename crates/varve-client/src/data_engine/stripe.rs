@@ -12,7 +12,7 @@ use futures::future::{join_all, select_ok, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use varve_proto::{
-    DataError, DataOutput, DataRequest, DataState, InodeId, MonotonicTime, ObjectRange,
+    ClientId, DataError, DataOutput, DataRequest, DataState, InodeId, MonotonicTime, ObjectRange,
     ObjectReference, ObjectStatus, STRIPE_UNIT_BYTES, StampChange, Timestamp, UnitImage, UnitStamp,
     UnitSummary, WriteId, WriteSummary, list_unit_indexes,
 };
@@ -381,6 +381,15 @@ impl<'a> StripeAccess<'a> {
         let request = DataRequest::ReplaceUnit { object, unit, source, reserved };
         let (output, _) = self.0.execute_request(index, &request, &[payload]).await?;
         self.decode_written(index, output, 1).map(drop)
+    }
+
+    /// Returns the shared writes that the primary has in a unit.
+    pub(crate) async fn list_write_ids(
+        &self,
+        unit_index: u64,
+    ) -> Result<Vec<(ClientId, WriteId)>, CopyError> {
+        let (_, unit, _) = self.read_unit(PRIMARY, self.0.locate_copy(PRIMARY), unit_index).await?;
+        Ok(unit.write_ids)
     }
 
     async fn read_unit(

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use varve_proto::{
     ChangeOutput, CloneMethod, DataChange, DataCopy, DataState, Errno, FileHold, MonotonicTime,
-    ObjectRange, Sharing, WriteSummary,
+    ObjectRange, Sharing, WriteId, WriteSummary,
 };
 
 use super::open_file::{LeasePurpose, OpenFile};
@@ -76,33 +76,43 @@ impl<'a> SharedWrite<'a> {
     pub(super) async fn write_at(
         file: &'a Arc<OpenFile>,
         client: &'a Client,
-        mut data: Arc<DataState>,
+        data: Arc<DataState>,
         offset: u64,
         bytes: &[u8],
     ) -> Result<(), Error> {
         // This guard outlives `write`, so that the next append sees its abandonment.
         let mut order = None;
         let mut write = Self::new(file, client, bytes);
+        let result = write.write_range(data, offset, &mut order).await;
+        write.resolve_refusal(result, offset).await
+    }
+
+    async fn write_range(
+        &mut self,
+        mut data: Arc<DataState>,
+        offset: u64,
+        order: &mut Option<tokio::sync::MutexGuard<'a, ()>>,
+    ) -> Result<(), Error> {
         loop {
             if data.lease.sharing == Sharing::SharedAppend && order.is_none() {
-                order = Some(file.append_order.lock().await);
-                data = match file.gain_write_access(client, write.deadline).await? {
+                *order = Some(self.file.append_order.lock().await);
+                data = match self.file.gain_write_access(self.client, self.deadline).await? {
                     (AccessMode::Shared, data) => data,
-                    _ => write.regain_sharing().await?,
+                    _ => self.regain_sharing().await?,
                 };
             }
             if offset < data.get_frozen_size() {
-                write.clone_contents(&data).await?;
+                self.clone_contents(&data).await?;
             } else if data.lease.sharing == Sharing::SharedAppend
                 && data.get_unfenced_writes().is_some()
             {
-                write.wait_for_fence(&data).await?;
-            } else if write.reserve_range(&data, offset).await?
-                && write.try_write(&data, offset).await?
+                self.wait_for_fence(&data).await?;
+            } else if self.reserve_range(&data, offset).await?
+                && self.try_write(&data, offset).await?
             {
                 return Ok(());
             }
-            data = write.regain_sharing().await?;
+            data = self.regain_sharing().await?;
         }
     }
 
@@ -163,9 +173,7 @@ impl<'a> SharedWrite<'a> {
                 (AccessMode::Shared, data) => return Ok(data),
                 (AccessMode::Exclusive, _) => self.file.state.lock().release_lease(),
                 (_, data) => {
-                    let result =
-                        self.file.acquire_lease(self.client, &data, LeasePurpose::Write).await;
-                    result.map_err(|error| self.convert_refusal(error))?
+                    self.file.acquire_lease(self.client, &data, LeasePurpose::Write).await?
                 }
             }
         }
@@ -176,16 +184,46 @@ impl<'a> SharedWrite<'a> {
             self.file.repeated_write_count.fetch_add(1, Relaxed);
         }
         self.file.expire_state();
-        let result = self.file.gain_write_access(self.client, self.deadline).await;
-        result.map_err(|error| self.convert_refusal(error))
+        self.file.gain_write_access(self.client, self.deadline).await
     }
 
-    /// `EPERM` of a file that has become immutable would claim that no earlier attempt was applied.
-    fn convert_refusal(&self, error: Error) -> Error {
-        if error == Errno::EPERM && !self.unit_writes.is_empty() {
-            Errno::EIO.into()
-        } else {
-            error
+    /// If the file has become immutable, the end of its write-sharing has fenced the earlier attempts at
+    /// `start`, and has committed those that had arrived. The write has then succeeded if all its units have its IDs.
+    async fn resolve_refusal(
+        &mut self,
+        result: Result<(), Error>,
+        start: u64,
+    ) -> Result<(), Error> {
+        if result != Err(Errno::EPERM.into()) || self.unit_writes.is_empty() {
+            return result;
+        }
+        self.abandonment = Abandonment::default();
+        let units = split_into_units(start, start + self.bytes.len() as u64);
+        for (position, (offset, _)) in units.enumerate() {
+            self.written_bytes = (offset - start) as usize;
+            let Some(PendingWrite { id, .. }) = self.unit_writes.get(position) else {
+                return result;
+            };
+            if !Box::pin(self.has_unit_write(offset, *id)).await? {
+                return result;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the unit of `offset` contains the fenced write `id`.
+    async fn has_unit_write(&self, offset: u64, id: WriteId) -> Result<bool, Error> {
+        let owner_shard = self.file.get_owner_shard(self.client);
+        loop {
+            // A read makes the copies of its unit equal, so the answer survives the loss of the primary.
+            self.file.read_range(self.client, offset..offset + 1, None).await?;
+            let data = self.file.refresh_state(self.client).await?;
+            let io = StripeIo::new(owner_shard, &data, self.deadline);
+            if let Some(ids) = io.list_write_ids(offset).await? {
+                return Ok(ids.contains(&(self.file.service.holder, id)));
+            }
+            self.file.expire_state();
+            owner_shard.check_deadline(self.deadline)?;
         }
     }
 
@@ -218,6 +256,7 @@ impl<'a> SharedWrite<'a> {
                     result = write.write_reserved_range(data, offset, &expiry) => result,
                     never = renew_append(file, &expiry) => match never {},
                 };
+                let result = write.resolve_refusal(result, offset).await;
                 *prefix_bytes = write.written_bytes;
                 result.map(|()| Some(offset))
             }

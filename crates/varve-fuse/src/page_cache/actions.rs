@@ -8,7 +8,6 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use rustix::fs::SeekFrom;
-use rustix::process::{Pid, test_kill_process};
 use varve_client::{Error, File, OpenOptions};
 use varve_proto::{Errno, InodeId};
 
@@ -16,18 +15,9 @@ use super::cached_file::{CachedFile, FileState};
 use super::inode_directory::OPEN_FLAGS;
 use super::inode_state::{Action, Sequence};
 use crate::own_thread::{get_thread_id, is_blocked_in};
+use crate::thread_state::ThreadState;
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-/// Returns false if `thread_id` may be runnable.
-fn is_asleep(thread_id: u32) -> bool {
-    let process = procfs::process::Process::new(thread_id.cast_signed());
-    match process.and_then(|process| process.stat()) {
-        Ok(status) => status.state != 'R',
-        Err(_) => Pid::from_raw(thread_id.cast_signed())
-            .is_some_and(|id| test_kill_process(id) == Err(rustix::io::Errno::SRCH)),
-    }
-}
 
 impl CachedFile {
     pub(super) fn start_action(self: &Arc<Self>, action: Action) {
@@ -61,6 +51,10 @@ impl CachedFile {
                 let is_complete = self.invalidate_pages(ranges, is_verified).await == Ok(true);
                 self.end_kernel_action(|state| state.inode.record_invalidation(id, is_complete));
             }
+            Action::WaitForReaders => {
+                self.wait_for_readers().await;
+                self.end_kernel_action(|state| state.inode.record_reader_wait());
+            }
             Action::RaiseSize { id, size } => {
                 let result = context.notifier.raise_size(number, size).await;
                 self.end_kernel_action(|state| state.inode.record_raise(id, result));
@@ -72,6 +66,10 @@ impl CachedFile {
             Action::ReadStatus { id, writer } => {
                 let is_sent =
                     |sequence: Sequence| self.sent_write_sequence.load(Acquire) >= sequence;
+                let is_asleep = |thread_id| {
+                    use ThreadState::{Asleep, Exited, Exiting};
+                    matches!(ThreadState::read_state(thread_id), Asleep | Exiting | Exited)
+                };
                 let is_asleep =
                     writer.is_some_and(|(thread_id, it)| is_sent(it) && is_asleep(thread_id));
                 let result = context.inode_directory.read_status(number, None).await;

@@ -170,6 +170,7 @@ impl CachedFile {
         is_direct: bool,
     ) -> Result<FileAttr, Error> {
         if !is_direct {
+            self.add_reading_thread(thread_id);
             self.wait_for_read_time_slice().await;
         }
         let (request, ()) =

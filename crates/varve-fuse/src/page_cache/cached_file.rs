@@ -39,6 +39,7 @@ pub(super) struct FileState {
     /// Those that may change the kernel's state.
     pub(super) running_action_count: usize,
     pub(super) read_pacing: super::read_pacing::ReadPacing,
+    pub(super) reading_threads: super::reading_threads::ReadingThreads,
     timer_deadline: Option<Milliseconds>,
 }
 
@@ -139,6 +140,7 @@ impl CachedFile {
             has_had_write: false,
             running_action_count: 0,
             read_pacing: Default::default(),
+            reading_threads: Default::default(),
             timer_deadline: None,
         };
         Self {

@@ -8,6 +8,7 @@
 //! - The kernel's size is within known bounds. Only writes, truncations and the mount's own calls change
 //!   it. Any other reply has that size, or is discarded.
 //! - No page has zeros that stand for the end of the file below a size that the kernel may have.
+//!   That includes a dropped page that a read has found: it reads the size afterwards, without a lock.
 //! - A call that has lowered the size zeroes the pages beyond it at any time until it returns. So the
 //!   size is not raised before then.
 //! - Pages that may become dirty exist only under the exclusive lease, while the kernel has the file's size.
@@ -58,6 +59,8 @@ pub(super) enum Action {
         ranges: Vec<Range<u64>>,
         is_verified: bool,
     },
+    /// Waits until each read that has found a page before now has read the size: `record_reader_wait`.
+    WaitForReaders,
     /// Raises the kernel's size by a notification, without waiting for a READ: `record_raise`.
     RaiseSize {
         id: Sequence,

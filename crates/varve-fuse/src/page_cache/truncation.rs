@@ -33,6 +33,7 @@ impl CachedFile {
         let (change, _) = self.begin_request(true, |state| {
             state.inode.begin_locked_request(LockedRequest::Truncation)
         });
+        self.begin_call(Call::Truncation).finish().await?;
         self.begin_call(Call::Exclusion { range: 0..0, is_outside_kernel: false })
             .wait_for_outcome()
             .await?;

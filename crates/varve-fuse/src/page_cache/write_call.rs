@@ -22,6 +22,8 @@ use crate::system_call::{AppendFlag, FileIdentity, SystemCall};
 const SHORT_REQUEST_RECALL_DELAY: Duration = Duration::from_millis(20);
 const LONG_REQUEST_RECALL_DELAY: Duration = Duration::from_secs(1);
 const LONG_REQUEST_BYTES: u64 = 64 << 10;
+/// A caller's buffer may map a file whose lease waits for that of its append.
+const PAGE_FAULT_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
 pub(crate) struct WriteRequest {
@@ -239,6 +241,18 @@ impl WriteCall {
         Ok(exclusion)
     }
 
+    /// Follows the failure of this request. Its call returns the count of the earlier ones, which may have
+    /// left their publication to it.
+    pub(crate) async fn abandon(mut self) -> Result<(), Error> {
+        let (cached_file, exclusion) = (&self.change.file, self.exclusion.take());
+        if self.continuation.is_some() {
+            drop(exclusion);
+            cached_file.update(|state| state.inode.set_continuation(None, false));
+            cached_file.context.client.publish_change(InodeId(cached_file.number.0)).await?;
+        }
+        Ok(())
+    }
+
     /// Follows the write of `byte_count` bytes to `file`. A short count ends the system call.
     pub(crate) async fn finish(
         mut self,
@@ -301,20 +315,23 @@ impl WriteCall {
         let expiry = pin!(async {
             recall.await;
             tokio::time::sleep(delay).await;
-            self.read_system_call().await?.0.read_write_length().await
+            let (call, _) = self.read_system_call().await?;
+            let inspection =
+                call.has_next_write(append.offset - append.start_offset, append.offset);
+            tokio::time::timeout(PAGE_FAULT_TIMEOUT, inspection).await.ok()?
         });
-        let length = tokio::select! {
+        let has_next_write = tokio::select! {
             result = &mut publication => return result,
-            length = expiry => length,
+            has_next_write = expiry => has_next_write,
         };
-        if length > Some(append.offset - append.start_offset) {
-            // The call's last request publishes all its bytes.
+        if has_next_write == Some(true) {
+            // The call's last request publishes all its bytes, also if it fails.
             tokio::spawn(publication);
             return Ok(());
         }
         cached_file.update(|state| state.inode.set_continuation(None, false));
         publication.await?;
-        if length.is_none() {
+        if has_next_write.is_none() {
             // The kernel's size then tells a continuation from the next call, unless it is not larger.
             self.acquire_lease().await?;
             cached_file.refresh_pages().await?;

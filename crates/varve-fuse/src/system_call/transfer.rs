@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use procfs::process::{LimitValue, Process};
+
 use super::ring::is_writable;
 use super::{FileIdentity, SystemCall};
 use crate::caller_memory::CallerMemory;
@@ -12,6 +14,8 @@ const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_CMD_PREADV: u16 = 7;
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
 const WRITE_OPCODES: [u16; 2] = [1, 8];
+/// A lower bound on `MAX_RW_COUNT`, to which the kernel cuts a call.
+const MAX_CALL_BYTES: u64 = (1 << 31) - (64 << 10);
 /// Bound on the buffers of a call, and on the control blocks of an `io_submit` that are searched.
 const MAX_ARRAY_LENGTH: u64 = libc::UIO_MAXIOV as u64;
 #[cfg(target_arch = "x86_64")]
@@ -168,20 +172,24 @@ impl SystemCall {
             && self.arguments[2] == byte_count
     }
 
-    /// Returns the count of bytes that this call writes, if that is known.
-    pub(crate) async fn read_write_length(self) -> Option<u64> {
+    /// Returns whether this call sends another WRITE once it has written `byte_count` bytes up to the file
+    /// offset `end_offset`, if that is known. It faults the next byte of its buffers in, as the kernel would.
+    pub(crate) async fn has_next_write(self, byte_count: u64, end_offset: u64) -> Option<bool> {
         let is_vector = match self.number {
+            _ if byte_count >= MAX_CALL_BYTES => return None,
             libc::SYS_write | libc::SYS_pwrite64 => false,
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => true,
             _ => return None,
         };
-        let read = move || {
-            run_on_own_thread(|_| {
-                list_buffers(&self, self.arguments[1], self.arguments[2], is_vector)
-            })
+        let inspect_call = move |_| {
+            let limits = Process::new(self.thread_id.cast_signed()).ok()?.limits().ok()?;
+            let is_limited = matches!(limits.max_file_size.soft_limit, LimitValue::Value(it) if it <= end_offset);
+            let buffers = list_buffers(&self, self.arguments[1], self.arguments[2], is_vector)?;
+            let address = buffers.into_iter().flatten().nth(byte_count as usize);
+            let memory = CallerMemory { thread_id: self.thread_id };
+            Some(!is_limited && address.is_some_and(|it| memory.is_readable(it)))
         };
-        let buffers = tokio::task::spawn_blocking(read).await.ok()?.ok()??;
-        buffers.iter().try_fold(0_u64, |sum, buffer| sum.checked_add(buffer.end - buffer.start))
+        tokio::task::spawn_blocking(move || run_on_own_thread(inspect_call)).await.ok()?.ok()?
     }
 
     /// Returns whether this call makes no WRITE after one of `byte_count` bytes, if requests are split

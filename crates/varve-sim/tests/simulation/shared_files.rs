@@ -1,5 +1,6 @@
 //! What one client's calls mean for the writes, the size and the time that another one sees.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use varve_client::{Error, File};
@@ -154,29 +155,31 @@ fn refused_write_at_keeps_its_earlier_units() {
 }
 
 #[test]
-fn write_that_an_immutable_file_refuses_is_not_in_it() {
-    let mut interrupted_count = 0;
-    for event_count in 0..40 {
-        let (mut cluster, [file, reader], _) = open_write_shared_file(1);
-        let write = cluster.spawn_task(0, async move |_| file.write_at(0, b"second").await);
-        if cluster.run_events(event_count, || write.is_finished()) {
-            break;
+fn write_beside_the_immutable_flag_succeeds_exactly_if_it_is_in_the_file() {
+    for copy_count in [1, 2] {
+        let mut interrupted_results = BTreeSet::new();
+        for event_count in 0..60 {
+            let (mut cluster, [file, reader], _) = open_write_shared_file(copy_count);
+            let write = cluster.spawn_task(0, async move |_| file.write_at(0, b"second").await);
+            if cluster.run_events(event_count, || write.is_finished()) {
+                break;
+            }
+            cluster.set_blocked(Machine::Client(0), get_machine(0), true);
+            let flag = cluster.spawn_task(1, async |client| {
+                let node = client.stat("/file").await?.node;
+                client.set_immutable(node, true).await
+            });
+            let is_interrupted = cluster.run_until(SECOND * 5, |_| flag.is_finished());
+            cluster.set_blocked(Machine::Client(0), get_machine(0), false);
+            cluster.finish_task(&flag).unwrap();
+            let result = cluster.finish_task(&write);
+            interrupted_results.extend(is_interrupted.then_some(result.is_ok()));
+            let contents = cluster.run_task(1, async move |_| reader.read_at(0, 10).await.unwrap());
+            match (result, &contents[..]) {
+                (Ok(()), b"second") | (Err(Error::Errno(Errno::EPERM)), b"first") => {}
+                other => panic!("with {copy_count} copies, after {event_count} events: {other:?}"),
+            }
         }
-        cluster.set_blocked(Machine::Client(0), get_machine(0), true);
-        let flag = cluster.spawn_task(1, async |client| {
-            let node = client.stat("/file").await?.node;
-            client.set_immutable(node, true).await
-        });
-        interrupted_count += usize::from(cluster.run_until(SECOND * 5, |_| flag.is_finished()));
-        cluster.set_blocked(Machine::Client(0), get_machine(0), false);
-        cluster.finish_task(&flag).unwrap();
-        let result = cluster.finish_task(&write);
-        let contents = cluster.run_task(1, async move |_| reader.read_at(0, 10).await.unwrap());
-        match (result, &contents[..]) {
-            (Ok(()), b"second") | (Err(Error::Errno(Errno::EPERM)), b"first") => {}
-            (Err(Error::Errno(Errno::EIO)), b"first" | b"second") => {}
-            other => panic!("after {event_count} events: {other:?}"),
-        }
+        assert!(interrupted_results.contains(&true), "the flag has interrupted no applied write");
     }
-    assert!(interrupted_count > 0, "the flag was never set during the write");
 }

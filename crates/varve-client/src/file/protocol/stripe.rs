@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use varve_proto::{
-    CopyId, CopyVersions, DataState, DiskVersion, Errno, MonotonicTime, ObjectRange,
+    ClientId, CopyId, CopyVersions, DataState, DiskVersion, Errno, MonotonicTime, ObjectRange,
     STRIPE_UNIT_BYTES, Sharing, Timestamp, WriteId, WriteSummary, list_unit_indexes,
 };
 
@@ -133,6 +133,18 @@ impl<'a> StripeIo<'a> {
         };
         let is_applied = !stripe.get_summary().copy_versions.is_empty();
         self.handle_write_result(&stripe, result, std::slice::from_ref(write), is_applied).await
+    }
+
+    /// Returns the shared writes that the primary has in the unit of the file offset `offset`.
+    pub(crate) async fn list_write_ids(
+        self,
+        offset: u64,
+    ) -> Result<Option<Vec<(ClientId, WriteId)>>, Error> {
+        let (stripe_index, object_offset) = self.data.layout.locate_offset(offset);
+        let stripe = self.open_stripe(stripe_index);
+        let read = stripe.list_write_ids(object_offset / STRIPE_UNIT_BYTES);
+        let Some(result) = self.run_operation(stripe_index, read).await else { return Ok(None) };
+        self.handle_result(result).await
     }
 
     /// Clones a stripe for `target`, and returns the versions of that inode's copies.

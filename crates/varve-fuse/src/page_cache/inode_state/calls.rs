@@ -48,6 +48,8 @@ pub(in crate::page_cache) enum Call {
     },
     /// The reply to a write whose range in the kernel ends at `end`.
     Write { end: u64, thread_id: u32, may_continue: bool },
+    /// Precedes a truncation. Gives `EINTR` if the kernel must first accept a lower size.
+    Truncation,
     /// Ends with the exclusive lease, which stays until the holder of the file's lock releases that.
     Lease,
     /// Ends once no page in `range` may become dirty, which holds until the call is dropped. If it is
@@ -337,6 +339,7 @@ impl InodeState {
                 self.lock.reply_id = id;
                 Some(Outcome::Proceed)
             }
+            Call::Truncation => self.admit_truncation(start_time),
             Call::Lease => self.try_pin_lease().then_some(Outcome::Proceed),
             Call::Exclusion { ref range, is_outside_kernel } => {
                 let range = &self.widen_exclusion(range);

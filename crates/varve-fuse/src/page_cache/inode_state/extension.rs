@@ -25,6 +25,7 @@ impl InodeState {
         if is_changing
             || (self.refresh.has_recent_target && self.size.min < size)
             || self.has_contents()
+            || self.pages.has_dropped_padding_below(size)
             || self.is_mapped()
             || !self.refresh.is_idle()
             || self.refresh.has_excess_size

@@ -4,15 +4,18 @@
 //! which it is free, proves that the earlier ones have been applied.
 
 use serde::{Deserialize, Serialize};
+use varve_proto::Errno;
 
 use super::calls::{Call, Purpose};
 use super::kernel_size::{PendingReply, ReplyKind};
-use super::{Action, InodeState, Milliseconds, Sequence};
+use super::{Action, InodeState, Milliseconds, Outcome, Sequence};
 
 /// After these, another node's change returns without the file's lock. Its holder may be faulting on a file of
 /// that node, or may wait for a READ that waits for that node. A write with unknown flags may then be refused.
 const LOCK_TIMEOUT: Milliseconds = 5000;
 const BLOCKED_LOCK_TIMEOUT: Milliseconds = 250;
+/// A truncation waits this long for a lowering that may not depend on it.
+const TRUNCATION_TIMEOUT: Milliseconds = 250;
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(in crate::page_cache) enum LockedRequest {
@@ -203,6 +206,25 @@ impl InodeState {
             && self.refresh.has_excess_size
             && !self.timer.has_elapsed(start_time, LOCK_TIMEOUT))
             || (has_earlier_size && !self.timer.has_elapsed(start_time, timeout))
+    }
+
+    /// An overtaken write can raise the size while a lowering waits for a READ. That READ then needs another
+    /// lowering, which the kernel discards during a truncation. So the truncation gives way before it is made,
+    /// and the mount takes the lock before its repetition.
+    pub(super) fn admit_truncation(&mut self, start_time: Milliseconds) -> Option<Outcome> {
+        let zeroing_start = self.size.get_zeroing_start();
+        if self.size.get_upper_bound() <= zeroing_start || self.size.is_unreachable {
+            return Some(Outcome::Proceed);
+        } else if self.size.min <= zeroing_start {
+            self.poll_status(None);
+        } else if !self.reads.is_empty() && self.timer.has_elapsed(start_time, TRUNCATION_TIMEOUT) {
+            self.refresh.has_excess_size = true;
+            if self.lock.is_hold_queued || self.lock.has_failed_hold {
+                return Some(Outcome::Fail(Errno::EINTR));
+            }
+            self.lock.needs_hold |= !self.lock.is_holding;
+        }
+        None
     }
 
     pub(super) fn advance_lock(&mut self) {

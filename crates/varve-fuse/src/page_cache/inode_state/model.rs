@@ -11,12 +11,15 @@ mod scheduler;
 
 use std::cell::RefCell;
 
+use varve_proto::ContentState;
+
 use self::cluster::Cluster;
 use self::kernel::Kernel;
 use self::mount::Mount;
 use self::scheduler::Scheduler;
+use super::{Action, Call, FileStatus, KernelStatus, Outcome, Purpose};
 
-const DEFAULT_SEED_COUNT: u64 = 3000;
+const DEFAULT_SEED_COUNT: u64 = 10_000;
 
 #[derive(Debug, Clone, Copy)]
 struct Options {
@@ -26,6 +29,8 @@ struct Options {
     has_long_stalls: bool,
     /// The mount can call itself.
     is_reachable: bool,
+    /// A write that a truncation has overtaken may raise the size while a reader is preempted.
+    has_unordered_raises: bool,
 }
 
 struct World {
@@ -94,8 +99,12 @@ fn run_seeds(options: Options) {
     }
 }
 
-const DEFAULT_OPTIONS: Options =
-    Options { is_mapped: false, has_long_stalls: false, is_reachable: true };
+const DEFAULT_OPTIONS: Options = Options {
+    is_mapped: false,
+    has_long_stalls: false,
+    is_reachable: true,
+    has_unordered_raises: false,
+};
 
 #[test]
 fn calls_succeed_with_current_bytes_and_sizes() {
@@ -120,4 +129,35 @@ fn expired_timers_lose_no_store() {
 #[test]
 fn mount_that_cannot_reach_itself_shows_no_padding() {
     run_seeds(Options { is_reachable: false, ..DEFAULT_OPTIONS });
+}
+
+/// A known issue, so this is an expected failure.
+#[test]
+#[should_panic(expected = "is Some(0)")]
+fn preempted_reader_gets_no_padding_beside_an_overtaken_write() {
+    (0..100_000).for_each(|seed| {
+        run_seed(seed, Options { has_unordered_raises: true, ..DEFAULT_OPTIONS }, false)
+    });
+}
+
+#[test]
+fn change_of_the_owner_waits_although_a_mapped_file_cannot_be_shortened() {
+    let mut state = Mount::new(Options { is_mapped: true, ..DEFAULT_OPTIONS }).state;
+    let permissions = cluster::create_permissions(1);
+    let status = FileStatus { size: 1, permissions, contents: ContentState::Volatile };
+    let notice_id =
+        state.begin_call(Call::Refresh { purpose: Purpose::Notice, status, sequence: 1 });
+    let actions = state.advance().actions;
+    // Another node keeps the lease meanwhile.
+    state.set_time(10_000_000_000);
+    state.advance();
+    assert_eq!(state.take_outcome(notice_id), None);
+    let [Action::RequestAttributes { id }, Action::AcquireLease] = actions[..] else {
+        panic!("{actions:?}")
+    };
+    let reply = state.answer_statx(id).unwrap();
+    assert_eq!((reply.size, reply.permissions), (cluster::INITIAL_BYTES.len() as u64, permissions));
+    state.record_statx(id, Ok(Some(KernelStatus { size: reply.size, marker: reply.marker })));
+    state.advance();
+    assert_eq!(state.take_outcome(notice_id), Some(Outcome::Proceed));
 }

@@ -52,17 +52,20 @@ struct Invalidation {
     retry_time: Option<Milliseconds>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Pages {
     cached: Option<PageSet>,
     invalidation: Option<Invalidation>,
+    /// The lowest `padding_start` of the dropped pages that reads may still have.
+    dropped_padding_start: Option<u64>,
+    /// The same, for those that `Action::WaitForReaders` covers.
+    awaited_padding_start: Option<u64>,
     pub(super) has_had_read: bool,
 }
 
 impl Pages {
     pub(super) fn new(kept_pages: Option<(ContentState, u64)>) -> Self {
-        let mut pages =
-            Self { cached: None, invalidation: None, has_had_read: kept_pages.is_some() };
+        let mut pages = Self { has_had_read: kept_pages.is_some(), ..Self::default() };
         if let Some((contents, padding_start)) = kept_pages {
             pages.insert_pages(ALL_PAGES, Version { sequence: 0, contents }, padding_start);
         }
@@ -122,16 +125,29 @@ impl Pages {
     /// Notes a READ of `range`.
     pub(super) fn remove_pages(&mut self, range: &Range<u64>, now: Milliseconds) {
         self.has_had_read = true;
-        self.cached.take_if(|pages| {
+        let cached = self.cached.take_if(|pages| {
             pages.ranges.take_range(range.clone());
             pages.ranges.is_empty()
         });
-        self.invalidation.take_if(|invalidation| {
+        self.record_drop(cached);
+        let invalidation = self.invalidation.take_if(|invalidation| {
             if !invalidation.pages.ranges.take_range(range.clone()).is_empty() {
                 invalidation.retry_time = Some(now);
             }
             invalidation.pages.ranges.is_empty()
         });
+        self.record_drop(invalidation.map(|it| it.pages));
+    }
+
+    fn record_drop(&mut self, pages: Option<PageSet>) {
+        let starts = pages.map(|it| it.padding_start).into_iter().chain(self.dropped_padding_start);
+        self.dropped_padding_start = starts.min();
+    }
+
+    /// Returns whether a running read may have a dropped page whose padding `size` would show.
+    pub(super) fn has_dropped_padding_below(&self, size: u64) -> bool {
+        let starts = [self.dropped_padding_start, self.awaited_padding_start];
+        starts.into_iter().flatten().any(|start| start < size)
     }
 }
 
@@ -177,7 +193,8 @@ impl InodeState {
     }
 
     pub(super) fn has_unsafe_pages(&self) -> bool {
-        self.can_drop_pages() && self.pages.list_sets().any(|pages| self.is_unsafe(pages))
+        (self.can_drop_pages() && self.pages.list_sets().any(|pages| self.is_unsafe(pages)))
+            || self.pages.has_dropped_padding_below(self.get_planned_size())
     }
 
     fn find_unwanted_range(&self) -> Option<Range<u64>> {
@@ -221,11 +238,22 @@ impl InodeState {
             invalidation.latest_id = id;
             self.actions.push(Action::InvalidatePages { id, ranges, is_verified });
         }
+        if self.pages.awaited_padding_start.is_none()
+            && self.pages.has_dropped_padding_below(self.get_planned_size())
+        {
+            self.pages.awaited_padding_start = self.pages.dropped_padding_start.take();
+            self.actions.push(Action::WaitForReaders);
+        }
         false
     }
 
+    pub(in crate::page_cache) fn record_reader_wait(&mut self) {
+        self.pages.awaited_padding_start = None;
+    }
+
     pub(in crate::page_cache) fn record_invalidation(&mut self, id: Sequence, is_complete: bool) {
-        self.pages.invalidation.take_if(|invalidation| is_complete && id > invalidation.first_id);
+        let invalidation = self.pages.invalidation.take_if(|it| is_complete && id > it.first_id);
+        self.pages.record_drop(invalidation.map(|it| it.pages));
         if let Some(invalidation) = self.pages.invalidation.as_mut().filter(|it| it.latest_id == id)
         {
             invalidation.retry_time.get_or_insert(self.timer.now + RETRY_DELAY);

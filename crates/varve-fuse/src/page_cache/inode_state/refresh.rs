@@ -402,6 +402,17 @@ impl InodeState {
             }
             None => {
                 self.refresh.needs_lease = true;
+                // A notice may be that of a `chown`, so it accepts only an excess size.
+                if self.size.permissions != Some(target.status.permissions) {
+                    match self.size.get_exact() {
+                        Some(size) if self.try_start_poll() => {
+                            self.start_statx(size, target.status.permissions)
+                        }
+                        Some(_) => {}
+                        None => _ = self.poll_status(None),
+                    }
+                    return Some(Progress::Blocked);
+                }
                 let (timer, mut has_excess_size) = (&mut self.timer, false);
                 for waiter in &mut self.waiters {
                     has_excess_size |= waiter.accept_excess_size(target, |start_time| {

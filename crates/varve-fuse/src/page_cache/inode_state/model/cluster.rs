@@ -142,8 +142,9 @@ impl World {
 
     /// Returns false if another node has the exclusive lease, and recalls that.
     pub(super) fn try_access_file(&mut self) -> bool {
-        if self.cluster.has_foreign_lease {
-            self.cluster.foreign_recall_time.get_or_insert(self.scheduler.get_milliseconds());
+        if self.cluster.has_foreign_lease && self.cluster.foreign_recall_time.is_none() {
+            self.cluster.foreign_recall_time = Some(self.scheduler.get_milliseconds());
+            self.scheduler.has_progress = true;
         }
         !self.cluster.has_foreign_lease
     }

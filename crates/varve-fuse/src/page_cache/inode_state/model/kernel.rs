@@ -48,6 +48,8 @@ pub(super) struct Kernel {
     mapping: BTreeMap<u64, usize>,
     pub(super) pages: Vec<Page>,
     waits: BTreeMap<u32, Wait>,
+    /// By thread ID, the pages that reads have found without having read the size since.
+    pub(super) found_pages: BTreeMap<u32, usize>,
     /// Later kernels invalidate a write's pages again before they raise the size.
     pub(super) invalidates_after_write: bool,
 }
@@ -65,6 +67,7 @@ impl Kernel {
             mapping: BTreeMap::new(),
             pages: Vec::new(),
             waits: BTreeMap::new(),
+            found_pages: BTreeMap::new(),
             invalidates_after_write: random.bool(),
         }
     }

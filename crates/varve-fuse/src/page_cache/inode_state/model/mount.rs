@@ -126,6 +126,12 @@ async fn perform_action(action: Action) {
                 take_step(|world| ranges.iter().any(|it| world.kernel.has_pages(it))).await;
             update(|state| state.record_invalidation(id, !(is_verified && has_pages))).await
         }
+        Action::WaitForReaders => {
+            for (thread_id, index) in take_step(|world| world.kernel.found_pages.clone()).await {
+                wait_until(|world| world.kernel.found_pages.get(&thread_id) != Some(&index)).await;
+            }
+            update(InodeState::record_reader_wait).await
+        }
         Action::RaiseSize { id, size } => {
             kernel::store_last_byte(size).await;
             update(|state| state.record_raise(id, Ok(()))).await
@@ -305,12 +311,16 @@ pub(super) async fn write_bytes(
     result.ok().map(|_| index)
 }
 
-/// Returns the reply to the SETATTR that makes `change`, and the index of that.
-pub(super) async fn set_attributes(change: Change) -> (Option<Attributes>, usize) {
+/// Returns the reply to the SETATTR that makes `change`, and the index of that unless it is refused.
+pub(super) async fn set_attributes(change: Change) -> (Option<Attributes>, Option<usize>) {
     let is_truncation = matches!(change, Change::Truncate(_));
     let request = if is_truncation { LockedRequest::Truncation } else { LockedRequest::Other };
     update(|state| state.begin_locked_request(request)).await;
     if is_truncation {
+        if run_call(Call::Truncation).await.is_err() {
+            update(InodeState::end_locked_request).await;
+            return (None, None);
+        }
         let id = update(|state| {
             state.begin_call(Call::Exclusion { range: 0..0, is_outside_kernel: false })
         })
@@ -339,6 +349,6 @@ pub(super) async fn set_attributes(change: Change) -> (Option<Attributes>, usize
     update(InodeState::end_locked_request).await;
     (
         if let Ok(Outcome::Change(new)) = outcome { Some(convert_attributes(new)) } else { None },
-        index,
+        Some(index),
     )
 }

@@ -3,7 +3,7 @@
 use super::super::Purpose;
 use super::cluster::{Change, FileVersion, make_foreign_change};
 use super::kernel::{self, MAX_FILE_BYTES, PAGE_BYTES};
-use super::scheduler::{choose_number, pause, take_step};
+use super::scheduler::{choose_number, pause, take_step, wait_until};
 use super::{World, mount, with_world};
 
 const MAX_CALL_COUNT: u64 = 5;
@@ -21,11 +21,13 @@ impl World {
         assert!(versions.iter().any(matches), "{what}, but the file was {versions:?}");
     }
 
+    /// Returns whether the file has been shorter than `end` since the change `index`.
+    fn is_overtaken(&self, index: usize, end: u64) -> bool {
+        self.cluster.history[index..].iter().any(|file| (file.bytes.len() as u64) < end)
+    }
+
     fn check_failure(&self) {
-        assert!(
-            self.has_late_write || self.options.has_long_stalls || !self.options.is_reachable,
-            "a call has failed"
-        );
+        assert!(self.options.has_long_stalls || !self.options.is_reachable, "a call has failed");
     }
 }
 
@@ -47,14 +49,20 @@ async fn read_byte(sends_request: bool) {
     {
         return with_world(|world| world.check_failure());
     }
-    let mut page_index = None;
+    let (mut page_index, is_mapped) = (None, with_world(|world| world.options.is_mapped));
     if take_step(|world| offset < world.kernel.size).await {
         let Some(index) = kernel::get_page(offset / PAGE_BYTES).await else {
             return with_world(|world| world.check_failure());
         };
+        if !is_mapped {
+            with_world(|world| {
+                world.kernel.found_pages.insert(world.scheduler.get_task_id(), index)
+            });
+            take_step(|world| world.kernel.found_pages.remove(&world.scheduler.get_task_id()))
+                .await;
+        }
         page_index = with_world(|world| (offset < world.kernel.size).then_some(index));
     }
-    let is_mapped = with_world(|world| world.options.is_mapped);
     if !is_mapped {
         pause().await;
     }
@@ -150,11 +158,17 @@ async fn write_bytes(offset: Option<u64>, length: u64) {
         if with_world(|world| world.kernel.invalidates_after_write) {
             kernel::invalidate_pages(start..end).await;
         }
-        take_step(|world| {
-            world.has_late_write |= end > world.mount.state.size.get_zeroing_start();
-            world.kernel.raise_size(end)
+        pause().await;
+        wait_until(|world| {
+            world.options.has_unordered_raises
+                || !world.is_overtaken(last_index, end)
+                || world.kernel.found_pages.is_empty()
         })
         .await;
+        with_world(|world| {
+            world.has_late_write |= end > world.mount.state.size.get_zeroing_start();
+            world.kernel.raise_size(end)
+        });
     }
     kernel::unlock_inode().await;
     with_world(|world| {
@@ -186,10 +200,11 @@ async fn change_attributes(change: Change) {
     }
     take_step(|world| world.kernel.is_truncating = false).await;
     kernel::unlock_inode().await;
-    with_world(|world| match reply {
-        Some(_) if is_truncation => world.cluster.record_return(index),
-        Some(_) => {}
-        None => world.check_failure(),
+    with_world(|world| match (reply, index) {
+        (Some(_), Some(index)) if is_truncation => world.cluster.record_return(index),
+        (Some(_), _) => {}
+        (None, None) => assert!(world.has_late_write, "a truncation was refused"),
+        (None, Some(_)) => world.check_failure(),
     });
 }
 

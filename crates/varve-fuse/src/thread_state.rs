@@ -1,0 +1,56 @@
+//! What `/proc` shows of the scheduling of a program's thread.
+
+use procfs::process::{Process, StatFlags};
+use rustix::process::{Pid, test_kill_process};
+
+use crate::caller::read_status_text;
+
+/// A thread whose CPU time has risen by this many clock ticks has run for at least one.
+const MIN_TICK_COUNT: u64 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ThreadState {
+    /// It is running or preempted.
+    Runnable {
+        tick_count: u64,
+    },
+    Asleep,
+    /// It is closing its descriptors.
+    Exiting,
+    Exited,
+    /// `/proc` does not show it.
+    Hidden,
+}
+
+impl ThreadState {
+    /// Blocks during an `execve` of the thread's process.
+    pub(crate) fn read_state(thread_id: u32) -> Self {
+        let id = thread_id.cast_signed();
+        let Ok(status) = Process::new(id).and_then(|it| it.task_from_tid(id)?.stat()) else {
+            return if Self::has_exited(thread_id) { Self::Exited } else { Self::Hidden };
+        };
+        match status.state {
+            'Z' | 'X' => Self::Exited,
+            _ if status.flags & StatFlags::PF_EXITING.bits() != 0 => Self::Exiting,
+            'R' => Self::Runnable { tick_count: status.utime + status.stime },
+            _ => Self::Asleep,
+        }
+    }
+
+    /// Does not block.
+    pub(crate) fn is_runnable(thread_id: u32) -> bool {
+        read_status_text(thread_id).is_ok_and(|text| text.contains("\nState:\tR"))
+    }
+
+    /// Does not block, and is false for a zombie.
+    pub(crate) fn has_exited(thread_id: u32) -> bool {
+        Pid::from_raw(thread_id.cast_signed())
+            .is_some_and(|id| test_kill_process(id) == Err(rustix::io::Errno::SRCH))
+    }
+
+    /// Returns whether the thread may have been preempted since the first call with `start_tick_count`.
+    pub(crate) fn may_be_preempted(self, start_tick_count: &mut Option<u64>) -> bool {
+        matches!(self, Self::Runnable { tick_count }
+            if tick_count < *start_tick_count.get_or_insert(tick_count) + MIN_TICK_COUNT)
+    }
+}

@@ -1,0 +1,23 @@
+# bytes-51: a preempted reader copies the padding of a dropped page
+
+**Problem.** `filemap_read` finds the last page and then reads the size, without a lock. If the mount drops that page and raises the size in between, the reader copies the zeros that padded it.
+The likeliest moment is the reader's own `folio_unlock` after its READ, which wakes the invalidation. It was found by reading. The model had made both one step. With two steps it fails at seed 4,889.
+
+| Option | Result |
+|---|---|
+| Direct handles for all reads | The kernel then permits either no shared mapping, or writable ones too (bytes-6). Each `mmap` would also drop the pages |
+| Store the new bytes in the page first | `FUSE_NOTIFY_STORE` raises the size before it copies. A cached write by the mount has the right order, but needs the file's lock and the bytes, and a local direct write has dropped the page already |
+| `POSIX_FADV_DONTNEED`, which evicts only a page without references | It would cover every reader. But a pipe, a socket or a mapping keeps a reference for any time, and the kernel drops pages by itself |
+| **Wait for the threads that may be reading** | Built (`reading_threads.rs`) |
+
+The mount knows the threads that have opened the file for reading, begun a cached read, or sent a READ. No thread sleeps between the two steps. So after a padded page is dropped, and before the size passes its padding, each
+must be seen asleep, or must use two more clock ticks of CPU time. No thread leaves the set before it exits, because its next `sendfile` sends no request.
+
+**Cost.** One read of `/proc/TID/status` per such thread, for the first extension after a read of the last page. If one of them is computing, that write waits 10 to 20 ms.
+`/proc/TID/stat` blocks during an `execve`, whose `close` can wait for a READ, so it is read only for a runnable thread, and with a timeout.
+
+## What remains
+
+- **An overtaken write.** Its caller drops its pages and then raises the size, after the reply. If it waits for a short READ of such a page, the mount must answer, and cannot delay the raise.
+  Only a truncation that first waits for all running writes would prevent that. `preempted_reader_gets_no_padding_beside_an_overtaken_write` is the expected failure. The other runs of the model exclude this order.
+- **An unknown thread.** From Linux 6.5, `sendfile` and `splice` of a cached page send no request. A thread that has inherited the descriptor, and has sent no request on the file, is not waited for.
