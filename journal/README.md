@@ -48,6 +48,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [parallel-copy-writes](parallel-copy-writes.md) | What does the second copy cost a shared write? |
 | | [space-grants](space-grants.md) | How does a buffered write get its space? |
 | | [mount-permissions](mount-permissions.md) | Who checks permissions on a mount? |
+| | [acls](acls.md) | What do POSIX ACLs cost, and who applies them? |
 | | [mount-moved-directories](mount-moved-directories.md) | What happens to a working directory that another node moves? |
 | | [mapped-pages](mapped-pages.md) | How do mappings keep their stores and follow other nodes? |
 | | [reads-during-resizing](reads-during-resizing.md) | What does a cached read return while another node changes the size? |

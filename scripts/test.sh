@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-scripts/install-packages.sh acl e2fsprogs iproute2 time
+scripts/install-packages.sh acl e2fsprogs iproute2 rsync time
 scripts/install-mount-clients.sh
 scripts/install-cargo-tool.sh cargo-nextest 0.9.143 --no-default-features --features default-no-update
 PATH=$PWD/target/tools/bin:$PATH

@@ -98,6 +98,7 @@ pub enum Call {
         target: Location,
         no_replace: bool,
     },
+    /// A `chmod`, or an access control list that implies the mode.
     Chmod {
         inode: u64,
         mode: u16,

@@ -4,6 +4,7 @@
 //! file system chooses inode numbers and shards. Timestamps are compared only while they hold a
 //! value that a caller set explicitly.
 
+pub(crate) mod acl_rules;
 mod attribute_rules;
 mod conditional_rules;
 mod entry_rules;

@@ -279,7 +279,6 @@ async fn copy_file(
     resolver: &OperandResolver,
     source: &Location,
     target: &Location,
-    umask: u16,
 ) -> anyhow::Result<()> {
     let (name_source, name_target) = (|| source.to_string(), || target.to_string());
     let (reader, mode) = Stream::open_source(client, &resolver.with_read_access(), source)
@@ -287,7 +286,7 @@ async fn copy_file(
         .with_context(name_source)?;
     // An unreadable source leaves the target as it is.
     let mut chunk = reader.read_chunk(0).await.with_context(name_source)?;
-    let writer = Stream::open_target(client, resolver, target, &reader, mode & !umask)
+    let writer = Stream::open_target(client, resolver, target, &reader, mode)
         .await
         .with_context(name_target)?;
     let mut offset = 0;
@@ -309,7 +308,7 @@ fn copy_files(
     let (failures, umask) = (Failures::default(), read_umask());
     let resolver = &OperandResolver::new(&args.config, Access::Change)?;
     args.run_with_clients(THREAD_COUNT, async |clients| {
-        let client = &clients[0];
+        let client = &clients[0].clone().with_umask(umask);
         let is_directory = target.is_directory(client, resolver).await?;
         let is_stream = matches!(target, Location::StandardStream);
         ensure!(is_directory || is_stream || sources.len() == 1, "{target}: {}", Errno::ENOTDIR);
@@ -318,7 +317,7 @@ fn copy_files(
             let target = if is_directory { &target.join_source_name(source)? } else { target };
             let result = match is_directory && written_targets.contains(target) {
                 true => Err(anyhow!("{source}: an earlier source has the same last component")),
-                false => copy_file(client, resolver, source, target, umask).await,
+                false => copy_file(client, resolver, source, target).await,
             };
             written_targets.extend(result.is_ok().then(|| target.clone()));
             match result {

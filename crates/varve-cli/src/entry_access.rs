@@ -1,7 +1,7 @@
 //! Reads the inodes of a listing as a lookup of their names would.
 
 use varve_client::{Client, Error};
-use varve_proto::{Attributes, DirectoryHandle, Errno, Name, Node, Permissions};
+use varve_proto::{ACCESS_EXECUTE, Attributes, DirectoryHandle, Errno, Node};
 
 const ALL_SEARCH_BITS: u16 = 0o111;
 
@@ -9,13 +9,12 @@ const ALL_SEARCH_BITS: u16 = 0o111;
 pub(crate) async fn is_searchable(
     client: &Client,
     directory: DirectoryHandle,
-    permissions: Permissions,
+    attributes: &Attributes,
 ) -> Result<bool, Error> {
-    if permissions.mode & ALL_SEARCH_BITS == ALL_SEARCH_BITS {
+    if attributes.permissions.mode & ALL_SEARCH_BITS == ALL_SEARCH_BITS && !attributes.has_acl {
         return Ok(true);
     }
-    // Any name will do. A server decides, because only it is sure to know of root squash.
-    match client.lookup_at(directory, Name::new("probe")?).await {
+    match client.check_access_of(Node::Directory(directory), ACCESS_EXECUTE).await {
         Ok(_) | Err(Error::Errno(Errno::ENOENT)) => Ok(true),
         Err(Error::Errno(Errno::EACCES)) => Ok(false),
         Err(error) => Err(error),

@@ -294,8 +294,7 @@ impl<V: Visitor> TreeWalker<V> {
                 return Err(Error::from(Errno::EACCES));
             }
             let reader = client.read_directory_of(handle).await?;
-            let is_searchable =
-                is_searchable(client, handle, reader.get_attributes().permissions).await?;
+            let is_searchable = is_searchable(client, handle, reader.get_attributes()).await?;
             directory.is_searchable.store(is_searchable, Ordering::Relaxed);
             Ok(reader)
         };

@@ -68,6 +68,7 @@ async fn compare_sequence(
     case_index: usize,
     seed: u64,
     operation_count: usize,
+    has_acls: bool,
 ) {
     let mut comparison = Comparison::new(cluster).await;
     let layout = LayoutRequest::StripeCount(1 + (seed % SERVER_COUNT as u64) as i16);
@@ -75,8 +76,8 @@ async fn compare_sequence(
     let large = comparison
         .create_directory(format!("large{case_index}"), LayoutRequest::StripeCount(1))
         .await;
-    let mut generator =
-        Generator::new(seed, GeneratorOptions::default(), SERVER_COUNT, base, Some(large));
+    let options = GeneratorOptions { has_acls, ..GeneratorOptions::default() };
+    let mut generator = Generator::new(seed, options, SERVER_COUNT, base, Some(large));
     for _ in 0..operation_count {
         match generator.generate_call() {
             (caller, Call::Change(change)) => {
@@ -93,6 +94,15 @@ async fn compare_sequence(
 
 #[test]
 fn random_sequences_over_random_layouts_match_the_model() {
+    compare_random_sequences(16, false);
+}
+
+#[test]
+fn random_sequences_with_acls_match_the_model() {
+    compare_random_sequences(8, true);
+}
+
+fn compare_random_sequences(thread_count: usize, has_acls: bool) {
     let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), SERVER_COUNT, 0);
     let run_cases = |first_index: usize| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -107,6 +117,7 @@ fn random_sequences_over_random_layouts_match_the_model() {
                     case_index.replace(case_index.get() + 1),
                     seed,
                     count,
+                    has_acls,
                 ));
                 Ok(())
             },
@@ -114,7 +125,7 @@ fn random_sequences_over_random_layouts_match_the_model() {
         result.unwrap();
     };
     std::thread::scope(|scope| {
-        (0..16).for_each(|index| drop(scope.spawn(move || run_cases(index << 20))))
+        (0..thread_count).for_each(|index| drop(scope.spawn(move || run_cases(index << 20))))
     });
     cluster.run_successfully(["fsck"]);
 }

@@ -36,6 +36,7 @@ fn answer_query(query: &Query) -> QueryOutput {
             size: 0,
             device: 0,
             default_stripe_count: 0,
+            has_acl: false,
             access_time: time,
             modify_time: time,
             change_time: time,
@@ -97,6 +98,7 @@ fn answer_frame(shard: ShardId, sequence: u64, frame: &[u8], output: &mut Vec<u8
                             inode: parent.inode,
                             permissions: PERMISSIONS,
                             xattrs: None,
+                            acls: None,
                         },
                     ];
                     append_encoded(&create_update(tag, grants), output);

@@ -165,6 +165,16 @@ impl Client {
         Self { shared: self.shared.clone(), credentials: credentials.into(), ..*self }
     }
 
+    /// Returns a handle whose new inodes lack the mode bits of `umask`, except in a directory that has
+    /// a default access control list. The default is 0.
+    #[must_use]
+    pub fn with_umask(mut self, umask: u16) -> Self {
+        if umask != self.credentials.umask {
+            Arc::make_mut(&mut self.credentials).umask = umask;
+        }
+        self
+    }
+
     /// Returns a handle whose calls retry for `timeout`, or forever with `None`.
     #[must_use]
     pub fn with_timeout(&self, timeout: impl Into<Option<Duration>>) -> Self {

@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 
 use varve_proto::{
-    ACCESS_EXECUTE, AttributeChanges, Attributes, Change, Credentials, DirectoryHandle, Errno,
-    FileHandle, InodeId, LayoutRequest, LinkSource, MonotonicTime, Name, NewFile, Node,
-    Permissions, Query, QueryOutput, RenameMode, XattrChange,
+    ACCESS_EXECUTE, AccessControl, AttributeChanges, Attributes, Change, Credentials,
+    DirectoryHandle, Errno, FileHandle, InodeId, LayoutRequest, LinkSource, MonotonicTime, Name,
+    NewFile, Node, Permissions, Query, QueryOutput, RenameMode, XattrChange,
 };
 
 use crate::file::{change_attributes, try_complete_attributes};
@@ -69,9 +69,9 @@ impl Client {
         &self,
         parent: DirectoryHandle,
         name: &Name,
-    ) -> Option<(DirectoryHandle, Permissions)> {
+    ) -> Option<(DirectoryHandle, AccessControl)> {
         match self.find_cached_entry(parent, name)? {
-            (Some(Node::Directory(directory)), permissions) => Some((directory, permissions)),
+            (Some(Node::Directory(directory)), control) => Some((directory, control)),
             _ => None,
         }
     }
@@ -82,7 +82,7 @@ impl Client {
         &self,
         parent: DirectoryHandle,
         name: &Name,
-    ) -> Option<(Option<Node>, Permissions)> {
+    ) -> Option<(Option<Node>, AccessControl)> {
         self.get_engine().read_cache(|cache| cache.find_entry(&parent, name.as_bytes()))
     }
 
@@ -130,6 +130,11 @@ impl Client {
         extract_permissions(self.query(Query::GetPermissions { node }).await?)
     }
 
+    /// Gives `EACCES` unless this handle has every `ACCESS_*` bit of `access` on `node`.
+    pub async fn check_access_of(&self, node: Node, access: u16) -> Result<(), Error> {
+        self.query(Query::CheckAccess { node, access }).await.map(drop)
+    }
+
     pub async fn readlink_of(&self, file: FileHandle) -> Result<Vec<u8>, Error> {
         extract_bytes(self.query(Query::ReadLink { file }).await?)
     }
@@ -143,7 +148,7 @@ impl Client {
         extract_xattr_names(self.query(Query::ListXattrs { node }).await?)
     }
 
-    /// Creates a file of any type, exclusively. No umask is applied to `mode`.
+    /// Creates a file of any type, exclusively. Only [`Self::with_umask`] sets a umask.
     pub async fn create_at(
         &self,
         parent: DirectoryHandle,
@@ -250,7 +255,7 @@ impl Client {
     }
 
     #[inline]
-    pub fn check_search_permission(&self, directory: Permissions) -> Result<(), Errno> {
+    pub fn check_search_permission(&self, directory: &AccessControl) -> Result<(), Errno> {
         directory.check_access(&self.get_effective_credentials(), ACCESS_EXECUTE)
     }
 }

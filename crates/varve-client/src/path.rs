@@ -53,7 +53,7 @@ impl Client {
         Walk::new(self, path.as_ref(), None)?.read_attributes(Symlinks::NoFollow).await
     }
 
-    /// Creates a regular file, exclusively. No method applies a umask to `mode`.
+    /// Creates a regular file, exclusively. Only [`Self::with_umask`] sets a umask.
     pub async fn create(
         &self,
         path: impl AsRef<[u8]>,

@@ -186,6 +186,7 @@ fn get_process_credentials() -> Credentials {
         gid: rustix::process::getegid().as_raw(),
         groups: groups.into_iter().map(|group| group.as_raw()).collect(),
         job_id: std::env::var("SLURM_JOB_ID").ok().and_then(|text| text.parse().ok()).unwrap_or(0),
+        umask: 0,
         capabilities: None,
     }
 }

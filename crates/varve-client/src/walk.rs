@@ -6,11 +6,11 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use varve_proto::limits::{MAX_PATH_BYTES, MAX_SYMLINK_DEPTH};
 use varve_proto::{
-    Attributes, CapabilitySet, DirectoryHandle, Errno, FileHandle, FileKind, LayoutRequest,
-    MonotonicTime, Name, Node, Query,
+    ACCESS_EXECUTE, Attributes, CapabilitySet, DirectoryHandle, Errno, FileHandle, FileKind,
+    LayoutRequest, MonotonicTime, Name, Node, Query,
 };
 
-use crate::handle::{extract_attributes, extract_bytes, extract_permissions};
+use crate::handle::{extract_attributes, extract_bytes};
 use crate::{Client, Error};
 
 /// Whether a symbolic link in the last component of a path is followed. Others always are.
@@ -185,12 +185,12 @@ impl<'a> Walk<'a> {
                     return Ok(true);
                 }
                 let name = &self.path[self.component.clone()];
-                let Some((Some(Node::Directory(found)), permissions)) =
+                let Some((Some(Node::Directory(found)), control)) =
                     cache.find_entry(&self.directory, name)
                 else {
                     return Ok(false);
                 };
-                client.check_search_permission(permissions)?;
+                client.check_search_permission(&control)?;
                 self.enter_directory(found);
                 self.component = next;
             }
@@ -283,9 +283,9 @@ impl<'a> Walk<'a> {
         {
             return Ok(());
         }
-        let query = Query::GetPermissions { node: Node::Directory(self.directory) };
-        let output = self.client.query_until(query, self.get_deadline()).await?;
-        Ok(self.client.check_search_permission(extract_permissions(output)?)?)
+        let query =
+            Query::CheckAccess { node: Node::Directory(self.directory), access: ACCESS_EXECUTE };
+        self.client.query_until(query, self.get_deadline()).await.map(drop)
     }
 
     /// Returns the link to follow if the last component, which names `node`, does not end the walk.

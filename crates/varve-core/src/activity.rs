@@ -130,6 +130,7 @@ fn get_query_directory(query: &Query) -> Option<InodeId> {
         Query::ReadListing { listing, .. } => Some(listing.directory.inode),
         Query::GetAttributes { node }
         | Query::GetPermissions { node }
+        | Query::CheckAccess { node, .. }
         | Query::GetXattr { node, .. }
         | Query::ListXattrs { node } => get_node_directory(node),
         _ => None,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use varve_proto::{
-    ACCESS_READ, DirectoryHandle, Errno, InodeId, Listing, MonotonicTime, Permissions, Query,
+    ACCESS_READ, AccessControl, DirectoryHandle, Errno, InodeId, Listing, MonotonicTime, Query,
     QueryOutput, ShardId, ShardSet, merge_stripes,
 };
 use varve_txn::coverage::record_mark;
@@ -61,8 +61,8 @@ impl QueryTask {
         matches!(self.query, Query::OpenListing { .. })
     }
 
-    pub(crate) fn check_directory_access(&self, permissions: &Permissions) -> Result<(), Errno> {
-        permissions.check_access(&self.caller, if self.is_listing() { ACCESS_READ } else { 0 })
+    pub(crate) fn check_directory_access(&self, control: &AccessControl) -> Result<(), Errno> {
+        control.check_access(&self.caller, if self.is_listing() { ACCESS_READ } else { 0 })
     }
 }
 
@@ -410,6 +410,8 @@ fn send_directory_replies(
 ) {
     let headers: Vec<_> = stripes.iter().map(|stripe| stripe.header).collect();
     let attributes = merge_stripes(&headers);
+    let control =
+        AccessControl { permissions: attributes.permissions, acl: stripes[0].acl.clone() };
     let listings = stripes.iter().filter_map(|stripe| stripe.listing).collect();
     let mut entries: Vec<_> = stripes.into_iter().flat_map(|stripe| stripe.entries).collect();
     entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
@@ -424,7 +426,7 @@ fn send_directory_replies(
             Some(listing) if reader.is_listing() => QueryOutput::Listing(listing),
             _ => QueryOutput::Attributes(attributes),
         };
-        let result = reader.check_directory_access(&attributes.permissions).map(|()| output);
+        let result = reader.check_directory_access(&control).map(|()| output);
         reader.send_result(context, result.map_err(ReadFailure::Errno), policy);
     }
 }

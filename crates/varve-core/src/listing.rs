@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use varve_namespace::{ReadError, StripeSnapshot};
 use varve_proto::{
-    ACCESS_READ, Errno, InodeId, ListingCursor, ListingId, MonotonicTime, Permissions,
+    ACCESS_READ, AccessControl, Errno, InodeId, ListingCursor, ListingId, MonotonicTime,
 };
 use varve_txn::coverage::record_mark;
 
@@ -22,7 +22,7 @@ const MAX_OVERLAY_COUNT: usize = 2 << 20;
 struct OpenListing {
     snapshot: SnapshotId,
     stripe: Arc<StripeSnapshot>,
-    permissions: Permissions,
+    control: AccessControl,
     reader_count: u32,
     last_use: MonotonicTime,
     /// Set by the first page read: a client learns of a version only once it is durable.
@@ -76,7 +76,7 @@ impl Listings {
         &mut self,
         context: &mut Context,
         listing: &ListingId,
-        permissions: Permissions,
+        control: AccessControl,
         reader_count: u32,
     ) {
         if let Some(open) = self.open.get_mut(&get_key(listing)) {
@@ -102,7 +102,7 @@ impl Listings {
         let open = OpenListing {
             snapshot,
             stripe,
-            permissions,
+            control,
             reader_count,
             last_use: context.now.monotonic,
             is_durable: false,
@@ -165,21 +165,21 @@ impl Listings {
             key = self.find_replacement(listing).unwrap_or(key);
         }
         if !self.open.contains_key(&key) {
-            let permissions = match context.database.namespace.get_stripe(&listing.directory) {
+            let control = match context.database.namespace.get_stripe(&listing.directory) {
                 Ok(stripe)
                     if stripe.version == listing.version && stripe.inline_entries.is_none() =>
                 {
-                    stripe.permissions
+                    stripe.get_access_control()
                 }
                 Err(ReadError::Miss(key)) => return Err(ReadError::Miss(key)),
                 _ => return Err(Errno::ESTALE.into()),
             };
             record_mark("listing_reopened");
-            self.open_listing(context, listing, permissions, 1);
+            self.open_listing(context, listing, control, 1);
         }
         let open = self.open.get_mut(&key).expect("the listing is open");
         open.is_durable = true;
-        open.permissions.check_access(&task.caller, ACCESS_READ)?;
+        open.control.check_access(&task.caller, ACCESS_READ)?;
         open.last_use = context.now.monotonic;
         let query = StoreQuery::Page {
             stripe: open.stripe.clone(),

@@ -192,6 +192,10 @@ pub(crate) fn read_inode(
         Query::GetPermissions { node } => {
             QueryOutput::Permissions(namespace.get_permissions(node)?)
         }
+        Query::CheckAccess { node, access } => {
+            namespace.get_access_control(node)?.check_access(caller, *access)?;
+            QueryOutput::Done
+        }
         Query::ReadLink { file } => {
             let extension = namespace.get_inode(*file)?.extension.as_ref();
             let extension =
@@ -201,13 +205,18 @@ pub(crate) fn read_inode(
         Query::GetXattr { node, name } if varve_proto::is_field_xattr(name) => QueryOutput::Bytes(
             namespace.get_reserved_fields(node)?.get_number(name).to_string().into(),
         ),
+        Query::GetXattr { node, name } if varve_proto::is_acl_xattr(name) => {
+            let mode = namespace.get_permissions(node)?.mode;
+            QueryOutput::Bytes(namespace.get_acls(node)?.get_xattr(node, mode, name)?)
+        }
         Query::GetXattr { node, name } => {
-            let permissions = namespace.get_permissions(node)?;
-            let value = namespace.get_xattrs(node)?.get_value(caller, node, &permissions, name)?;
+            let control = namespace.get_access_control(node)?;
+            let value = namespace.get_xattrs(node)?.get_value(caller, node, &control, name)?;
             QueryOutput::Bytes(value.to_vec())
         }
         Query::ListXattrs { node } => {
-            QueryOutput::Bytes(namespace.get_xattrs(node)?.list_names(caller))
+            let acls = namespace.get_acls(node)?.clone();
+            QueryOutput::Bytes(namespace.get_xattrs(node)?.list_names(caller, &acls))
         }
         Query::GetFileState { inode, access } => {
             QueryOutput::FileState(namespace.get_file_state(caller, *inode, *access)?.into())
@@ -359,12 +368,13 @@ impl Reads {
             | Query::OpenListing { directory } => {
                 add_read(directory.inode);
                 task.check_directory_access(
-                    &context.database.namespace.get_stripe(directory)?.permissions,
+                    &context.database.namespace.get_stripe(directory)?.get_access_control(),
                 )?;
                 return Ok(QueryStep::ReadDirectory(*directory));
             }
             Query::GetAttributes { node }
             | Query::GetPermissions { node }
+            | Query::CheckAccess { node, .. }
             | Query::GetXattr { node, .. }
             | Query::ListXattrs { node } => {
                 add_read(node.get_inode());

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{ReadError, get_inode_lock};
 use varve_proto::{
-    ClientId, DirectoryEntry, DirectoryHandle, Errno, InodeId, LeaseScope, ListingId,
+    Acl, ClientId, DirectoryEntry, DirectoryHandle, Errno, InodeId, LeaseScope, ListingId,
     MonotonicTime, ShardId, StripeHeader, Timestamp, TransactionId,
 };
 use varve_txn::{LockHolder, LockMode, LockSet, SendPolicy, WaiterId};
@@ -43,6 +43,7 @@ pub struct StripeContents {
     /// For a listing: the entries of an inline stripe, or the snapshot of another.
     pub entries: Vec<DirectoryEntry>,
     pub listing: Option<ListingId>,
+    pub acl: Option<Acl>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -229,16 +230,17 @@ pub(crate) fn collect_stripe(
     let stripe =
         context.database.namespace.get_stripe(directory).expect("the stripe was just read");
 
+    let acl = stripe.get_acls().access.clone();
     let mut contents =
-        StripeContents { header: stripe.get_header(), entries: Vec::new(), listing: None };
+        StripeContents { header: stripe.get_header(), entries: Vec::new(), listing: None, acl };
     match &stripe.inline_entries {
         _ if listing_count == 0 => {}
         Some(entries) => contents.entries = entries.clone(),
         None => {
             let listing =
                 ListingId { directory: *directory, shard: context.id, version: stripe.version };
-            let permissions = stripe.permissions;
-            listings.open_listing(context, &listing, permissions, listing_count);
+            let control = stripe.get_access_control();
+            listings.open_listing(context, &listing, control, listing_count);
             contents.listing = Some(listing);
         }
     }

@@ -19,7 +19,9 @@ use futures::{FutureExt, TryFutureExt};
 use varve_client::engine::Clock;
 use varve_client::proxy::ConnectionRequest;
 use varve_client::{BootClock, Client, Error, SOCKET_XATTR_NAME};
-use varve_proto::{Errno, InodeId, LockClass, LockRequest, NewFile, WIRE_VERSIONS, XattrChange};
+use varve_proto::{
+    Errno, InodeId, LockClass, LockRequest, NewFile, WIRE_VERSIONS, XattrChange, is_acl_xattr,
+};
 
 use crate::attributes::ReplyAttributes;
 use crate::call_stack::{KernelLock, observe_request};
@@ -45,6 +47,9 @@ use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_POSIX_ACL)
+    // A default ACL replaces the umask, so the servers apply it.
+    .union(InitFlags::FUSE_DONT_MASK)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_HAS_SYNCFS
     // Without it, `name_to_handle_at` returns handles that resolve only while the inode is cached.
@@ -256,13 +261,13 @@ impl Filesystem for Adapter {
 
     fn mknod(
         &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode,
-        _: Mode, device: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
+        umask: Mode, device: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let namespace = &self.file_system.namespace;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let file = convert_new_file(file_type, device);
-        let operation = async move { namespace.create_node(caller, key?, file?, mode.bits()).await };
+        let operation = async move { namespace.create_node(caller, key?, file?, (mode.bits(), umask.bits())).await };
         self.run_change(request, parent, reply, operation);
     }
 
@@ -274,18 +279,18 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let file = NewFile::Symlink { target: target.as_os_str().as_bytes().into() };
-        let operation = async move { namespace.create_node(caller, key?, file, 0o777).await };
+        let operation = async move { namespace.create_node(caller, key?, file, (0o777, 0)).await };
         self.run_change(request, parent, reply, operation);
     }
 
     fn mkdir(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, _: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let namespace = &self.file_system.namespace;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
-        let operation = async move { namespace.create_directory(caller, key?, mode.bits()).await };
+        let operation = async move { namespace.create_directory(caller, key?, (mode.bits(), umask.bits())).await };
         self.run_change(request, parent, reply, operation);
     }
 
@@ -353,7 +358,14 @@ impl Filesystem for Adapter {
     ) {
         let FileSystem { client, namespace, proxy_server, .. } = self.file_system;
         let caller = Caller::from(request);
+        let reply = XattrReply { reply, buffer_size };
         let name = name.as_bytes().to_vec();
+        if is_acl_xattr(&name) {
+            let classifier = &self.file_system.classifier;
+            let get_lock = move || classifier.find_kernel_lock(caller.thread_id).unwrap_or(KernelLock::None);
+            let operation = self.file_system.limit_wait(caller.call_label, number, get_lock, namespace.read_acl(caller, number, name));
+            return self.dispatcher.run_operation(request, MetadataRead, reply, operation);
+        }
         let operation = async move {
             if name == SOCKET_XATTR_NAME.as_bytes() {
                 return Ok(WIRE_VERSIONS.to_string().into());
@@ -365,7 +377,6 @@ impl Filesystem for Adapter {
             let read_value = |node| get_xattr(client, caller, node, &name);
             namespace.read_by_name(caller, number, read_value).await
         };
-        let reply = XattrReply { reply, buffer_size };
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
@@ -462,7 +473,7 @@ impl Filesystem for Adapter {
     }
 
     fn create(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode,
         flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
         let FileSystem { client, namespace, files, .. } = self.file_system;
@@ -471,7 +482,7 @@ impl Filesystem for Adapter {
         self.run_change(request, parent, reply, async move {
             let key = key?;
             let start_time = BootClock.get_time();
-            let client = caller.create_client(client)?;
+            let client = caller.create_client(client)?.with_umask(umask.bits());
             let parent = namespace.get_directory(parent)?;
             let create = files.create_file(client, parent, key.name.clone(), mode.bits(), flags, caller.thread_id);
             let (attributes, opened) = create.await?;

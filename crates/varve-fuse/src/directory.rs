@@ -163,10 +163,10 @@ impl OpenDirectories {
         directory: DirectoryHandle,
         watch_owner: impl Future<Output = Result<Option<OwnerWatch>, Error>>,
     ) -> Result<Opened, Error> {
-        match client.get_permissions_of(Node::Directory(directory)).await {
+        match client.check_access_of(Node::Directory(directory), ACCESS_READ).await {
             // As on a local file system, a removed directory opens, and reading it gives `ENOENT`.
             Err(error) if error == Errno::ENOENT => {}
-            result => result?.check_access(&client.get_effective_credentials(), ACCESS_READ)?,
+            result => result?,
         }
         let directory = OpenDirectory {
             client: client.clone(),

@@ -1,5 +1,6 @@
 //! Requests on entries and attributes, and the kernel's references that result from them.
 
+mod acl_reads;
 mod attribute_reads;
 mod entry_changes;
 mod entry_lookup;
@@ -272,9 +273,9 @@ impl Namespace {
         caller: Caller,
         key: DentryKey,
         file: NewFile,
-        mode: u16,
+        (mode, umask): (u16, u16),
     ) -> Result<FileAttr, Error> {
-        let client = caller.create_client(&self.client)?;
+        let client = caller.create_client(&self.client)?.with_umask(umask);
         let parent = self.get_directory(key.parent)?;
         let created = client.create_at(parent, key.name.clone(), file.clone(), mode).await?;
         let mut contents = EntryContents::from(create_partial_attributes(
@@ -298,9 +299,9 @@ impl Namespace {
         &self,
         caller: Caller,
         key: DentryKey,
-        mode: u16,
+        (mode, umask): (u16, u16),
     ) -> Result<FileAttr, Error> {
-        let client = caller.create_client(&self.client)?;
+        let client = caller.create_client(&self.client)?.with_umask(umask);
         let parent = self.get_directory(key.parent)?;
         let created =
             client.mkdir_at(parent, key.name.clone(), mode, LayoutRequest::Default).await?;

@@ -2,7 +2,9 @@
 
 use fuser::XattrFlags;
 use varve_client::{Client, Error};
-use varve_proto::{AttributeChanges, CapabilitySet, Errno, Node, XattrChange};
+use varve_proto::{
+    AttributeChanges, CapabilitySet, Errno, Node, XattrChange, is_acl_xattr, is_field_xattr,
+};
 
 use crate::caller::Caller;
 use crate::errno::report_stale_inode;
@@ -13,7 +15,7 @@ const DEFAULT_STRIPE_COUNT_NAME: &[u8] = b"user.varve.default_stripe_count";
 const CROSS_SERVER_COUNT_NAME: &[u8] = b"user.varve.cross_server_count";
 /// The kernel reads this before writes. The mount is `nosuid`, so it could have no effect.
 const CAPABILITY_NAME: &[u8] = b"security.capability";
-/// Access control lists, which `ls` and `cp` ask for.
+/// Includes other file systems' access control lists, which `ls` and `cp` ask for.
 const SYSTEM_PREFIX: &[u8] = b"system.";
 
 pub(crate) fn convert_xattr_change(value: &[u8], flags: XattrFlags) -> XattrChange {
@@ -46,7 +48,7 @@ pub(crate) async fn get_xattr(
 ) -> Result<Vec<u8>, Error> {
     match name {
         CAPABILITY_NAME => Err(Errno::ENODATA.into()),
-        name if name.starts_with(SYSTEM_PREFIX) && !varve_proto::is_field_xattr(name) => {
+        name if name.starts_with(SYSTEM_PREFIX) && !is_field_xattr(name) && !is_acl_xattr(name) => {
             Err(Errno::EOPNOTSUPP.into())
         }
         DEFAULT_STRIPE_COUNT_NAME if node.is_directory() => {

@@ -134,6 +134,12 @@ pub enum Action {
     },
     /// Adds differences to the usage counters. Requires that they still have the record's revision.
     CorrectUsage(Box<UsageRecord>),
+    /// Like `SetDirectoryFields`, with the mode that the access control list implies.
+    SetDirectoryAcls {
+        directory: InodeId,
+        mode: u16,
+        fields: Box<ReservedFields>,
+    },
 }
 
 /// An action, and the shards that each perform it on their own state.
@@ -236,6 +242,7 @@ impl Action {
                 ..,
             )
             | Self::SetDirectoryFields { directory: inode, .. }
+            | Self::SetDirectoryAcls { directory: inode, .. }
             | Self::RemoveDirectory { directory: DirectoryHandle { inode, .. } }
             | Self::SetDirectoryAttributes { directory: inode, .. }
             | Self::FoldTimeOffsets { directory: inode, .. }
@@ -304,6 +311,7 @@ impl Action {
             Self::LowerRank { directory, .. }
             | Self::SetDirectoryAttributes { directory, .. }
             | Self::SetDirectoryFields { directory, .. }
+            | Self::SetDirectoryAcls { directory, .. }
             | Self::FoldTimeOffsets { directory, .. }
             | Self::SetDirectoryXattrs { directory, .. } => Some(StoreKey::Stripe(*directory)),
             Self::RaiseChangeTime { inode, is_directory: false } => Some(StoreKey::Inode(*inode)),

@@ -131,6 +131,10 @@ impl Namespace {
                     stripe.reserved = fields.clone().into_stored()
                 })
             }
+            Action::SetDirectoryAcls { directory, mode, fields } => {
+                let stripe = self.change_stripe(*directory, id, time);
+                (stripe.permissions.mode, stripe.reserved) = (*mode, fields.clone().into_stored());
+            }
             Action::CorrectUsage(correction) => self.usage.apply_correction(correction),
             Action::RemoveDirectory { directory } => {
                 self.counts.directory_count -=

@@ -229,6 +229,7 @@ implement_cache_key!(InodeKey, InodeId, Inode, inodes, Inode, true, |inode: &Ino
             + SLOT_BYTES
             + extension.symlink_target.len()
             + extension.xattrs.get_byte_count()
+            + extension.reserved.as_ref().map_or(0, |fields| fields.acls.get_byte_count())
             + extension.data.as_ref().map_or(0, |data| {
                 data.contents.bytes.len()
                     + size_of_val(&*data.layout.stripes)
@@ -248,7 +249,10 @@ implement_cache_key!(
 implement_cache_key!(QueueKey, InodeId, Queue, queue, QueueReason, false, |_| 0);
 implement_cache_key!(StripeKey, InodeId, Stripe, stripes, Arc<Stripe>, true, |stripe: &Stripe| {
     let entry_count = stripe.inline_entries.as_ref().map_or(0, Vec::len);
-    size_of::<Stripe>() + entry_count * SLOT_BYTES + stripe.xattrs.get_byte_count()
+    size_of::<Stripe>()
+        + entry_count * SLOT_BYTES
+        + stripe.xattrs.get_byte_count()
+        + stripe.get_acls().get_byte_count()
 });
 
 impl CacheKey for EntryKey<'_> {

@@ -1,7 +1,7 @@
 //! What leases cover: the keys that an action invalidates, and the values that grants carry.
 
 use varve_proto::{
-    Grant, InodeId, LeaseKey, LeasedFile, LeasedFileExtension, Node, ShardId, Sharing,
+    Acls, Grant, InodeId, LeaseKey, LeasedFile, LeasedFileExtension, Node, ShardId, Sharing,
     StripeHeader, Timestamp, TransactionId, Xattrs,
 };
 
@@ -12,6 +12,11 @@ const MAX_LEASED_XATTR_BYTES: usize = 1024;
 
 fn copy_small_xattrs(xattrs: &Xattrs) -> Option<Xattrs> {
     (xattrs.get_byte_count() <= MAX_LEASED_XATTR_BYTES).then(|| xattrs.clone())
+}
+
+#[inline]
+fn copy_acls(acls: &Acls) -> Option<Box<Acls>> {
+    (!acls.is_empty()).then(|| acls.clone().into())
 }
 
 impl Action {
@@ -66,6 +71,7 @@ impl Action {
             }
             Self::SetDirectoryAttributes { directory, .. }
             | Self::SetDirectoryFields { directory, .. }
+            | Self::SetDirectoryAcls { directory, .. }
             | Self::SetDirectoryXattrs { directory, .. } => get_directory_keys(*directory),
             Self::Repair(repair) => match &**repair {
                 Repair::SetParent { .. } | Repair::UpdateQueueEntry { .. } => [None, None],
@@ -98,6 +104,7 @@ impl Inode {
         let extension = self.extension.as_ref().map(|extension| {
             Box::new(LeasedFileExtension {
                 is_immutable: self.check_mutable().is_err(),
+                acls: copy_acls(self.get_acls()),
                 symlink_target: extension.symlink_target.clone(),
                 xattrs: copy_small_xattrs(&extension.xattrs),
                 state: (includes_state && extension.data.is_some()).then(|| self.get_file_state()),
@@ -124,6 +131,7 @@ impl Stripe {
             inode: self.handle.inode,
             permissions: self.permissions,
             xattrs: copy_small_xattrs(&self.xattrs).filter(|_| is_owner_shard),
+            acls: copy_acls(self.get_acls()),
         }
     }
 
@@ -161,6 +169,8 @@ impl Stripe {
                 _ => {}
             }
         }
-        Grant::Stripe { header: stripe.get_header(), base_version: self.version, entries }
+        let mut header = stripe.get_header();
+        header.attributes.has_acl = self.get_acls().access.is_some();
+        Grant::Stripe { header, base_version: self.version, entries }
     }
 }

@@ -1,6 +1,7 @@
 //! The namespace on one shard: the key schema, the cache in front of the store, and the
 //! translation of each operation into preconditions and updates. It performs no I/O.
 
+mod access;
 mod action;
 mod apply;
 mod cache;

@@ -169,11 +169,11 @@ impl Namespace {
         &mut self,
         parent: &DirectoryHandle,
         name: &Name,
-        check_permissions: impl FnOnce(Permissions) -> Result<(), Errno>,
+        check_permissions: impl FnOnce(&Stripe) -> Result<(), Errno>,
     ) -> Result<(Option<Node>, Permissions), ReadError> {
         let stripe = self.get_stripe(parent)?;
         let permissions = stripe.permissions;
-        check_permissions(permissions)?;
+        check_permissions(stripe)?;
         let node = match &stripe.inline_entries {
             Some(entries) => entries
                 .binary_search_by(|entry| entry.name.cmp(name))

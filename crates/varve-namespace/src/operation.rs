@@ -11,13 +11,14 @@ mod mkdir;
 mod preserve_contents;
 mod remove;
 mod rename;
+mod set_acl;
 mod set_attributes;
 mod set_field;
 mod set_lock;
 
 use varve_proto::{
     Change, ChangeOutput, DirectoryHandle, Errno, InodeId, Name, RenameMode,
-    SNAPSHOT_DIRECTORY_NAME, is_field_xattr,
+    SNAPSHOT_DIRECTORY_NAME, is_acl_xattr, is_field_xattr,
 };
 
 use crate::PlanError;
@@ -78,6 +79,9 @@ impl<'a> Planner<'a> {
             }
             Change::ChangeXattr { node, name, change } if is_field_xattr(name) => {
                 self.plan_set_field(node, name, change)
+            }
+            Change::ChangeXattr { node, name, change } if is_acl_xattr(name) => {
+                self.plan_set_acl(node, name, change)
             }
             Change::ChangeXattr { node, name, change } => {
                 self.plan_change_xattr(node, name, change)

@@ -53,7 +53,9 @@ impl PrefetchKeys {
             Query::Lookup { parent, name, .. } | Query::Stat { parent, name } => {
                 self.add_entry(parent, name)
             }
-            Query::GetAttributes { node } | Query::GetPermissions { node } => self.add_node(node),
+            Query::GetAttributes { node }
+            | Query::GetPermissions { node }
+            | Query::CheckAccess { node, .. } => self.add_node(node),
             _ => {}
         }
     }

@@ -7,7 +7,7 @@ mod versioned;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    Attributes, ContentState, DataState, DirectoryEntry, DirectoryHandle, EntryPositions,
+    Acls, Attributes, ContentState, DataState, DirectoryEntry, DirectoryHandle, EntryPositions,
     FileHandle, FileKind, InodeId, Node, Permissions, QueueReason, Sharing, TimeOffsets, Timestamp,
 };
 
@@ -79,8 +79,7 @@ pub struct InodeExtension {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ReservedFields {
     pub project_id: u32,
-    /// In the encoding of `system.posix_acl_access`. Unlike extended attributes, on every stripe.
-    pub acl: Vec<u8>,
+    pub acls: Acls,
     pub is_immutable: bool,
 }
 
@@ -117,6 +116,7 @@ impl Inode {
         Attributes {
             node: Node::File(FileHandle { inode, kind: self.kind }),
             permissions: self.permissions,
+            has_acl: self.get_acls().access.is_some(),
             link_count: self.link_count,
             size: self.size,
             device: self.extension.as_ref().map_or(0, |extension| extension.device),

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use varve_proto::limits::MAX_LINK_COUNT;
 use varve_proto::{
-    ACCESS_READ, ACCESS_WRITE, Credentials, Errno, FileKind, MODE_SETGID, MODE_SETUID, Node,
-    Permissions,
+    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Credentials, Errno, FileKind, MODE_SETGID,
+    MODE_SETUID, Node,
 };
 use varve_txn::{LockMode, LockSet};
 
@@ -45,16 +45,13 @@ impl ValidationContext<'_> {
 
 /// Linux's `fs.protected_hardlinks` rule. A link keeps a file from being freed, and gives it a path
 /// that a privileged program may trust.
-fn check_link_source(
-    caller: &Credentials,
-    kind: FileKind,
-    file: &Permissions,
-) -> Result<(), Errno> {
+fn check_link_source(caller: &Credentials, inode: &Inode) -> Result<(), Errno> {
     const EXECUTABLE_SETGID: u16 = MODE_SETGID | 0o010;
-    let is_linkable_by_others = kind == FileKind::Regular
+    let file = &inode.permissions;
+    let is_linkable_by_others = inode.kind == FileKind::Regular
         && file.mode & MODE_SETUID == 0
         && file.mode & EXECUTABLE_SETGID != EXECUTABLE_SETGID
-        && file.check_access(caller, ACCESS_READ | ACCESS_WRITE).is_ok();
+        && inode.check_access(caller, ACCESS_READ | ACCESS_WRITE).is_ok();
     if is_linkable_by_others { Ok(()) } else { file.check_owner(caller) }
 }
 
@@ -112,10 +109,12 @@ impl Namespace {
                     }));
                 }
                 if old != new {
+                    let stripe = self.get_stripe(directory)?;
                     if !context.is_repair {
-                        self.get_stripe(directory)?.check_mutable()?;
+                        stripe.check_mutable()?;
                     }
-                    permissions.check_access(caller, ACCESS_WRITE)?;
+                    // One entry of an access control list must grant both.
+                    stripe.check_access(caller, ACCESS_WRITE | ACCESS_EXECUTE)?;
                 }
                 // A damaged count must not make a committed record inapplicable.
                 if let Some(old) = old
@@ -133,7 +132,7 @@ impl Namespace {
                 match inode.link_count {
                     0 => return Err(Errno::ENOENT.into()),
                     MAX_LINK_COUNT.. => return Err(Errno::EMLINK.into()),
-                    _ => check_link_source(caller, file.kind, &inode.permissions)?,
+                    _ => check_link_source(caller, inode)?,
                 }
             }
             Action::DropLink { file } => {
@@ -154,7 +153,7 @@ impl Namespace {
                 }
             }
             Action::MoveDirectory { directory, parent_rank_bound, .. } => {
-                self.get_stripe(directory)?.permissions.check_access(caller, ACCESS_WRITE)?;
+                self.get_stripe(directory)?.check_access(caller, ACCESS_WRITE)?;
                 let rank = self.get_position(directory.inode)?.rank;
                 if rank <= *parent_rank_bound {
                     return Ok(Some(PreconditionFailure::RankTooLow { rank }));
@@ -189,6 +188,7 @@ impl Namespace {
             // Another stripe is missing only in a damaged cluster.
             Action::SetDirectoryAttributes { directory, .. }
             | Action::SetDirectoryFields { directory, .. }
+            | Action::SetDirectoryAcls { directory, .. }
             | Action::FoldTimeOffsets { directory, .. }
             | Action::SetDirectoryXattrs { directory, .. } => {
                 self.cache.get_value(StripeKey(*directory))?.ok_or(Errno::EIO)?;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CapabilitySet, Credentials, Errno, FileGeneration, Node, Timestamp};
+use crate::{Acl, CapabilitySet, Credentials, Errno, FileGeneration, Node, Timestamp};
 
 pub const ACCESS_READ: u16 = 0o4;
 pub const ACCESS_WRITE: u16 = 0o2;
@@ -24,12 +24,20 @@ pub struct Permissions {
 }
 
 impl Permissions {
-    /// Fails with `EACCES` unless the mode or a capability gives `caller` every `ACCESS_*` bit of
-    /// `access`. Executing a file without any execute bit is for the mount to refuse.
+    /// Fails with `EACCES` unless the mode, the inode's access `acl` or a capability gives `caller` every
+    /// `ACCESS_*` bit of `access`. Executing a file without any execute bit is for the mount to refuse.
     #[inline]
-    pub fn check_access(&self, caller: &Credentials, access: u16) -> Result<(), Errno> {
+    pub fn check_access(
+        &self,
+        acl: Option<&Acl>,
+        caller: &Credentials,
+        access: u16,
+    ) -> Result<(), Errno> {
         let granted = if caller.uid == self.uid {
             self.mode >> 6
+        // Linux ignores a list whose mask is empty.
+        } else if let Some(acl) = acl.filter(|_| self.mode & 0o070 != 0) {
+            if acl.grants_access(self, caller, access) { access } else { 0 }
         } else if caller.is_in_group(self.gid) {
             self.mode >> 3
         } else {
@@ -73,6 +81,8 @@ impl Permissions {
 pub struct Attributes {
     pub node: Node,
     pub permissions: Permissions,
+    /// The inode has an access control list, whose mask is the mode's group bits.
+    pub has_acl: bool,
     /// For a directory, 2 plus the count of its subdirectories.
     pub link_count: u32,
     /// For a directory, the count of its entries; for a symbolic link, the bytes of its target.

@@ -91,7 +91,7 @@ pub enum XattrChange {
     Remove,
 }
 
-/// An atomic change. Modes are final: the client has applied its umask.
+/// An atomic change. The shard applies the caller's umask, or a default ACL, to a new inode's mode.
 ///
 /// A removed directory or a file without links and holds gives `ENOENT` wherever its handle is used.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -140,7 +140,7 @@ pub enum Change {
         changes: AttributeChanges,
     },
     /// Names start with `user.` (regular files and directories), or `trusted.` or `security.`
-    /// (set by root only). Other prefixes give `EOPNOTSUPP`.
+    /// (set by root only), or are those of [`crate::is_acl_xattr`]. Others give `EOPNOTSUPP`.
     ChangeXattr {
         node: Node,
         #[serde(with = "serde_bytes")]

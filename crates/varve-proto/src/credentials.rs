@@ -12,6 +12,8 @@ pub const MAX_ID_RANGE_COUNT: usize = 340;
 /// Set in the encoded job ID if capabilities follow it. Credentials without them, which logs and
 /// saved requests of every format hold, then need no further byte.
 const HAS_CAPABILITIES: u64 = 1 << u32::BITS;
+/// The position of the umask in the encoded job ID.
+const UMASK_SHIFT: u32 = u32::BITS + 1;
 
 bitflags::bitflags! {
     /// The capabilities that concern a file system, with Linux's numbers.
@@ -59,9 +61,16 @@ pub struct Credentials {
     pub groups: Vec<u32>,
     /// The caller's `SLURM_JOB_ID`, or 0. It attributes load in `varve top` and grants nothing.
     pub job_id: u32,
+    /// The mode bits that a new inode lacks, unless its directory has a default access control list.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub umask: u16,
     /// With `None`, user 0 has all capabilities, and other users have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capabilities: Option<Box<Capabilities>>,
+}
+
+fn is_zero(umask: &u16) -> bool {
+    *umask == 0
 }
 
 impl Credentials {
@@ -69,7 +78,7 @@ impl Credentials {
     pub const NOBODY: Self = Self::new(65534, 65534, Vec::new());
 
     pub const fn new(uid: u32, gid: u32, groups: Vec<u32>) -> Self {
-        Self { uid, gid, groups, job_id: 0, capabilities: None }
+        Self { uid, gid, groups, job_id: 0, umask: 0, capabilities: None }
     }
 
     /// Returns these credentials with exactly `capabilities`.
@@ -150,7 +159,7 @@ impl Credentials {
     #[inline]
     pub fn squash_root(&self) -> Option<Self> {
         if self.is_root() {
-            return Some(Self { job_id: self.job_id, ..Self::NOBODY });
+            return Some(Self { job_id: self.job_id, umask: self.umask, ..Self::NOBODY });
         }
         self.has_capability_for_ids(CapabilitySet::all(), Some(0), None)
             .then(|| Self { capabilities: None, ..self.clone() })
@@ -160,8 +169,8 @@ impl Credentials {
 impl Serialize for Credentials {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { uid, gid, groups, job_id, capabilities } = self;
-        let job_id = u64::from(*job_id);
+        let Self { uid, gid, groups, job_id, umask, capabilities } = self;
+        let job_id = u64::from(*job_id) | u64::from(*umask) << UMASK_SHIFT;
         match capabilities {
             // This calls the derived function.
             _ if serializer.is_human_readable() => Self::serialize(self, serializer),
@@ -200,8 +209,8 @@ impl<'de> Visitor<'de> for CompactVisitor {
             0 => None,
             _ => Some(parts.next_element()?.ok_or(A::Error::missing_field("capabilities"))?),
         };
-        let job_id = (job_id & !HAS_CAPABILITIES).try_into().map_err(A::Error::custom)?;
-        Ok(Credentials { uid, gid, groups, job_id, capabilities })
+        let umask = (job_id >> UMASK_SHIFT).try_into().map_err(A::Error::custom)?;
+        Ok(Credentials { uid, gid, groups, job_id: job_id as u32, umask, capabilities })
     }
 }
 
@@ -218,10 +227,10 @@ mod tests {
     }
 
     #[test]
-    fn capabilities_extend_the_stored_encoding() {
+    fn capabilities_and_umask_extend_the_stored_encoding() {
         let user = Credentials { job_id: u32::MAX, ..Credentials::new(5, 6, vec![7]) };
         assert_eq!(encode_value(&user), encode_value(&(5u32, 6u32, vec![7u32], u32::MAX)));
-        let values = (create_namespace_root(5), user, 9u8);
+        let values = (Credentials { umask: 0o777, ..create_namespace_root(5) }, user, 9u8);
         assert_eq!(decode_value(&encode_value(&values)).ok(), Some(values));
     }
 

@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, FileHandle, FileState, InodeId, Name, Node, Permissions, ShardId, ShardIncarnation,
-    Timestamp, Xattrs,
+    Acls, Attributes, FileHandle, FileState, InodeId, Name, Node, Permissions, ShardId,
+    ShardIncarnation, Timestamp, Xattrs,
 };
 
 /// What one lease covers, on the shard that granted it.
@@ -15,7 +15,7 @@ use crate::{
 pub enum LeaseKey {
     /// What a name names, or its absence.
     Entry { directory: InodeId, name_hash: u64 },
-    /// A whole file inode, or a directory's permissions and extended attributes.
+    /// A whole file inode, or a directory's permissions, ACLs and extended attributes.
     Inode(InodeId),
     /// All names and attributes of one stripe of a directory.
     Stripe(InodeId),
@@ -105,6 +105,7 @@ pub struct LeasedFileExtension {
     /// `None` for a file without a data state.
     pub state: Option<FileState>,
     pub is_immutable: bool,
+    pub acls: Option<Box<Acls>>,
 }
 
 /// A granted key with its value.
@@ -121,6 +122,7 @@ pub enum Grant {
         inode: InodeId,
         permissions: Permissions,
         xattrs: Option<Xattrs>,
+        acls: Option<Box<Acls>>,
     },
     /// The entries that the client knows of `base_version` stay valid, apart from `entries`. It
     /// knows all of them when their count equals the size in `header`.

@@ -3,6 +3,7 @@
 //! Every type is encoded with `postcard`, so the order of fields and variants is part of the
 //! format. A released format never changes, not even by an appended variant: see [`WIRE_VERSIONS`].
 
+mod acl;
 mod activity;
 mod attributes;
 mod change;
@@ -43,6 +44,7 @@ mod time;
 mod version;
 mod xattr;
 
+pub use acl::*;
 pub use activity::*;
 pub use attributes::*;
 pub use change::*;

@@ -22,6 +22,8 @@ pub const MAX_LINK_COUNT: u32 = i32::MAX as u32;
 pub const MAX_XATTR_VALUE_BYTES: usize = 64 << 10;
 /// Bytes in all names and values of one inode's extended attributes.
 pub const MAX_XATTR_TOTAL_BYTES: usize = 128 << 10;
+/// Entries in an access control list: as many as the kernel reads from a mount.
+pub const MAX_ACL_ENTRY_COUNT: usize = 511;
 /// Supplementary groups of a caller.
 pub const MAX_GROUP_COUNT: usize = 1024;
 /// Slots in a session, and so unacknowledged changes from one client to one shard.

@@ -6,7 +6,7 @@ use crate::{
     Activity, Attributes, CATALOG_SHARD, CatalogRequest, ClientId, DirectoryEntry, DirectoryHandle,
     FileHandle, FileHold, FileIntent, FileLock, FileState, FileUse, InodeId, LockQuery, LockWait,
     Name, Node, Permissions, ShardId, ShardSet, ShardStatus, Snapshot, SnapshotEpoch,
-    SnapshotStripe, WriteReport,
+    SnapshotStripe, WriteReport, is_acl_xattr,
 };
 
 /// A snapshot of one large stripe, held by its shard while clients page through it.
@@ -190,6 +190,11 @@ pub enum Query {
         shard: ShardId,
         query: Box<crate::QuotaQuery>,
     },
+    /// Returns `Done` if the caller has the `ACCESS_*` bits of `access`. Any stripe of a directory answers.
+    CheckAccess {
+        node: Node,
+        access: u16,
+    },
 }
 
 impl Query {
@@ -210,9 +215,14 @@ impl Query {
             Self::Lookup { parent, name, .. } | Self::Stat { parent, name } => {
                 parent.get_entry_shards(name)
             }
-            Self::GetPermissions { node: Node::Directory(directory) } => directory.shards,
+            Self::GetPermissions { node: Node::Directory(directory) }
+            | Self::CheckAccess { node: Node::Directory(directory), .. } => directory.shards,
+            Self::GetXattr { node: Node::Directory(directory), name } if is_acl_xattr(name) => {
+                directory.shards
+            }
             Self::GetAttributes { node }
             | Self::GetPermissions { node }
+            | Self::CheckAccess { node, .. }
             | Self::GetXattr { node, .. }
             | Self::ListXattrs { node } => node.get_owner_shards(),
             Self::ReadLink { file } => file.inode.get_owner_shard().into(),

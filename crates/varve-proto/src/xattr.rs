@@ -2,8 +2,8 @@
 
 use crate::limits::{MAX_NAME_BYTES, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES};
 use crate::{
-    ACCESS_READ, ACCESS_WRITE, CapabilitySet, Credentials, Errno, FileKind, MODE_STICKY, Node,
-    Permissions, XattrChange,
+    ACCESS_READ, ACCESS_WRITE, AccessControl, Acls, CapabilitySet, Credentials, Errno, FileKind,
+    MODE_STICKY, Node, XattrChange,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -43,24 +43,25 @@ impl Xattrs {
         Some(&self.0[self.find_index(name).ok()?].1)
     }
 
-    /// Returns the value of `name` on `node`, whose owner and mode are `permissions`.
+    /// Returns the value of `name` on `node`, which has `control`.
     pub fn get_value(
         &self,
         caller: &Credentials,
         node: &Node,
-        permissions: &Permissions,
+        control: &AccessControl,
         name: &[u8],
     ) -> Result<&[u8], Errno> {
-        check_xattr_access(caller, node, permissions, name, ACCESS_READ)?;
+        check_xattr_access(caller, node, control, name, ACCESS_READ)?;
         self.find_value(name).ok_or(Errno::ENODATA)
     }
 
-    /// Returns the names that `caller` may see, each followed by NUL.
-    pub fn list_names(&self, caller: &Credentials) -> Vec<u8> {
-        let names = self.0.iter().map(|(name, _)| name);
-        let visible_names =
-            names.filter(|name| is_administrator(caller) || !name.starts_with(TRUSTED_PREFIX));
-        visible_names.flat_map(|name| name.iter().copied().chain([0])).collect()
+    /// Returns the names that `caller` may see on an inode with `acls`, sorted, each followed by NUL.
+    pub fn list_names(&self, caller: &Credentials, acls: &Acls) -> Vec<u8> {
+        let mut names = Vec::from_iter(acls.list_xattr_names());
+        names.extend(self.0.iter().map(|(name, _)| name.as_slice()));
+        names.retain(|name| is_administrator(caller) || !name.starts_with(TRUSTED_PREFIX));
+        names.sort_unstable();
+        names.into_iter().flat_map(|name| name.iter().copied().chain([0])).collect()
     }
 
     pub fn apply_change(&mut self, name: &[u8], change: &XattrChange) -> Result<(), Errno> {
@@ -91,7 +92,7 @@ fn is_administrator(caller: &Credentials) -> bool {
 pub fn check_xattr_access(
     caller: &Credentials,
     node: &Node,
-    permissions: &Permissions,
+    control @ AccessControl { permissions, .. }: &AccessControl,
     name: &[u8],
     access: u16,
 ) -> Result<(), Errno> {
@@ -116,7 +117,7 @@ pub fn check_xattr_access(
         return Err(if is_write { Errno::EPERM } else { Errno::ENODATA });
     }
     if prefix == USER_PREFIX {
-        permissions.check_access(caller, access)?;
+        control.check_access(caller, access)?;
     }
     if name == prefix || name.contains(&0) { Err(Errno::EINVAL) } else { Ok(()) }
 }

@@ -57,8 +57,9 @@ impl<'a> Executor<'a> {
         tag: u64,
         call: ProxyCall,
         timeout: Option<Duration>,
+        umask: u16,
     ) -> ProxyReply {
-        let client = self.client.with_timeout(timeout);
+        let client = self.client.with_timeout(timeout).with_umask(umask);
         let mut proofs = Vec::new();
         let result = async {
             let grants_handles = has_search_permission(&client, &call).await?;
@@ -210,10 +211,10 @@ async fn has_search_permission(client: &Client, call: &ProxyCall) -> Result<bool
         ProxyCall::Query(Query::ReadListing { listing, .. }) => listing.directory,
         _ => return Ok(true),
     };
-    match client.get_permissions_of(Node::Directory(directory)).await {
+    match client.check_access_of(Node::Directory(directory), ACCESS_EXECUTE).await {
         // A snapshot outlives its directory.
-        Err(error) if error == Errno::ENOENT => Ok(false),
-        result => Ok(client.check_search_permission(result?).is_ok()),
+        Err(Error::Errno(Errno::EACCES | Errno::ENOENT)) => Ok(false),
+        result => result.map(|()| true),
     }
 }
 
@@ -227,8 +228,8 @@ async fn walk_directories(
     for name in names {
         let node = if directories.is_empty() {
             client.lookup_at(parent, name).await?
-        } else if let Some((directory, permissions)) = client.find_cached_directory(parent, &name) {
-            client.check_search_permission(permissions)?;
+        } else if let Some((directory, control)) = client.find_cached_directory(parent, &name) {
+            client.check_search_permission(&control)?;
             Node::Directory(directory)
         } else {
             break;

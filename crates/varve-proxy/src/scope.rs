@@ -39,10 +39,12 @@ impl Scope {
         call: ProxyCall,
         run_call: impl FnOnce(ProxyCall) -> F,
     ) -> Result<ProxyOutput, Error> {
-        use Query::{GetPermissions, Lookup, Stat};
+        use Query::{CheckAccess, GetPermissions, Lookup, Stat};
         let is_change = call.is_change();
         let step = match call {
-            ProxyCall::Query(Lookup { .. } | Stat { .. } | GetPermissions { .. }) => call,
+            ProxyCall::Query(
+                Lookup { .. } | Stat { .. } | GetPermissions { .. } | CheckAccess { .. },
+            ) => call,
             ProxyCall::Walk { directory, mut names } => {
                 names.truncate(1);
                 ProxyCall::Walk { directory, names }

@@ -182,7 +182,7 @@ async fn serve_calls(
                 {
                     return Err(io::Error::other("a call is too large or not authorized"));
                 }
-                ProxyRequest::Call { tag, timeout, call, .. } => {
+                ProxyRequest::Call { tag, timeout, umask, call, .. } => {
                     let Some(permit) = limits.admit_call(&call, frame.len()) else {
                         append_message(
                             &ProxyReply { tag, result: None, proofs: Vec::new() },
@@ -190,7 +190,8 @@ async fn serve_calls(
                         );
                         continue;
                     };
-                    let (reply, abort_handle) = abortable(executor.answer_call(tag, call, timeout));
+                    let (reply, abort_handle) =
+                        abortable(executor.answer_call(tag, call, timeout, umask));
                     abort_handles.insert(tag, abort_handle);
                     calls.push(reply.map(move |result| (result, permit)));
                 }

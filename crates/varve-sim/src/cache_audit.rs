@@ -11,8 +11,8 @@ use varve_check::history::{Outcome, Recorder};
 use varve_check::workload::Namespace;
 use varve_client::{Client, Request};
 use varve_proto::{
-    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, LinkSource, Name, Node, Query,
-    QueryOutput,
+    ACCESS_ACL_XATTR, Change, ChangeOutput, Credentials, DEFAULT_ACL_XATTR, DirectoryHandle, Errno,
+    LinkSource, Name, Node, Query, QueryOutput, is_acl_xattr,
 };
 use varve_txn::coverage::record_mark;
 
@@ -62,6 +62,12 @@ impl CacheAudit {
         state.nodes.extend(entries.last().cloned().zip(operand));
         for node in nodes {
             state.due_queries.extend([Query::GetAttributes { node }, Query::ListXattrs { node }]);
+            if matches!(change, Change::ChangeXattr { name, .. } if is_acl_xattr(name)) {
+                let names = [ACCESS_ACL_XATTR, DEFAULT_ACL_XATTR];
+                state
+                    .due_queries
+                    .extend(names.map(|name| Query::GetXattr { node, name: name.into() }));
+            }
             if let Node::Directory(directory) = node {
                 let queries = [Query::GetPermissions { node }, Query::OpenListing { directory }];
                 state.due_queries.extend(queries);

@@ -50,8 +50,8 @@ pub use files::{
 pub use overload::{LoadShape, Scenario, Window};
 pub use probe::Probe;
 pub use run::{
-    FIRST_ADMINISTRATION_SEED, FIRST_LATE_VOTE_SEED, FIRST_ORPHAN_SEED, FIRST_REPLICATED_SEED,
-    FIRST_STORAGE_SEED, QUOTA_SEED_OFFSETS, RunReport, run_seed,
+    ACL_SEED_OFFSETS, FIRST_ADMINISTRATION_SEED, FIRST_LATE_VOTE_SEED, FIRST_ORPHAN_SEED,
+    FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, QUOTA_SEED_OFFSETS, RunReport, run_seed,
 };
 pub use scheduler::Machine;
 pub use server::ExitCause;

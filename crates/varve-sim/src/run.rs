@@ -41,6 +41,8 @@ const ORPHAN_SEED_COUNT: u64 = 50_000_000_000;
 /// The seeds at these offsets from 0 and from [`FIRST_REPLICATED_SEED`] have quotas, project IDs and
 /// immutable inodes.
 pub const QUOTA_SEED_OFFSETS: std::ops::Range<u64> = 100_000_000_000..SNAPSHOT_SEED_OFFSET;
+/// The seeds at these offsets have access control lists and umasks.
+pub const ACL_SEED_OFFSETS: std::ops::Range<u64> = 90_000_000_000..QUOTA_SEED_OFFSETS.start;
 
 /// Callers start beyond the concurrency after this long without progress, up to twice as many, so
 /// that work goes on while most of them wait for a faulty server.
@@ -141,7 +143,9 @@ impl Run {
         }
         let mut cluster = Cluster::start_cluster(config);
         let has_quotas = QUOTA_SEED_OFFSETS.contains(&(seed % SNAPSHOT_SEED_OFFSET));
+        let has_acls = ACL_SEED_OFFSETS.contains(&(seed % SNAPSHOT_SEED_OFFSET));
         let mut options = GeneratorOptions {
+            has_acls,
             has_inode_fields: has_quotas,
             name_count: random.draw_from(&[2, 3, 4, 6]),
             directory_count: random.draw_from(&[3, 6, 12]),
@@ -151,13 +155,17 @@ impl Run {
         if !random.draw_one_in(8) {
             options.large_name_count = 0;
         }
-        if random.bool() {
+        if random.bool() && !has_acls {
             // Root alone: more operations succeed.
             options.users.truncate(1);
         }
         let has_snapshots = seed / SNAPSHOT_SEED_OFFSET % 2 == 1;
         let base_name = Name::new("base").ok().filter(|_| {
-            seed >= FIRST_STORAGE_SEED || has_snapshots || has_quotas || !random.draw_one_in(4)
+            seed >= FIRST_STORAGE_SEED
+                || has_snapshots
+                || has_quotas
+                || has_acls
+                || !random.draw_one_in(4)
         });
         let workload_seed = random.u64(..);
         let (recorder, workload, probe) = cluster.run_task(0, async move |client| {

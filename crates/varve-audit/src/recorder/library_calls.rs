@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use varve_client::proto::{
-    AttributeChanges, Attributes, Change, ChangeOutput, DirectoryHandle, FileHandle, LayoutRequest,
-    LinkSource, Name, NewFile, Node, RenameMode, ShardId,
+    ACCESS_ACL_XATTR, AttributeChanges, Attributes, Change, ChangeOutput, DirectoryHandle,
+    FileHandle, LayoutRequest, LinkSource, Name, NewFile, Node, RenameMode, ShardId, XattrChange,
 };
 use varve_client::{Changed, Client, Error};
 
+use super::namespace::choose_acl;
 use super::select_item;
 use crate::record::{Call, INITIAL_MODE, Location, Reply, SoleName, Target};
 
@@ -112,6 +113,13 @@ impl HandleTable {
                     self.resolve_location(target),
                     mode,
                 )
+            }
+            Call::Chmod { inode, mode } if let Some(acl) = choose_acl(mode) => {
+                Change::ChangeXattr {
+                    node: self.get_node(inode),
+                    name: ACCESS_ACL_XATTR.into(),
+                    change: XattrChange::Set(acl),
+                }
             }
             Call::Chmod { inode, mode } => {
                 let changes = AttributeChanges { mode: Some(mode), ..Default::default() };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
-use varve_client::proto::{DirectoryHandle, LayoutRequest, Node};
+use varve_client::proto::{Acl, AclEntry, DirectoryHandle, LayoutRequest, Node};
 use varve_client::{Client, Request};
 
 use super::endpoint::Endpoint;
@@ -277,4 +277,12 @@ impl<'a> Round<'a> {
         let sole_names = std::mem::take(&mut *self.handles.sole_names.lock());
         Ok(History::Namespace(NamespaceHistory { root_inodes, operations, sole_names }))
     }
+}
+
+/// For half of the changes of a mode, returns the attribute of an access control list with `mode`.
+pub(super) fn choose_acl(mode: u16) -> Option<Vec<u8>> {
+    use varve_client::proto::AclTag::{Mask, Other, Owner, OwningGroup, User};
+    let entries = [Owner, User(1), OwningGroup, Mask, Other].map(|tag| AclEntry { tag, access: 0 });
+    let acl = Acl::new(&entries).expect("the entries are in order");
+    fastrand::bool().then(|| acl.with_mode(mode).to_xattr())
 }

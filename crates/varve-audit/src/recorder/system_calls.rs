@@ -3,10 +3,12 @@
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
-use rustix::fs::{self, AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, Stat};
+use rustix::fs::{self, AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, Stat, XattrFlags};
 use rustix::io::Errno;
+use varve_client::proto::ACCESS_ACL_XATTR;
 
 use super::Recorder;
+use super::namespace::choose_acl;
 use crate::record::{Attempt, Call, INITIAL_MODE, Location, Operation, Reply, Target};
 
 pub(super) struct MountCaller<'a> {
@@ -127,7 +129,11 @@ impl<'a> MountCaller<'a> {
                 });
             }
             Call::Chmod { mode, .. } => self.record_call(Call::Chmod { inode, mode }, |_| {
-                fs::chmod(path, Mode::from_raw_mode(mode.into())).map(|()| Reply::Done)
+                let result = match choose_acl(mode) {
+                    Some(acl) => fs::setxattr(path, ACCESS_ACL_XATTR, &acl, XattrFlags::empty()),
+                    None => fs::chmod(path, Mode::from_raw_mode(mode.into())),
+                };
+                result.map(|()| Reply::Done)
             }),
             _ => {}
         }

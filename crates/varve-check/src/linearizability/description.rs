@@ -67,6 +67,7 @@ fn describe_query(query: &Query) -> String {
         Query::Lookup { parent, name, .. } => format!("lookup {}/{name}", parent.inode),
         Query::Stat { parent, name } => format!("stat {}/{name}", parent.inode),
         Query::GetAttributes { node } => format!("getattr {}", node.get_inode()),
+        Query::CheckAccess { node, access } => format!("access {access:o} {}", node.get_inode()),
         Query::GetPermissions { node } => format!("permissions {}", node.get_inode()),
         Query::ReadLink { file } => format!("readlink {}", file.inode),
         Query::GetXattr { node, name } => {

@@ -58,6 +58,7 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                 }
                 Query::GetAttributes { node }
                 | Query::GetPermissions { node }
+                | Query::CheckAccess { node, .. }
                 | Query::GetXattr { node, .. }
                 | Query::ListXattrs { node } => inodes.push(node.get_inode()),
                 Query::ReadLink { file } => inodes.push(file.inode),

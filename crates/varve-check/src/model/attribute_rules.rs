@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use varve_proto::limits::{MAX_NAME_BYTES, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES};
 use varve_proto::{
-    AttributeChanges, Credentials, Errno, NewFile, Node, PROJECT_XATTR, TimeChange, Timestamp,
-    XattrChange, is_field_xattr,
+    AttributeChanges, Credentials, Errno, Node, PROJECT_XATTR, TimeChange, Timestamp, XattrChange,
+    is_acl_xattr, is_field_xattr,
 };
 
 use super::state::{Contents, Inode, WRITE, is_member_or_root};
@@ -41,6 +41,7 @@ impl Model {
         if let Some(mode) = changes.mode {
             let keeps_setgid = is_member_or_root(caller, permissions.gid);
             permissions.mode = mode & if keeps_setgid { 0o7777 } else { 0o5777 };
+            inode.copy_mode_to_acl();
         }
         apply_time_change(&mut inode.access_time, changes.access_time);
         apply_time_change(&mut inode.modify_time, changes.modify_time);
@@ -91,6 +92,8 @@ impl Model {
         };
         if is_field_xattr(name) {
             return self.plan_field(caller, node, name, change, value);
+        } else if is_acl_xattr(name) {
+            return self.plan_acl(caller, node, name, value.map_or(&[], Vec::as_slice));
         }
         let mut errnos = ErrnoSet::default();
         let is_too_large = value.is_some_and(|value| value.len() > MAX_XATTR_VALUE_BYTES);
@@ -110,7 +113,8 @@ impl Model {
             Some(value) => xattrs.insert(name.to_vec(), value.clone()),
             None => xattrs.remove(name),
         };
-        let total_bytes: usize = xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
+        let counted_xattrs = xattrs.iter().filter(|(name, _)| !is_acl_xattr(name));
+        let total_bytes: usize = counted_xattrs.map(|(name, value)| name.len() + value.len()).sum();
         errnos.insert_if(total_bytes > MAX_XATTR_TOTAL_BYTES, Errno::ENOSPC);
         errnos.into_result().map(|()| vec![Update::set_inode(key, inode)])
     }
@@ -122,8 +126,7 @@ fn check_attribute_changes(
     changes: &AttributeChanges,
     errnos: &mut ErrnoSet,
 ) {
-    let is_symlink = matches!(inode.contents, Contents::File { file: NewFile::Symlink { .. }, .. });
-    errnos.insert_if(is_symlink && changes.mode.is_some(), Errno::EOPNOTSUPP);
+    errnos.insert_if(inode.is_symlink() && changes.mode.is_some(), Errno::EOPNOTSUPP);
 
     let times = [changes.access_time, changes.modify_time];
     let is_touch = times == [Some(TimeChange::Now); 2];

@@ -30,7 +30,7 @@ impl Slot<'_> {
     }
 
     fn check_write_access(&self, caller: &Credentials, errnos: &mut ErrnoSet) {
-        errnos.insert_if(!self.directory.permits(caller, WRITE), Errno::EACCES);
+        errnos.insert_if(!self.directory.permits(caller, WRITE | SEARCH), Errno::EACCES);
         errnos.insert_if(self.directory.is_immutable, Errno::EPERM);
         if let Some((_, child)) = self.child {
             let is_sticky = self.directory.permissions.mode & 0o1000 != 0;
@@ -48,8 +48,13 @@ impl Slot<'_> {
         if self.is_setgid() { self.directory.permissions.gid } else { caller.gid }
     }
 
-    fn create_inode(&self, contents: Contents, permissions: Permissions) -> Inode {
-        Inode { project_id: self.directory.project_id, ..Inode::new(contents, permissions) }
+    fn create_inode(&self, contents: Contents, permissions: Permissions, umask: u16) -> Inode {
+        let project_id = self.directory.project_id;
+        let mut inode = Inode { project_id, ..Inode::new(contents, permissions) };
+        if !inode.is_symlink() {
+            inode.inherit_acl(self.directory, umask);
+        }
+        inode
     }
 
     fn plan_insertion(&self, key: InodeId, inode: Inode) -> Vec<Update> {
@@ -155,7 +160,8 @@ impl Model {
             mode &= !0o2000;
         }
         let contents = Contents::File { file: file.clone(), link_count: 1 };
-        let inode = slot.create_inode(contents, Permissions { mode, uid: caller.uid, gid });
+        let inode =
+            slot.create_inode(contents, Permissions { mode, uid: caller.uid, gid }, caller.umask);
         Ok(slot.plan_insertion(new_inode, inode))
     }
 
@@ -189,7 +195,7 @@ impl Model {
         let permissions = Permissions { mode, uid: caller.uid, gid: slot.get_child_gid(caller) };
         let contents =
             Contents::Directory { parent: slot.directory_key, layout, default_stripe_count: 1 };
-        Ok(slot.plan_insertion(new_inode, slot.create_inode(contents, permissions)))
+        Ok(slot.plan_insertion(new_inode, slot.create_inode(contents, permissions, caller.umask)))
     }
 
     pub(super) fn plan_link_insertion(

@@ -109,6 +109,7 @@ impl Model {
             }
             Query::GetAttributes { node }
             | Query::GetPermissions { node }
+            | Query::CheckAccess { node, .. }
             | Query::GetXattr { node, .. }
             | Query::ListXattrs { node } => node.get_inode(),
             Query::ReadLink { file } => file.inode,

@@ -15,6 +15,7 @@ enum Answer<'a> {
     Attributes((InodeId, &'a Inode)),
     Permissions(Permissions),
     Bytes(Vec<u8>),
+    Done,
     Listing((InodeId, &'a Inode)),
 }
 
@@ -88,6 +89,15 @@ impl Model {
                 let number = if is_project { inode.project_id } else { inode.is_immutable.into() };
                 Answer::Bytes(number.to_string().into())
             }
+            Query::GetXattr { node, name } if varve_proto::is_acl_xattr(name) => {
+                let (_, inode) = find_inode(node.get_inode())?;
+                let errno = if inode.is_symlink() { Errno::EOPNOTSUPP } else { Errno::ENODATA };
+                Answer::Bytes(inode.xattrs.get(name).ok_or(errno)?.clone())
+            }
+            Query::CheckAccess { node, access } => {
+                let is_permitted = find_inode(node.get_inode())?.1.permits(caller, *access);
+                is_permitted.then_some(Answer::Done).ok_or(Errno::EACCES)?
+            }
             Query::GetXattr { node, name } => {
                 let mut errnos = ErrnoSet::default();
                 let inode = self.find_inode(node.get_inode()).map(|(_, inode)| inode);
@@ -139,6 +149,7 @@ impl Model {
             }
             (Answer::Permissions(expected), QueryOutput::Permissions(actual)) => expected == actual,
             (Answer::Bytes(expected), QueryOutput::Bytes(actual)) => expected == actual,
+            (Answer::Done, QueryOutput::Done) => true,
             (Answer::Listing(directory), QueryOutput::Listing(listing)) => {
                 self.match_listing(*directory, listing, updates)
             }
@@ -196,6 +207,7 @@ impl Model {
     ) -> bool {
         let counts = (actual.link_count, actual.size, actual.device, actual.default_stripe_count);
         actual.permissions == inode.permissions
+            && actual.has_acl == inode.xattrs.contains_key(varve_proto::ACCESS_ACL_XATTR)
             && inode.access_time.is_none_or(|time| time == actual.access_time)
             && inode.modify_time.is_none_or(|time| time == actual.modify_time)
             && counts == self.compute_counts((key, inode))
@@ -238,6 +250,7 @@ impl Model {
             Answer::Entry { child, .. } => format!("inode {}", describe_number(child.1)),
             Answer::Attributes(inode) => describe_inode(*inode),
             Answer::Permissions(permissions) => format!("{permissions:?}"),
+            Answer::Done => "success".into(),
             Answer::Bytes(bytes) => format!("\"{}\"", bytes.escape_ascii()),
             Answer::Listing(directory) => {
                 let entries: Vec<_> = (self.list_children(directory.0))

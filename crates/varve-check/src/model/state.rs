@@ -59,6 +59,10 @@ impl Inode {
         matches!(self.contents, Contents::Directory { .. })
     }
 
+    pub(super) fn is_symlink(&self) -> bool {
+        matches!(self.contents, Contents::File { file: NewFile::Symlink { .. }, .. })
+    }
+
     pub(super) fn is_controlled_by(&self, caller: &Credentials) -> bool {
         caller.uid == 0 || caller.uid == self.permissions.uid
     }
@@ -71,7 +75,8 @@ impl Inode {
             (false, true) => 3,
             (false, false) => 0,
         };
-        caller.uid == 0 || (mode >> shift) & access == access
+        let has_mode_bits = (mode >> shift) & access == access;
+        caller.uid == 0 || self.find_acl_verdict(caller, access).unwrap_or(has_mode_bits)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Random operations on few names, so that concurrent callers collide.
 
+mod acls;
 mod conditions;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,8 @@ pub struct GeneratorOptions {
     pub has_conditional_changes: bool,
     /// Whether some calls set or read project IDs and immutability.
     pub has_inode_fields: bool,
+    /// Whether some calls set or read access control lists, and callers have a umask.
+    pub has_acls: bool,
 }
 
 impl Default for GeneratorOptions {
@@ -50,6 +53,7 @@ impl Default for GeneratorOptions {
             favored_kind_count: 0,
             has_conditional_changes: true,
             has_inode_fields: false,
+            has_acls: false,
         }
     }
 }
@@ -113,7 +117,13 @@ impl Generator {
     }
 
     pub fn generate_call(&mut self) -> (Credentials, Call) {
-        let caller = self.choose_user();
+        let mut caller = self.choose_user();
+        if self.options.has_acls {
+            caller.umask = self.choose_umask();
+            if self.is_chosen(30) {
+                return (caller, self.generate_acl_call());
+            }
+        }
         let call = match (self.random.u32(..100), self.large_directory) {
             (0..15, Some(directory)) => self.generate_large_directory_call(directory),
             (..65, _) => {

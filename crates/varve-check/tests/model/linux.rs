@@ -51,6 +51,7 @@ fn run_as<T>(
     call: impl FnOnce() -> rustix::io::Result<T>,
 ) -> Result<T, Errno> {
     let switch_user = |caller: &Credentials| {
+        rustix::process::umask(Mode::from_raw_mode(caller.umask.into()));
         if is_root() {
             let groups: Vec<_> = caller.groups.iter().copied().map(Gid::from_raw).collect();
             set_thread_res_uid(None, Uid::ROOT, None).unwrap();
@@ -86,7 +87,8 @@ fn read_names(path: &str) -> rustix::io::Result<Vec<Name>> {
 
 impl LinuxDirectory {
     pub(crate) fn new() -> Self {
-        rustix::process::umask(Mode::empty());
+        // SAFETY: only the umask and the working directory become the thread's own.
+        unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::FS) }.unwrap();
         let directory = tempfile::tempdir().unwrap();
         fs::chmod(directory.path(), Mode::from_raw_mode(0o777)).unwrap();
         let descriptor = fs::open(directory.path(), OFlags::PATH, Mode::empty()).unwrap();
@@ -129,6 +131,7 @@ impl LinuxDirectory {
                 uid: stat.st_uid,
                 gid: stat.st_gid,
             },
+            has_acl: fs::getxattr(get_path(descriptor), ACCESS_ACL_XATTR, &mut [0u8; 0]).is_ok(),
             link_count: stat.st_nlink as u32,
             size: match node {
                 Node::Directory(_) => self.list_entries(descriptor).len() as u64,
@@ -367,6 +370,16 @@ impl LinuxDirectory {
             }
             Query::GetPermissions { node } => {
                 QueryOutput::Permissions(self.get_attributes(node.get_inode())?.permissions)
+            }
+            // Root may execute only a file with an execute bit, which the kernel checks on a mount.
+            Query::CheckAccess { node, .. } if caller.is_root() => {
+                get_node_path(node).map(|_| QueryOutput::Done)?
+            }
+            Query::CheckAccess { node, access } => {
+                let (path, access) =
+                    (get_node_path(node)?, fs::Access::from_bits_retain((*access).into()));
+                run_as(caller, || fs::accessat(CWD, path, access, AtFlags::EACCESS))?;
+                QueryOutput::Done
             }
             Query::ReadLink { file } => {
                 let read_target = |link: &OwnedFd| run_as(caller, || fs::readlinkat(link, "", []));

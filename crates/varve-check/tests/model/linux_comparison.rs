@@ -10,13 +10,14 @@ use varve_proto::Errno;
 use crate::linux::{LinuxDirectory, list_available_users};
 
 /// Returns the errnos that changes returned.
-fn compare_sequence(seed: u64, operation_count: usize) -> BTreeSet<Errno> {
+fn compare_sequence(seed: u64, operation_count: usize, has_acls: bool) -> BTreeSet<Errno> {
     let mut linux = LinuxDirectory::new();
     let initial_state = linux.get_initial_state();
     let mut model = Model::new(&initial_state);
     let options = GeneratorOptions {
         users: list_available_users(),
         has_conditional_changes: false,
+        has_acls,
         ..GeneratorOptions::default()
     };
     let mut generator =
@@ -49,13 +50,18 @@ proptest! {
 
     #[test]
     fn model_allows_the_results_of_linux(seed in any::<u64>().no_shrink(), count in 1..1000usize) {
-        compare_sequence(seed, count);
+        compare_sequence(seed, count, false);
+    }
+
+    #[test]
+    fn model_applies_acls_as_linux_does(seed in any::<u64>().no_shrink(), count in 1..1000usize) {
+        compare_sequence(seed, count, true);
     }
 }
 
 #[test]
 fn generated_changes_reach_each_errno() {
-    let errnos: BTreeSet<_> = (0..8).flat_map(|seed| compare_sequence(seed, 2000)).collect();
+    let errnos: BTreeSet<_> = (0..8).flat_map(|seed| compare_sequence(seed, 2000, false)).collect();
     let names = "EPERM ENOENT EACCES EEXIST ENOTDIR EISDIR EINVAL ENOTEMPTY ENODATA EOPNOTSUPP";
     assert_eq!(errnos, names.split(' ').filter_map(Errno::from_name).collect());
 }

@@ -185,7 +185,7 @@ async fn find_target(client: &Client, path: &VarvePath) -> anyhow::Result<Target
     let (parent, name) = client.resolve_parent(path).await?;
     let parent_path = path.split_last().0.unwrap_or(VarvePath(b"/".into()));
     let parent = create_top(client, parent_path, parent).await?;
-    let mut target = Target { parent, name, old_node: None };
+    let mut target = Target { parent, name, old_node: None, may_inherit_acl: true };
     target.refresh_old_node(client).await?;
     Ok(target)
 }
@@ -203,7 +203,7 @@ async fn copy_operand(
     ensure!(is_directory || !path.0.ends_with(b"/"), Errno::ENOTDIR);
     if is_directory && is_target_operand && client.resolve_directory(path).await == Ok(root) {
         importer.copy_entries(&source, create_top(client, path.clone(), root).await?, true).await?;
-        return importer.finish_directory(&source, root, true).await;
+        return importer.finish_directory(&source, root, true, false).await;
     }
     let path = VarvePath(path.0.strip_suffix(b"/.").unwrap_or(&path.0).into());
     let target = find_target(client, &path).await?;
@@ -231,7 +231,7 @@ async fn copy_operand(
     importer
         .copy_entries(&source, target.parent.create_child(target.name, directory), has_existed)
         .await?;
-    importer.finish_directory(&source, directory, has_existed).await?;
+    importer.finish_directory(&source, directory, has_existed, true).await?;
     if importer.failures.get_exit_code() == ExitCode::SUCCESS {
         marker::remove_marker(client, directory).await?;
     }

@@ -50,7 +50,9 @@ impl ChangeArgs {
         run_operand: impl AsyncFn(&mut StepRunner<'_>, &T) -> anyhow::Result<()>,
     ) -> anyhow::Result<ExitCode> {
         let mut runner = self.create_runner(name, arguments)?;
+        let umask = super::mode::read_umask();
         self.client.run_with_client(async |client| {
+            let client = &client.clone().with_umask(umask);
             for (index, operand) in operands.iter().enumerate() {
                 let result = run_operand(&mut runner.start_operand(client, index), operand).await;
                 runner.failures.check_result(result);
@@ -73,6 +75,7 @@ impl ChangeRunner {
             request_file,
             operand_index,
             step_count: 0,
+            umask: None,
             created_node: None,
         }
     }
@@ -85,6 +88,8 @@ pub(super) struct StepRunner<'a> {
     request_file: Option<&'a mut RequestFile>,
     operand_index: usize,
     step_count: usize,
+    /// Replaces the process's umask in the next changes.
+    pub umask: Option<u16>,
     /// What an earlier step has created.
     pub created_node: Option<(Node, Permissions)>,
 }
@@ -119,9 +124,11 @@ impl StepRunner<'_> {
         key: String,
         plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
     ) -> anyhow::Result<ChangeOutput> {
+        let umask = self.umask.unwrap_or(self.client.get_credentials().umask);
+        let client = &self.client.clone().with_umask(umask);
         match &mut self.request_file {
-            Some(request_file) => apply_saved_change(self.client, request_file, key, plan).await,
-            None => apply_unsaved_change(self.client, plan).await,
+            Some(request_file) => apply_saved_change(client, request_file, key, plan).await,
+            None => apply_unsaved_change(client, plan).await,
         }
     }
 

@@ -68,21 +68,24 @@ async fn make_directory(
     operand: &Operand,
 ) -> anyhow::Result<()> {
     let StepRunner { client, resolver, .. } = *step;
-    let mode =
-        args.mode.as_ref().map_or(0o777 & !umask, |mode| mode.compute_mode(0o777, true, umask));
+    let mode = args.mode.as_ref().map_or(0o777, |mode| mode.compute_mode(0o777, true, umask));
     let is_directory = async || {
         let path =
             resolver.with_read_access().resolve_path(client, operand, Symlinks::Follow).await?;
         let node = find_node(client, &path, Symlinks::Follow).await?;
         anyhow::Ok(node.is_some_and(|node| node.is_directory()))
     };
-    let (parent_mode, saves_parents) = (0o777 & !umask | 0o300, step.has_request_file());
+    // The owner may write and search each parent, and an explicit mode overrides the umask.
+    let parent_client = &client.clone().with_umask(umask & !0o300);
+    let saves_parents = step.has_request_file();
     if args.parents && saves_parents && !step.is_next_step_saved() {
-        make_saved_parents(step, operand, parent_mode).await?;
+        step.umask = Some(umask & !0o300);
+        make_saved_parents(step, operand).await?;
     }
+    step.umask = args.mode.as_ref().map(|_| 0);
     let plan = async || {
         if args.parents && !saves_parents {
-            make_left_directories(client, resolver, operand, parent_mode).await?;
+            make_left_directories(parent_client, resolver, operand).await?;
         }
         if args.parents && is_directory().await? {
             return Ok(None);
@@ -90,7 +93,7 @@ async fn make_directory(
         let layout = args.resolve_layout(client).await?;
         let path = resolver.resolve_entry(client, operand).await?;
         if let Some(parent) = path.split_last().0.filter(|_| args.parents && !saves_parents) {
-            client.mkdir_all(parent, parent_mode, LayoutRequest::Default).await?;
+            parent_client.mkdir_all(parent, 0o777, LayoutRequest::Default).await?;
         }
         Ok(Some(client.resolve_change(PathChange::Mkdir { path: &path.0, mode, layout }).await?))
     };
@@ -121,7 +124,6 @@ async fn make_left_directories(
     client: &Client,
     resolver: &OperandResolver,
     operand: &Operand,
-    mode: u16,
 ) -> anyhow::Result<()> {
     let prefixes: Vec<_> =
         std::iter::successors(Some(operand.0.clone()), |path| path.split_last().0).collect();
@@ -137,7 +139,7 @@ async fn make_left_directories(
             client
                 .mkdir_all(
                     resolver.resolve_entry(client, &parent).await?,
-                    mode,
+                    0o777,
                     LayoutRequest::Default,
                 )
                 .await?;
@@ -147,11 +149,7 @@ async fn make_left_directories(
 }
 
 /// Makes each missing ancestor with a saved request, so that no delayed copy makes it again later.
-async fn make_saved_parents(
-    step: &mut StepRunner<'_>,
-    operand: &Operand,
-    mode: u16,
-) -> anyhow::Result<()> {
+async fn make_saved_parents(step: &mut StepRunner<'_>, operand: &Operand) -> anyhow::Result<()> {
     let StepRunner { client, resolver, .. } = *step;
     let path = resolver.with_read_access().resolve_entry(client, operand).await?;
     let ancestors: Vec<_> =
@@ -163,8 +161,11 @@ async fn make_saved_parents(
             }
             // This refuses an operand that must not be changed.
             resolver.resolve_entry(client, operand).await?;
-            let mkdir =
-                PathChange::Mkdir { path: &ancestor.0, mode, layout: LayoutRequest::Default };
+            let mkdir = PathChange::Mkdir {
+                path: &ancestor.0,
+                mode: 0o777,
+                layout: LayoutRequest::Default,
+            };
             Ok(Some(client.resolve_change(mkdir).await?))
         };
         ignore_errno(step.apply_preparatory_change(index, plan).await, Errno::EEXIST, true)?;
@@ -207,7 +208,7 @@ impl MkdirArgs {
 }
 
 pub(super) fn run_touch(args: TouchArgs) -> anyhow::Result<ExitCode> {
-    let mode = (!args.no_create).then_some(0o666 & !read_umask());
+    let mode = (!args.no_create).then_some(0o666);
     args.change.run_operands("touch", &args, &args.paths, async |step, path| {
         let StepRunner { client, resolver, .. } = *step;
         let plan = async || {

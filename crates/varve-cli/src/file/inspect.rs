@@ -183,12 +183,12 @@ async fn list_path(
     };
 
     let reader = client.read_directory_of(directory).await?;
-    let permissions = reader.get_attributes().permissions;
+    let attributes = *reader.get_attributes();
     let listing =
         ListingSpool::read_directory(client, directory, reader, &std::env::temp_dir()).await?;
     if args.long
         && listing.get_batch_count() > 0
-        && !is_searchable(client, directory, permissions).await?
+        && !is_searchable(client, directory, &attributes).await?
     {
         bail!(Error::from(Errno::EACCES));
     }
@@ -248,7 +248,7 @@ fn format_row(name: &[u8], (attributes, target): (Attributes, Option<VarvePath>)
     let Attributes { link_count, permissions, size, modify_time, .. } = attributes;
     format!(
         "{}\t{link_count}\t{}\t{}\t{size}\t{}\t{}{}\n",
-        format_mode(&attributes),
+        format_mode(&attributes) + if attributes.has_acl { "+" } else { "" },
         permissions.uid,
         permissions.gid,
         format_time(modify_time),

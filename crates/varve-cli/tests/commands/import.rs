@@ -87,6 +87,17 @@ impl Import {
         run_line(&self.cluster, &format!("cp {options} {} varve:/copy", self.tree.display()))
     }
 
+    /// Runs a pass as the user 12.
+    fn run_user_pass(&self) -> CommandOutput {
+        run_line(&self.cluster, "chmod 777 /").expect_success();
+        let program = self.cluster.get_scratch_path("varve");
+        CommandOutput::capture(Command::new("install").arg(PROGRAM).arg(&program)).expect_success();
+        let mut command = Command::new("setpriv");
+        command.args(["--reuid=12", "--regid=12", "--clear-groups"]).arg(program);
+        command.args(["cp", "-a"]).arg(&self.tree).arg("varve:/copy");
+        CommandOutput::capture(command.env("VARVE_CONFIG", self.cluster.get_config_path()))
+    }
+
     #[track_caller]
     fn assert_equal_trees(&self) {
         assert_eq!(run_script(&self.copy, DESCRIBE_TREE), run_script(&self.tree, DESCRIBE_TREE));
@@ -138,7 +149,7 @@ fn second_pass_restores_files_that_a_data_server_has_lost() {
 }
 
 #[test]
-fn access_control_lists_are_reported_and_widen_no_access() {
+fn access_control_lists_are_kept() {
     let script = "
         mkdir inherited && touch shared denied && chmod 640 shared && chmod 644 denied
         setfacl -m u:5:rw shared && setfacl -m g:5:- denied && setfacl -dm u:5:rwx inherited
@@ -146,13 +157,19 @@ fn access_control_lists_are_reported_and_widen_no_access() {
         chown 12:34 * && touch -d @1000 *";
     let Some(import) = Import::create_tree(script) else { return };
     for _ in 0..2 {
-        let output = import.run_pass("-aT");
-        output.expect_failure(1, &["shared", "denied", "inherited", "access control list"]);
-        assert_eq!(
-            run_script(&import.copy, "stat -c '%n %a %u:%g %Y' *; getfattr --only-values shared"),
-            "denied 640 12:34 1000\ninherited 755 12:34 1000\nshared 640 12:34 1000\n1"
-        );
+        import.run_pass("-aT").expect_success();
+        import.assert_equal_trees();
+        assert_eq!(run_script(&import.copy, "getfacl *"), run_script(&import.tree, "getfacl *"));
     }
+}
+
+#[test]
+fn acl_of_a_group_that_is_not_kept_is_reported_and_widens_no_access() {
+    let script = "touch file && chown -R 12:12 . && chgrp 99 file && chmod 644 file
+        setfacl -m u:5:rw,g:5:- file && chmod 755 ..";
+    let Some(import) = Import::create_tree(script) else { return };
+    import.run_user_pass().expect_failure(1, &["file", "access control list"]);
+    assert_eq!(run_script(&import.copy, "ls -l file | cut -c -11"), "-rw------- \n");
 }
 
 #[test]
@@ -160,14 +177,7 @@ fn user_who_cannot_keep_the_group_gives_no_other_group_access() {
     let script =
         "touch own foreign && chown -R 12:12 . && chgrp 99 foreign && chmod 2750 * && chmod 755 ..";
     let Some(import) = Import::create_tree(script) else { return };
-    run_line(&import.cluster, "chmod 777 /").expect_success();
-    let program = import.cluster.get_scratch_path("varve");
-    CommandOutput::capture(Command::new("install").arg(PROGRAM).arg(&program)).expect_success();
-    let mut command = Command::new("setpriv");
-    command.args(["--reuid=12", "--regid=12", "--clear-groups"]).arg(program);
-    command.args(["cp", "-a"]).arg(&import.tree).arg("varve:/copy");
-    CommandOutput::capture(command.env("VARVE_CONFIG", import.cluster.get_config_path()))
-        .expect_failure(0, &["1 copies have another owner or group"]);
+    import.run_user_pass().expect_failure(0, &["1 copies have another owner or group"]);
     assert_eq!(run_script(&import.copy, "stat -c '%n %a %g' *"), "foreign 700 12\nown 2750 12\n");
 }
 

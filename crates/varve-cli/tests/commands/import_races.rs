@@ -125,12 +125,13 @@ fn marker_never_turns_an_existing_directory_into_the_copy() {
 
 #[test]
 fn import_that_failed_on_its_top_directory_is_resumed() {
-    let Some(setup) = Setup::create_trees("mkdir ocean; touch ocean/file; setfacl -m u:5:rx ocean")
+    let Some(setup) =
+        Setup::create_trees("mkdir ocean; touch ocean/file; touch -d 2300-01-01 ocean")
     else {
         return;
     };
-    setup.run_command("cp -a ocean varve:/copy").expect_failure(1, &["access control list"]);
-    run_script(&setup.directory, "setfacl -b ocean; touch ocean/new");
+    setup.run_command("cp -a ocean varve:/copy").expect_failure(1, &["modification time"]);
+    run_script(&setup.directory, "touch ocean/new");
     setup.run_command("cp -a --delete ocean varve:/copy").expect_failure(1, &["add -T"]);
     setup.run_command("cp -a ocean varve:/copy").expect_success();
     assert_eq!(setup.list_names("/copy"), "file new ");

@@ -150,6 +150,19 @@ async fn stripes_with_different_projects() {
 }
 
 #[tokio::test]
+async fn stripes_with_different_acls() {
+    let plant = |stores: &Stores<'_>| {
+        let tags = [AclTag::Owner, AclTag::OwningGroup, AclTag::Other];
+        let default = Acl::new(&tags.map(|tag| AclEntry { tag, access: 0o7 })).ok();
+        let acls = Acls { access: None, default };
+        let fields = varve_namespace::ReservedFields { acls, ..Default::default() };
+        let server = (stores.fixture.get_inode("/all").get_owner_shard().to_index() + 1) % 3;
+        stores.change_stripe(server, "/all", |stripe| stripe.reserved = Some(fields.into()));
+    };
+    plant_and_repair(plant, &["stripes_differ /all"]).await.assert_tree_is_unchanged();
+}
+
+#[tokio::test]
 async fn missing_stripe() {
     // One of the three is the owner shard, which also holds the position.
     for server in 0..3 {

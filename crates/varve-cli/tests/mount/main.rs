@@ -1,5 +1,6 @@
 //! Tests through real mounts. Each one prints its reason and passes where it cannot run.
 
+mod acls;
 mod appends;
 mod backups;
 mod bench;

@@ -332,6 +332,7 @@ impl Cache {
             }
             Query::GetAttributes { node }
             | Query::GetPermissions { node }
+            | Query::CheckAccess { node, .. }
             | Query::GetXattr { node, .. }
             | Query::ListXattrs { node } => choose_scope(LeaseKey::Inode(node.get_inode())),
             Query::ReadLink { file } => choose_scope(LeaseKey::Inode(file.inode)),

@@ -2,10 +2,10 @@
 
 use smallvec::SmallVec;
 use varve_proto::{
-    ACCESS_EXECUTE, ACCESS_READ, Attributes, Credentials, DirectoryEntry, DirectoryHandle, Errno,
-    FileKind, InodeId, LeaseGeneration, LeaseKey, LeasedFile, Listing, MonotonicTime, Name, Node,
-    Permissions, Query, QueryOutput, ShardId, ShardSet, StripeHeader, Xattrs, hash_name,
-    merge_stripes,
+    ACCESS_EXECUTE, ACCESS_READ, AccessControl, Acls, Attributes, Credentials, DirectoryEntry,
+    DirectoryHandle, Errno, FileKind, InodeId, LeaseGeneration, LeaseKey, LeasedFile, Listing,
+    MonotonicTime, Name, Node, Permissions, Query, QueryOutput, ShardId, ShardSet, StripeHeader,
+    Xattrs, hash_name, merge_stripes,
 };
 
 use super::value::{CachedStripe, Value};
@@ -28,6 +28,17 @@ enum ReadError {
 impl From<Errno> for ReadError {
     fn from(errno: Errno) -> Self {
         Self::Errno(errno)
+    }
+}
+
+fn get_file_acls(file: &LeasedFile) -> &Acls {
+    file.extension.as_ref().and_then(|it| it.acls.as_deref()).unwrap_or(Acls::EMPTY)
+}
+
+fn get_file_control(file: &LeasedFile) -> AccessControl {
+    AccessControl {
+        permissions: file.attributes.permissions,
+        acl: get_file_acls(file).access.clone(),
     }
 }
 
@@ -124,7 +135,7 @@ impl<'a> CacheReader<'a> {
         &mut self,
         parent: &DirectoryHandle,
         name: &[u8],
-    ) -> Option<(Option<Node>, Permissions)> {
+    ) -> Option<(Option<Node>, AccessControl)> {
         let directory = parent.inode;
         let name_hash = hash_name(name);
         parent.get_hash_shards(name_hash).iter().find_map(|shard| {
@@ -132,12 +143,62 @@ impl<'a> CacheReader<'a> {
                 self.find_value(shard, LeaseKey::Entry { directory, name_hash })
                 && leased_name.as_bytes() == name
             {
-                return Some((*node, self.find_directory_permissions(shard, directory)?));
+                return Some((*node, self.find_directory_control(shard, directory)?));
             }
             let stripe = self.find_stripe(shard, directory)?;
             let node = stripe.entries.get(&Name::new(name).ok()?).copied();
-            let is_known = node.is_some() || stripe.has_all_entries();
-            is_known.then_some((node, stripe.header.attributes.permissions))
+            let attributes = &stripe.header.attributes;
+            if node.is_none() && !stripe.has_all_entries() {
+                None
+            } else if attributes.has_acl {
+                Some((node, self.find_directory_control(shard, directory)?))
+            } else {
+                Some((node, AccessControl { permissions: attributes.permissions, acl: None }))
+            }
+        })
+    }
+
+    /// The lease of a stripe says only whether the directory has an access control list.
+    #[inline]
+    fn find_directory_control(
+        &mut self,
+        shard: ShardId,
+        directory: InodeId,
+    ) -> Option<AccessControl> {
+        if let Some(Value::Directory { permissions, acls, .. }) =
+            self.find_value(shard, LeaseKey::Inode(directory))
+        {
+            let acl = acls.as_ref().and_then(|acls| acls.access.clone());
+            return Some(AccessControl { permissions: *permissions, acl });
+        }
+        let attributes = &self.find_stripe(shard, directory)?.header.attributes;
+        (!attributes.has_acl)
+            .then_some(AccessControl { permissions: attributes.permissions, acl: None })
+    }
+
+    fn find_access_control(&mut self, node: Node) -> Option<AccessControl> {
+        let Node::Directory(directory) = node else {
+            return Some(get_file_control(self.find_file_of(node)?));
+        };
+        directory
+            .shards
+            .iter()
+            .find_map(|shard| self.find_directory_control(shard, directory.inode))
+    }
+
+    /// Returns the access control lists and the mode of `node`.
+    fn find_acls(&mut self, node: Node) -> Option<(Acls, u16)> {
+        let Node::Directory(directory) = node else {
+            let file = self.find_file_of(node)?;
+            return Some((get_file_acls(file).clone(), file.attributes.permissions.mode));
+        };
+        directory.shards.iter().find_map(|shard| {
+            match self.find_value(shard, LeaseKey::Inode(directory.inode))? {
+                Value::Directory { permissions, acls, .. } => {
+                    Some((acls.as_deref().cloned().unwrap_or_default(), permissions.mode))
+                }
+                _ => None,
+            }
         })
     }
 
@@ -217,18 +278,16 @@ impl<'a> CacheReader<'a> {
         Some(Listing { attributes, entries, listings: Vec::new() })
     }
 
-    fn find_xattrs(&mut self, node: Node) -> Option<(Xattrs, Permissions)> {
+    fn find_xattrs(&mut self, node: Node) -> Option<Xattrs> {
         if let Node::File(_) = node {
-            let file = self.find_file_of(node)?;
-            let xattrs = match &file.extension {
-                Some(extension) => extension.xattrs.clone()?,
-                None => Xattrs::default(),
+            return match &self.find_file_of(node)?.extension {
+                Some(extension) => extension.xattrs.clone(),
+                None => Some(Xattrs::default()),
             };
-            return Some((xattrs, file.attributes.permissions));
         }
         node.get_owner_shards().iter().find_map(|shard| {
             match self.find_value(shard, LeaseKey::Inode(node.get_inode()))? {
-                Value::Directory { permissions, xattrs } => Some((xattrs.clone()?, *permissions)),
+                Value::Directory { xattrs, .. } => xattrs.clone(),
                 _ => None,
             }
         })
@@ -241,10 +300,9 @@ impl<'a> CacheReader<'a> {
         parent: &DirectoryHandle,
         name: &Name,
     ) -> Result<(Node, Permissions), ReadError> {
-        let (node, permissions) =
-            self.find_entry(parent, name.as_bytes()).ok_or(ReadError::Miss)?;
-        permissions.check_access(caller, ACCESS_EXECUTE)?;
-        Ok((node.ok_or(Errno::ENOENT)?, permissions))
+        let (node, control) = self.find_entry(parent, name.as_bytes()).ok_or(ReadError::Miss)?;
+        control.check_access(caller, ACCESS_EXECUTE)?;
+        Ok((node.ok_or(Errno::ENOENT)?, control.permissions))
     }
 
     /// Returns what a shard would answer, or `None` if the leases do not determine it.
@@ -317,16 +375,37 @@ impl<'a> CacheReader<'a> {
                 QueryOutput::Bytes(file.extension.as_ref().ok_or(Miss)?.symlink_target.clone())
             }
             Query::GetXattr { name, .. } if varve_proto::is_field_xattr(name) => return Err(Miss),
+            Query::GetXattr { node, name } if varve_proto::is_acl_xattr(name) => {
+                let (acls, mode) = match self.find_acls(*node) {
+                    Some(found) => found,
+                    // A mount asks this in each permission check, often with only a stripe's lease.
+                    None if name == varve_proto::ACCESS_ACL_XATTR => {
+                        self.find_access_control(*node).ok_or(Miss)?;
+                        return Err(Errno::ENODATA.into());
+                    }
+                    None => return Err(Miss),
+                };
+                QueryOutput::Bytes(acls.get_xattr(node, mode, name)?)
+            }
             Query::GetXattr { node, name } => {
-                let (xattrs, permissions) = self.find_xattrs(*node).ok_or(Miss)?;
-                QueryOutput::Bytes(xattrs.get_value(caller, node, &permissions, name)?.to_vec())
+                let xattrs = self.find_xattrs(*node).ok_or(Miss)?;
+                let control = self.find_access_control(*node).ok_or(Miss)?;
+                QueryOutput::Bytes(xattrs.get_value(caller, node, &control, name)?.to_vec())
             }
             Query::ListXattrs { node } => {
-                QueryOutput::Bytes(self.find_xattrs(*node).ok_or(Miss)?.0.list_names(caller))
+                let (acls, _) = self.find_acls(*node).ok_or(Miss)?;
+                QueryOutput::Bytes(self.find_xattrs(*node).ok_or(Miss)?.list_names(caller, &acls))
+            }
+            Query::CheckAccess { node, access } => {
+                self.find_access_control(*node).ok_or(Miss)?.check_access(caller, *access)?;
+                QueryOutput::Done
             }
             Query::OpenListing { directory } => {
                 let listing = self.find_listing(directory).ok_or(Miss)?;
-                listing.attributes.permissions.check_access(caller, ACCESS_READ)?;
+                let Attributes { node, permissions, has_acl, .. } = listing.attributes;
+                let acl =
+                    if has_acl { self.find_access_control(node).ok_or(Miss)?.acl } else { None };
+                permissions.check_access(acl.as_ref(), caller, ACCESS_READ)?;
                 QueryOutput::Listing(Box::new(listing))
             }
             Query::GetFileState { inode, access } => {
@@ -336,7 +415,7 @@ impl<'a> CacheReader<'a> {
                 if extension.is_immutable && access & varve_proto::ACCESS_WRITE != 0 {
                     return Err(Errno::EPERM.into());
                 }
-                file.attributes.permissions.check_access(caller, *access)?;
+                get_file_control(file).check_access(caller, *access)?;
                 QueryOutput::FileState(Box::new(state.clone()))
             }
             _ => return Err(Miss),

@@ -156,7 +156,7 @@ impl ProxyConnection {
         deadline: MonotonicTime,
     ) -> Result<ProxyOutput, Error> {
         let credentials = client.get_credentials();
-        let Credentials { uid, gid, groups, capabilities, job_id: _ } = &self.credentials;
+        let Credentials { uid, gid, groups, capabilities, job_id: _, umask: _ } = &self.credentials;
         let is_other_identity = credentials.uid != *uid
             || credentials.gid != *gid
             || credentials.groups != *groups
@@ -184,8 +184,10 @@ impl ProxyConnection {
             let timeout =
                 (deadline != MonotonicTime::NEVER).then(|| deadline - BootClock.get_time());
             let (sender, receiver) = oneshot::channel();
-            let _guard =
-                CallGuard { connection: self, tag: self.send_call(&call, timeout, sender)? };
+            let _guard = CallGuard {
+                connection: self,
+                tag: self.send_call(&call, timeout, credentials.umask, sender)?,
+            };
             let reply = match timeout {
                 Some(timeout) => tokio::time::timeout(timeout + REPLY_GRACE_PERIOD, receiver).await,
                 None => Ok(receiver.await),
@@ -221,6 +223,7 @@ impl ProxyConnection {
         &self,
         call: &ProxyCall,
         timeout: Option<Duration>,
+        umask: u16,
         sender: ReplySender,
     ) -> Result<u64, Error> {
         let nodes = call.list_nodes().ok_or(Errno::EPERM)?;
@@ -232,7 +235,7 @@ impl ProxyConnection {
         let proofs = proofs.collect::<Option<_>>().ok_or(Errno::EACCES)?;
         state.last_tag += 1;
         let tag = state.last_tag;
-        let request = encode_value(&ProxyRequest::Call { tag, timeout, call, proofs });
+        let request = encode_value(&ProxyRequest::Call { tag, timeout, umask, call, proofs });
         if request.len() + varve_net::FRAME_HEADER_BYTES > call.get_max_request_bytes() {
             return Err(Errno::E2BIG.into());
         }

@@ -91,6 +91,7 @@ pub enum ProxyRequest<Call = ProxyCall> {
     Call {
         tag: u64,
         timeout: Option<Duration>,
+        umask: u16,
         call: Call,
         proofs: SmallVec<[Proof; 2]>,
     },
@@ -312,6 +313,7 @@ fn list_query_nodes(query: &Query) -> Option<NodeList> {
         Query::Lookup { parent, .. } | Query::Stat { parent, .. } => Node::Directory(parent),
         Query::GetAttributes { node }
         | Query::GetPermissions { node }
+        | Query::CheckAccess { node, .. }
         | Query::GetXattr { node, .. }
         | Query::ListXattrs { node } => node,
         Query::Quota { ref query, .. } => {

@@ -39,6 +39,7 @@ pub(crate) fn create_attributes(node: Node) -> Attributes {
         size: 0,
         device: 0,
         default_stripe_count: 0,
+        has_acl: false,
         access_time: time,
         modify_time: time,
         change_time: time,
@@ -54,7 +55,7 @@ pub(crate) fn create_entry_grants(
 ) -> Vec<Grant> {
     vec![
         Grant::Entry { directory: parent.inode, name, node: Some(node) },
-        Grant::Directory { inode: parent.inode, permissions, xattrs: None },
+        Grant::Directory { inode: parent.inode, permissions, xattrs: None, acls: None },
     ]
 }
 

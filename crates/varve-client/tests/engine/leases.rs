@@ -260,7 +260,7 @@ fn stripe_keeps_only_the_entries_of_its_own_version() {
     assert!(read_page(&mut harness, 5));
     assert_eq!(
         harness.client.find_cached_entry(directory, &create_name("absent")),
-        Some((None, PUBLIC))
+        Some((None, AccessControl { permissions: PUBLIC, acl: None }))
     );
     assert!(grant_stripe(&mut harness, 5, 6));
     assert!(!grant_stripe(&mut harness, 7, 8));

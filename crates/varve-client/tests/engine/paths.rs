@@ -69,9 +69,7 @@ impl Tree {
                 find_node(parent, name).map(create_attributes).map(QueryOutput::Attributes)
             }
             Query::GetAttributes { node } => Ok(QueryOutput::Attributes(create_attributes(node))),
-            Query::GetPermissions { .. } => {
-                Ok(QueryOutput::Permissions(Permissions { mode: 0o700, ..PUBLIC }))
-            }
+            Query::CheckAccess { access: ACCESS_EXECUTE, .. } => Err(Errno::EACCES),
             Query::ReadLink { file } => Ok(QueryOutput::Bytes(self.targets[&file.inode].into())),
             query => panic!("{query:?}"),
         };

@@ -104,6 +104,7 @@ impl<'a> GrantBuilder<'a> {
                 }
             }
             Query::GetPermissions { node }
+            | Query::CheckAccess { node, .. }
             | Query::GetXattr { node, .. }
             | Query::ListXattrs { node } => match node {
                 Node::File(file) => self.add_current_file(*file),
@@ -147,6 +148,10 @@ impl<'a> GrantBuilder<'a> {
             && let Ok(stripe) = self.context.database.namespace.get_stripe(directory)
         {
             self.grants.push(stripe.create_grant());
+            // The client checks the uses of the stripe against the list.
+            if stripe.get_acls().access.is_some() {
+                self.add_directory(directory);
+            }
         }
     }
 
@@ -193,7 +198,11 @@ impl<'a> GrantBuilder<'a> {
                 | Action::CreateDirectoryWithFields(directory, ..)
                     if self.admit_stripe(directory.handle.inode) =>
                 {
-                    self.grants.push(Stripe::from_template(directory, record.time).create_grant());
+                    let mut stripe = Stripe::from_template(directory, record.time);
+                    if let Action::CreateDirectoryWithFields(.., fields) = action {
+                        stripe.reserved = Some(fields.clone());
+                    }
+                    self.grants.push(stripe.create_grant());
                 }
                 _ => {}
             }

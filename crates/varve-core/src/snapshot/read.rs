@@ -209,7 +209,7 @@ impl SnapshotRead {
             }
             Query::OpenListing { directory } => {
                 let stripe = namespace.get_stripe(directory)?;
-                stripe.permissions.check_access(caller, ACCESS_READ)?;
+                stripe.check_access(caller, ACCESS_READ)?;
                 let (header, entries) = (stripe.get_header(), stripe.inline_entries.clone());
                 QueryOutput::SnapshotStripe(Box::new(SnapshotStripe {
                     shard: self.shard,
@@ -219,7 +219,7 @@ impl SnapshotRead {
             }
             Query::ReadListing { listing, .. } => {
                 let stripe = namespace.get_stripe(&listing.directory)?;
-                stripe.permissions.check_access(caller, ACCESS_READ)?;
+                stripe.check_access(caller, ACCESS_READ)?;
                 if stripe.inline_entries.is_some() {
                     return Err(Errno::ESTALE.into());
                 }

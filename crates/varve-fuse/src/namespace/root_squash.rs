@@ -1,8 +1,9 @@
 //! Refuses squashed root at the GETATTR of a permission check. The kernel does not know of root squash.
 
-use varve_client::Client;
+use varve_client::{Client, Error};
 use varve_proto::{
-    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Errno, FileHandle, FileKind, Node,
+    ACCESS_ACL_XATTR, ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Acl, Attributes, Errno,
+    FileHandle, FileKind, Node,
 };
 
 use super::Namespace;
@@ -19,6 +20,14 @@ fn find_special_access(node: Node) -> Option<u16> {
     }
 }
 
+async fn read_access_acl(client: &Client, node: Node) -> Result<Option<Acl>, Errno> {
+    match client.get_xattr_of(node, ACCESS_ACL_XATTR).await {
+        Ok(value) => Acl::from_xattr(&value),
+        Err(Error::Errno(Errno::ENODATA | Errno::ENOENT)) => Ok(None),
+        Err(_) => Err(Errno::EAGAIN),
+    }
+}
+
 impl Namespace {
     /// Gives `EACCES` if `caller` is known to wait in a check of `attributes` that the kernel would
     /// pass and the servers would not. `client` acts as `caller`.
@@ -29,9 +38,17 @@ impl Namespace {
         attributes: &Attributes,
     ) -> Result<(), Errno> {
         let Attributes { node, permissions, .. } = *attributes;
-        let check_access =
-            |access| permissions.check_access(&client.get_effective_credentials(), access);
-        if caller.uid != 0 || check_access(ACCESS_READ | ACCESS_WRITE | ACCESS_EXECUTE).is_ok() {
+        if caller.uid != 0 || !client.has_root_squash() {
+            return Ok(());
+        }
+        let acl = match attributes.has_acl {
+            true => Box::pin(read_access_acl(client, node)).await?,
+            false => None,
+        };
+        let check_access = |access| {
+            permissions.check_access(acl.as_ref(), &client.get_effective_credentials(), access)
+        };
+        if check_access(ACCESS_READ | ACCESS_WRITE | ACCESS_EXECUTE).is_ok() {
             return Ok(());
         }
         if node.is_directory() {

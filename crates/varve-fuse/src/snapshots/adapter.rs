@@ -69,7 +69,7 @@ impl Reply for CachedReply<ReplyAttr> {
 #[rustfmt::skip]
 impl Filesystem for SnapshotAdapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let capabilities = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_NO_EXPORT_SUPPORT;
+        let capabilities = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_NO_EXPORT_SUPPORT | InitFlags::FUSE_POSIX_ACL;
         config.add_capabilities(capabilities & config.capabilities()).expect("the kernel has them");
         Ok(())
     }

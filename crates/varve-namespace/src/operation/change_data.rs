@@ -43,7 +43,7 @@ impl Namespace {
         if access & varve_proto::ACCESS_WRITE != 0 {
             inode.check_mutable()?;
         }
-        inode.permissions.check_access(caller, access)?;
+        inode.check_access(caller, access)?;
         let mut state = inode.get_file_state();
         if let Some(data) = &mut state.data {
             self.holds.remove_expired_appends(id, &mut data.lease.pending_appends);

@@ -18,11 +18,11 @@ impl Planner<'_> {
     ) -> PlanResult {
         self.add_read(node.get_inode());
         self.namespace.check_mutable(node)?;
-        let permissions = self.namespace.get_permissions(node)?;
-        check_xattr_access(self.context.validation.caller, node, &permissions, name, ACCESS_WRITE)?;
+        let control = self.namespace.get_access_control(node)?;
+        check_xattr_access(self.context.validation.caller, node, &control, name, ACCESS_WRITE)?;
         let is_policy = [COPY_COUNT_XATTR, STRIPE_COUNT_XATTR].contains(&name);
         if is_policy {
-            permissions.check_owner(self.context.validation.caller)?;
+            control.permissions.check_owner(self.context.validation.caller)?;
             check_policy_change(node, name, change)?;
         }
         let mut xattrs = self.namespace.get_xattrs(node)?.clone();

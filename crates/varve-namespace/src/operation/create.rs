@@ -7,9 +7,10 @@ use varve_proto::{
 };
 
 use super::PlanResult;
+use super::set_acl::ChildKind;
 use super::set_attributes::MODE_GROUP_EXECUTE;
 use crate::planner::{EntryState, Planner};
-use crate::{Action, Growth, Inode, InodeExtension, ReservedFields, Times};
+use crate::{Action, Growth, Inode, InodeExtension, Times};
 
 impl Planner<'_> {
     pub(super) fn plan_create(
@@ -37,8 +38,12 @@ impl Planner<'_> {
             permissions.mode &= !MODE_SETGID;
         }
         let stripe = self.namespace.get_stripe(parent)?;
-        let (policy, project_id) =
-            (DataPolicy::from_xattrs(&stripe.xattrs), stripe.get_project_id());
+        permissions.mode = stripe.restrict_new_mode(permissions.mode, caller.umask);
+        let policy = DataPolicy::from_xattrs(&stripe.xattrs);
+        let fields = stripe.create_child_fields(match file {
+            NewFile::Symlink { .. } => ChildKind::Symlink,
+            _ => ChildKind::Other,
+        });
         let time = self.context.time;
         self.namespace.start_epoch.get_or_insert(DataEpoch::from_time(time));
         let snapshot_epoch = self.namespace.get_snapshot_epoch();
@@ -79,9 +84,8 @@ impl Planner<'_> {
                 return Err(Errno::EPERM.into());
             }
         };
-        if project_id != 0 {
-            let fields = ReservedFields { project_id, ..Default::default() };
-            extension.get_or_insert_default().reserved = Some(fields.into());
+        if fields.is_some() {
+            extension.get_or_insert_default().reserved = fields;
         }
         let (shard, kind) = (self.get_shard(), file.get_kind());
         let id = InodeId::new(self.context.id, shard);

@@ -6,6 +6,7 @@ use varve_proto::{
 };
 
 use super::PlanResult;
+use super::set_acl::ChildKind;
 use crate::planner::{EntryState, Planner};
 use crate::usage::Charge;
 use crate::{Action, Growth, NewDirectory, PlanError};
@@ -23,7 +24,7 @@ impl Planner<'_> {
     ) -> PlanResult {
         let parent_permissions = self.require_absent(parent, name)?;
         let mode = mode & (MODE_STICKY | 0o777) | parent_permissions.mode & MODE_SETGID;
-        let permissions = self.get_new_permissions(&parent_permissions, mode);
+        let mut permissions = self.get_new_permissions(&parent_permissions, mode);
         let shards = self.choose_shards(parent, layout)?;
         let (shard, time) = (self.get_shard(), self.context.time);
         let owner_shard = shards.get_first().filter(|_| !shards.contains(shard)).unwrap_or(shard);
@@ -36,17 +37,18 @@ impl Planner<'_> {
         };
         let node = Node::Directory(handle);
         self.set_entry(parent, name, EntryState::default(), Some(node))?;
+        let stripe = self.namespace.get_stripe(parent)?;
+        permissions.mode = stripe.restrict_new_mode(mode, self.context.validation.caller.umask);
         let directory = NewDirectory {
             handle,
             permissions,
             parent: parent.inode,
             parent_rank_bound: parent.initial_rank,
         };
-        let stripe = self.namespace.get_stripe(parent)?;
         let policy = DataPolicy::from_xattrs(&stripe.xattrs);
         let charge = Charge::from_directory(&permissions, stripe.get_project_id());
         self.growth = Growth::from_charges(None, charge);
-        let action = match stripe.reserved.clone() {
+        let action = match stripe.create_child_fields(ChildKind::Directory) {
             Some(fields) => Action::CreateDirectoryWithFields(directory, policy, fields),
             None if policy == DataPolicy::default() => Action::CreateDirectory(directory),
             None => Action::CreateDirectoryWithPolicy(directory, policy),

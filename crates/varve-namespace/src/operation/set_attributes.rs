@@ -1,8 +1,8 @@
 //! chmod, chown and utimens. For a directory, they change every stripe.
 
 use varve_proto::{
-    ACCESS_WRITE, AttributeChanges, CapabilitySet, ChangeOutput, Credentials, Errno, FileKind,
-    MODE_MASK, MODE_SETGID, MODE_SETUID, Node, Permissions, TimeChange, Timestamp,
+    ACCESS_WRITE, AccessControl, AttributeChanges, CapabilitySet, ChangeOutput, Credentials, Errno,
+    FileKind, MODE_MASK, MODE_SETGID, MODE_SETUID, Node, Permissions, TimeChange, Timestamp,
 };
 
 use super::PlanResult;
@@ -23,9 +23,10 @@ impl Planner<'_> {
         self.add_read(node.get_inode());
         self.namespace.check_mutable(node)?;
         let (caller, time) = (self.context.validation.caller, self.context.time);
-        let old_permissions = self.namespace.get_permissions(node)?;
+        let old_control = self.namespace.get_access_control(node)?;
+        let old_permissions = old_control.permissions;
         let permissions = compute_permissions(caller, node, old_permissions, changes)?;
-        check_time_changes(caller, &old_permissions, changes)?;
+        check_time_changes(caller, &old_control, changes)?;
         let [access_time, modify_time] = [changes.access_time, changes.modify_time].map(|change| {
             change.map(|change| {
                 if let TimeChange::At(explicit_time) = change { explicit_time } else { time }
@@ -119,14 +120,14 @@ fn compute_permissions(
 
 fn check_time_changes(
     caller: &Credentials,
-    permissions: &Permissions,
+    control @ AccessControl { permissions, .. }: &AccessControl,
     changes: &AttributeChanges,
 ) -> Result<(), Errno> {
     match (changes.access_time, changes.modify_time) {
         (None, None) => Ok(()),
-        (Some(TimeChange::Now), Some(TimeChange::Now)) => permissions
-            .check_owner(caller)
-            .or_else(|_| permissions.check_access(caller, ACCESS_WRITE)),
+        (Some(TimeChange::Now), Some(TimeChange::Now)) => {
+            permissions.check_owner(caller).or_else(|_| control.check_access(caller, ACCESS_WRITE))
+        }
         _ => permissions.check_owner(caller),
     }
 }

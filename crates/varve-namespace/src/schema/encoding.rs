@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
 use varve_proto::{
-    DirectoryEntry, DirectoryHandle, EntryPosition, EntryPositions, FileKind, Permissions,
+    Acl, DirectoryEntry, DirectoryHandle, EntryPosition, EntryPositions, FileKind, Permissions,
     TimeOffsets,
 };
 
@@ -43,8 +43,9 @@ enum InodeField<'a> {
 #[derive(Serialize, Deserialize)]
 pub(super) enum ReservedField<'a> {
     ProjectId(u32),
-    Acl(Cow<'a, Bytes>),
+    Acl(Cow<'a, Acl>),
     Immutable,
+    DefaultAcl(Cow<'a, Acl>),
 }
 
 impl ReservedFields {
@@ -56,9 +57,9 @@ impl ReservedFields {
     fn list_fields(&self) -> impl Iterator<Item = ReservedField<'_>> {
         let fields = [
             (self.project_id != 0).then_some(ReservedField::ProjectId(self.project_id)),
-            (!self.acl.is_empty())
-                .then(|| ReservedField::Acl(Cow::Borrowed(Bytes::new(&self.acl)))),
+            self.acls.access.as_ref().map(Cow::Borrowed).map(ReservedField::Acl),
             self.is_immutable.then_some(ReservedField::Immutable),
+            self.acls.default.as_ref().map(Cow::Borrowed).map(ReservedField::DefaultAcl),
         ];
         fields.into_iter().flatten()
     }
@@ -67,7 +68,8 @@ impl ReservedFields {
         match field {
             ReservedField::ProjectId(id) => self.project_id = id,
             ReservedField::Immutable => self.is_immutable = true,
-            ReservedField::Acl(acl) => self.acl = acl.into_owned().into_vec(),
+            ReservedField::Acl(acl) => self.acls.access = Some(acl.into_owned()),
+            ReservedField::DefaultAcl(acl) => self.acls.default = Some(acl.into_owned()),
         }
     }
 }

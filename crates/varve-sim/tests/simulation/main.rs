@@ -1,5 +1,6 @@
 //! Seeded runs and scripted scenarios on the simulator.
 
+mod acls;
 mod admission;
 mod cached_blocks;
 mod contended_names;

@@ -1,44 +1,38 @@
 //! Reduces a source's access control list to mode bits that grant no more than it does.
 
-const POSIX_ACCESS_XATTR: &[u8] = b"system.posix_acl_access";
-const POSIX_DEFAULT_XATTR: &[u8] = b"system.posix_acl_default";
+use varve_proto::{Acl, AclTag};
+
 const NFS4_XATTR: &[u8] = b"system.nfs4_acl";
 
-const TAG_NAMED_USER: u8 = 0x02;
-const TAG_OWNING_GROUP: u8 = 0x04;
-const TAG_NAMED_GROUP: u8 = 0x08;
-const TAG_MASK: u8 = 0x10;
 const GROUP_AND_OTHER_BITS: u16 = 0o077;
 
-/// Every file system keeps its lists in this namespace, which the servers do not store.
-pub(super) fn is_acl(xattr_name: &[u8]) -> bool {
-    xattr_name.starts_with(b"system.")
+/// Every file system keeps its lists in this namespace. The servers store only POSIX lists.
+pub(super) fn is_foreign_acl(xattr_name: &[u8]) -> bool {
+    xattr_name.starts_with(b"system.") && !varve_proto::is_acl_xattr(xattr_name)
 }
 
-/// Returns the mode bits that a copy without the list must lack, or `None` if the list says no
-/// more than the mode.
+/// Returns the mode bits that a copy without the foreign list must lack, or `None` if the list says
+/// no more than the mode.
 pub(super) fn find_denied_bits(xattr_name: &[u8], value: &[u8]) -> Option<u16> {
-    match xattr_name {
-        POSIX_ACCESS_XATTR => find_posix_denied_bits(value),
-        POSIX_DEFAULT_XATTR => Some(0),
-        NFS4_XATTR if has_only_nfs4_mode_entries(value) == Some(true) => None,
-        _ => Some(GROUP_AND_OTHER_BITS),
-    }
+    let is_trivial = xattr_name == NFS4_XATTR && has_only_nfs4_mode_entries(value) == Some(true);
+    (!is_trivial).then_some(GROUP_AND_OTHER_BITS)
 }
 
-/// Without their entries, a named user falls in the owning group or among the others, and a named
-/// group among the others.
-fn find_posix_denied_bits(value: &[u8]) -> Option<u16> {
-    // A version of 4 bytes, then a little-endian tag, permissions and ID for each entry.
-    let entries = value.get(4..).unwrap_or_default().as_chunks::<8>().0;
-    let mask = entries.iter().find(|entry| entry[0] == TAG_MASK)?[2];
-    let intersect_entries = |tags: [u8; 2]| {
-        let entries = entries.iter().filter(|entry| tags.contains(&entry[0]));
-        u16::from(entries.fold(0o7, |bits, entry| bits & entry[2] & mask))
-    };
-    let group_bits = intersect_entries([TAG_NAMED_USER, TAG_OWNING_GROUP]);
-    let other_bits = intersect_entries([TAG_NAMED_USER, TAG_NAMED_GROUP]);
-    Some(GROUP_AND_OTHER_BITS & !(group_bits << 3 | other_bits))
+/// Returns the mode bits that a copy must lack until it has the POSIX list `value`. Without their
+/// entries, a named user falls in the owning group or among the others, and a named group among the others.
+pub(super) fn compute_posix_denied_bits(value: &[u8]) -> u16 {
+    let Ok(Some(acl)) = Acl::from_xattr(value) else { return GROUP_AND_OTHER_BITS };
+    let mask = acl.get_mode() >> 3;
+    let (mut group_bits, mut other_bits) = (0o7, 0o7);
+    for entry in acl.get_entries() {
+        if matches!(entry.tag, AclTag::User(_) | AclTag::OwningGroup) {
+            group_bits &= entry.access & mask;
+        }
+        if matches!(entry.tag, AclTag::User(_) | AclTag::Group(_)) {
+            other_bits &= entry.access & mask;
+        }
+    }
+    GROUP_AND_OTHER_BITS & !(group_bits << 3 | other_bits)
 }
 
 /// NFSv4 shows a list on every file. Returns `None` if `value` is malformed.

@@ -16,14 +16,15 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinSet;
 use varve_client::{Client, Error};
 use varve_proto::{
-    Attributes, Change, DirectoryHandle, Errno, FileHandle, InodeId, LinkSource, NewFile, Node,
+    Attributes, Change, DEFAULT_ACL_XATTR, DirectoryHandle, Errno, FileHandle, InodeId, LinkSource,
+    NewFile, Node,
 };
 
 use super::ImportOptions;
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
 use super::remover::{CopyRemover, grant_owner_access};
 use super::source::{InodeVersion, Source, SourceIdentity};
-use super::target::{TEMPORARY_PREFIX, Target};
+use super::target::{TEMPORARY_PREFIX, Target, find_acl};
 use crate::client::{Failures, Worker, find_client_error};
 use crate::operand::OperandResolver;
 use crate::text::print_diagnostic;
@@ -136,7 +137,9 @@ impl Importer {
                 has_old_directory,
             )
             .await?;
-            return self.finish_directory(source, directory, has_old_directory).await;
+            return self
+                .finish_directory(source, directory, has_old_directory, target.may_inherit_acl)
+                .await;
         }
         if let (Some(NewFile::Symlink { target: contents }), Some(_)) =
             (&source.special_file, target.old_node)
@@ -159,7 +162,14 @@ impl Importer {
         };
         let file = *first_copy.get_or_try_init(|| ensure_contents).await?;
         if let Some(old_attributes) = kept_attributes {
-            self.copy_attributes(client, source, Node::File(file), old_attributes).await?;
+            self.copy_attributes(
+                client,
+                source,
+                Node::File(file),
+                old_attributes,
+                target.may_inherit_acl,
+            )
+            .await?;
             check_unchanged(source).await?;
         } else if target.old_node != Some(Node::File(file)) {
             let (parent, name) = (target.parent.handle, target.name.clone());
@@ -193,11 +203,12 @@ impl Importer {
         source: &Source,
         directory: DirectoryHandle,
         has_existed: bool,
+        may_inherit_acl: bool,
     ) -> anyhow::Result<()> {
         let (client, node) = (self.select_client(), Node::Directory(directory));
         let attributes =
             if has_existed { Some(client.get_attributes_of(node).await?) } else { None };
-        self.copy_attributes(client, source, node, attributes).await
+        self.copy_attributes(client, source, node, attributes, may_inherit_acl).await
     }
 
     async fn copy_attributes(
@@ -206,8 +217,10 @@ impl Importer {
         source: &Source,
         node: Node,
         old_attributes: Option<Attributes>,
+        may_inherit_acl: bool,
     ) -> anyhow::Result<()> {
-        let keeps_ownership = source.copy_attributes(client, node, old_attributes).await?;
+        let keeps_ownership =
+            source.copy_attributes(client, node, old_attributes, may_inherit_acl).await?;
         self.changed_ownership_count.fetch_add(usize::from(!keeps_ownership), Ordering::Relaxed);
         Ok(())
     }
@@ -273,10 +286,16 @@ impl Importer {
                 let old_entries = reader.collect_entries().await?;
                 old_nodes.extend(old_entries.into_iter().map(|entry| (entry.name, entry.node)));
             }
+            let directory = Node::Directory(parent.handle);
+            let may_inherit_acl = find_acl(client, directory, DEFAULT_ACL_XATTR).await?.is_some();
             let mut tasks = JoinSet::new();
             for (name, is_directory) in entries {
-                let target =
-                    Target { parent: parent.clone(), old_node: old_nodes.remove(&name), name };
+                let target = Target {
+                    parent: parent.clone(),
+                    old_node: old_nodes.remove(&name),
+                    name,
+                    may_inherit_acl,
+                };
                 importer
                     .start_task(&mut tasks, &source, target, Task::Copy { is_directory })
                     .await?;
@@ -285,7 +304,12 @@ impl Importer {
                 let is_temporary = !node.is_directory()
                     && name.as_bytes().starts_with(TEMPORARY_PREFIX.as_bytes());
                 if importer.options.delete || is_temporary {
-                    let target = Target { parent: parent.clone(), name, old_node: Some(node) };
+                    let target = Target {
+                        parent: parent.clone(),
+                        name,
+                        old_node: Some(node),
+                        may_inherit_acl,
+                    };
                     importer.start_task(&mut tasks, &source, target, Task::Remove).await?;
                 }
             }

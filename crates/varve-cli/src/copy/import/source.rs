@@ -10,8 +10,9 @@ use anyhow::{bail, ensure};
 use tokio::task::spawn_blocking;
 use varve_client::{Client, Error};
 use varve_proto::{
-    AttributeChanges, Attributes, Errno, FileKind, InodeId, LayoutKind, LayoutRequest, MODE_MASK,
-    MODE_SETGID, MODE_SETUID, Name, NewFile, Node, Permissions, TimeChange, Timestamp, XattrChange,
+    ACCESS_ACL_XATTR, AttributeChanges, Attributes, DEFAULT_ACL_XATTR, Errno, FileKind, InodeId,
+    LayoutKind, LayoutRequest, MODE_MASK, MODE_SETGID, MODE_SETUID, Name, NewFile, Node,
+    Permissions, TimeChange, Timestamp, XattrChange,
 };
 
 use super::acl;
@@ -29,7 +30,7 @@ pub(super) struct Source {
     pub access_time: Timestamp,
     pub modify_time: Timestamp,
     pub change_time: Timestamp,
-    /// The mode is restricted as the access control lists require.
+    /// The mode is restricted as other file systems' access control lists require.
     pub permissions: Permissions,
     /// `None` for a regular file or a directory.
     pub special_file: Option<NewFile>,
@@ -107,7 +108,7 @@ impl Source {
         mut omissions: Vec<String>,
     ) -> Self {
         let mut mode = metadata.mode() as u16 & MODE_MASK;
-        for (name, value) in xattrs.extract_if(.., |(name, _)| acl::is_acl(name)) {
+        for (name, value) in xattrs.extract_if(.., |(name, _)| acl::is_foreign_acl(name)) {
             if let Some(denied_bits) = acl::find_denied_bits(&name, &value) {
                 mode &= !denied_bits;
                 omissions.push(format!("the access control list {}", name.escape_ascii()));
@@ -184,6 +185,17 @@ impl Source {
         (identity, self.size, self.change_time)
     }
 
+    pub(super) fn find_access_acl(&self) -> Option<&Vec<u8>> {
+        self.xattrs.iter().find(|(name, _)| name == ACCESS_ACL_XATTR).map(|(_, value)| value)
+    }
+
+    /// Returns the permissions that grant no more than the source does, if the copy has no POSIX list.
+    pub(super) fn get_permissions_without_acl(&self) -> Permissions {
+        let denied_bits =
+            self.find_access_acl().map_or(0, |value| acl::compute_posix_denied_bits(value));
+        Permissions { mode: self.permissions.mode & !denied_bits, ..self.permissions }
+    }
+
     pub(super) fn is_symlink(&self) -> bool {
         matches!(self.special_file, Some(NewFile::Symlink { .. }))
     }
@@ -233,9 +245,16 @@ impl Source {
         client: &Client,
         node: Node,
         old_attributes: Option<Attributes>,
+        may_inherit_acl: bool,
     ) -> anyhow::Result<bool> {
         let (mut omissions, mut ownership_omissions) = (self.omissions.clone(), Vec::new());
-        let xattr_changes = self.plan_xattr_changes(client, old_attributes.map(|_| node)).await?;
+        let mut xattr_changes =
+            self.plan_xattr_changes(client, old_attributes.map(|_| node)).await?;
+        if old_attributes.is_none() && may_inherit_acl && !self.is_symlink() {
+            let names = [ACCESS_ACL_XATTR, DEFAULT_ACL_XATTR].map(<[u8]>::to_vec);
+            let names = names.into_iter().take(1 + usize::from(self.is_directory));
+            xattr_changes.splice(..0, names.map(|name| (name, XattrChange::Remove)));
+        }
         let is_current = xattr_changes.is_empty()
             && old_attributes.is_some_and(|old| {
                 (old.permissions, old.modify_time) == (self.permissions, self.modify_time)
@@ -248,15 +267,37 @@ impl Source {
                     .set_attributes_of(node, AttributeChanges { mode, ..Default::default() })
                     .await?;
             }
-            for (name, change) in xattr_changes {
-                match client.change_xattr_of(node, &name, change).await {
-                    Err(Error::Errno(errno)) => {
-                        omissions.push(format!("the attribute {}: {errno}", name.escape_ascii()));
-                    }
-                    result => drop(result?),
+            let mut change_xattr = async |(name, change): (Vec<u8>, _)| match client
+                .change_xattr_of(node, &name, change)
+                .await
+            {
+                Err(Error::Errno(errno)) => {
+                    omissions.push(format!("the attribute {}: {errno}", name.escape_ascii()));
+                    Ok(())
                 }
+                result => result.map(drop),
+            };
+            // The list opens the copy to others, so it follows the owner and the group.
+            let is_new_acl = |(name, change): &mut (Vec<u8>, _)| {
+                name == ACCESS_ACL_XATTR && *change != XattrChange::Remove
+            };
+            let new_acl = xattr_changes.extract_if(.., is_new_acl).next();
+            for change in xattr_changes {
+                change_xattr(change).await?;
             }
-            self.set_permissions_and_times(client, node, &mut ownership_omissions).await?;
+            let permissions = if new_acl.is_some() {
+                self.get_permissions_without_acl()
+            } else {
+                self.permissions
+            };
+            let keeps_group = self
+                .set_permissions_and_times(client, node, permissions, &mut ownership_omissions)
+                .await?;
+            match new_acl {
+                Some(change) if keeps_group => change_xattr(change).await?,
+                Some(_) => omissions.push("the access control list, which needs the group".into()),
+                None => {}
+            }
         }
         if rustix::process::geteuid().is_root() {
             omissions.append(&mut ownership_omissions);
@@ -295,12 +336,14 @@ impl Source {
         Ok(changes)
     }
 
+    /// Returns whether the group is kept.
     async fn set_permissions_and_times(
         &self,
         client: &Client,
         node: Node,
+        mut permissions: Permissions,
         omissions: &mut Vec<String>,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let set_attributes = async |Permissions { mode, uid, gid }| {
             let changes = AttributeChanges {
                 mode: (!self.is_symlink()).then_some(mode),
@@ -313,14 +356,13 @@ impl Source {
             client.set_attributes_of(node, changes).await.map(drop)
         };
         let caller = client.get_effective_credentials();
-        let mut permissions = self.permissions;
         let is_member = caller.is_root() || caller.is_in_group(permissions.gid);
         if !is_member && permissions.mode & MODE_SETGID != 0 {
             omissions.push("the set-group-ID bit".into());
         }
         match set_attributes(permissions).await {
             Err(Error::Errno(Errno::EPERM)) => {}
-            result => return result,
+            result => return result.map(|()| true),
         }
         let current = client.get_permissions_of(node).await?;
         if current.uid != permissions.uid {
@@ -332,13 +374,13 @@ impl Source {
             }
             match set_attributes(permissions).await {
                 Err(Error::Errno(Errno::EPERM)) => {}
-                result => return result,
+                result => return result.map(|()| true),
             }
         }
         // With another group, any user may move between the group and the others.
         omissions.push(format!("the group {}", permissions.gid));
         let common_bits = permissions.mode & permissions.mode >> 3 & 0o7;
         let mode = permissions.mode & !(MODE_SETGID | 0o077) | common_bits << 3 | common_bits;
-        set_attributes(Permissions { mode, ..current }).await
+        set_attributes(Permissions { mode, ..current }).await.map(|()| false)
     }
 }

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{
-    AttributeChanges, Attributes, Change, DirectoryHandle, Errno, FileHandle, FileKind, LinkSource,
-    Name, Node, Preconditions,
+    ACCESS_ACL_XATTR, AttributeChanges, Attributes, Change, DirectoryHandle, Errno, FileHandle,
+    FileKind, LinkSource, Name, Node, Permissions, Preconditions,
 };
 
 use super::is_within;
@@ -24,6 +24,20 @@ pub(super) struct Target {
     pub name: Name,
     /// What the name leads to, if it exists.
     pub old_node: Option<Node>,
+    /// False if the parent has no default access control list.
+    pub may_inherit_acl: bool,
+}
+
+pub(super) async fn find_acl(
+    client: &Client,
+    node: Node,
+    name: &[u8],
+) -> Result<Option<Vec<u8>>, Error> {
+    match client.get_xattr_of(node, name).await {
+        // The next change reports a removed inode.
+        Err(Error::Errno(Errno::ENODATA | Errno::ENOENT)) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 /// Is the same in each run, so that a run replaces what an interrupted one has left. It depends on
@@ -104,7 +118,6 @@ impl Target {
         client: &Client,
         source: &Source,
     ) -> Result<DirectoryHandle, Error> {
-        let permissions = source.permissions;
         let Some(node @ Node::Directory(directory)) = self.old_node else {
             self.remove_old_node(client).await?;
             let name = self.name.clone();
@@ -114,6 +127,11 @@ impl Target {
                 .handle);
         };
         let old = client.get_permissions_of(node).await?;
+        let permissions = match find_acl(client, node, ACCESS_ACL_XATTR).await? {
+            old_acl if old_acl.as_ref() == source.find_access_acl() => source.permissions,
+            None => source.get_permissions_without_acl(),
+            Some(_) => Permissions { mode: 0, ..source.permissions },
+        };
         let allowed_bits = if old.gid == permissions.gid { permissions.mode } else { 0 };
         let mode = old.mode & (allowed_bits | !0o077) | 0o700;
         if mode != old.mode {

@@ -28,7 +28,8 @@ pub(super) fn copy_attributes(source: &Source, path: &Path) -> Result<()> {
     lchown(path, Some(source.permissions.uid), Some(source.permissions.gid))
         .context("cannot set the owner")?;
     let mut names = Vec::with_capacity(MAX_XATTR_BYTES);
-    if source.is_directory && llistxattr(path, spare_capacity(&mut names)).is_ok() {
+    // A new copy may have inherited an access control list.
+    if llistxattr(path, spare_capacity(&mut names)).is_ok() {
         let prefixes = [&b"user."[..], b"trusted.", b"system.posix_acl_"];
         for name in names.split(|byte| *byte == 0).filter(|name| !is_placement_xattr(name)) {
             if prefixes.iter().any(|prefix| name.starts_with(prefix)) {
@@ -37,7 +38,7 @@ pub(super) fn copy_attributes(source: &Source, path: &Path) -> Result<()> {
         }
     }
     if !source.is_symlink() {
-        chmod(path, Mode::from_raw_mode(source.permissions.mode.into()))?;
+        chmod(path, Mode::from_raw_mode(source.get_permissions_without_acl().mode.into()))?;
     }
     let times = Timestamps {
         last_access: convert_time(source.access_time),
