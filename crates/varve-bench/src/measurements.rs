@@ -25,6 +25,9 @@ pub(crate) struct Measurements {
     pub(crate) run_keys: Vec<String>,
     pub(crate) process_count: usize,
     pub(crate) client_count: usize,
+    /// Of the last generator.
+    #[serde(default)]
+    pub(crate) set_up_end_unix_seconds: f64,
     pub(crate) start_unix_seconds: f64,
     pub(crate) duration_seconds: f64,
     pub(crate) offered_rate: Option<f64>,
@@ -240,6 +243,8 @@ impl Measurements {
             merged.client_count += run.client_count;
             merged.duration_seconds =
                 merged.duration_seconds.max(offset_seconds + run.duration_seconds);
+            merged.set_up_end_unix_seconds =
+                merged.set_up_end_unix_seconds.max(run.set_up_end_unix_seconds);
             merged.is_mounted |= run.is_mounted;
             merged.counts.merge_from(&run.counts);
             merged.mismatches.merge_from(&run.mismatches);

@@ -143,8 +143,9 @@ impl SharedState {
             ready_time.duration_since(start_time)?.as_secs_f64()
         );
         let timed_start = now + to_nanoseconds(start_time.duration_since(wall_time)?);
-        self.measurements.lock().start_unix_seconds =
-            start_time.duration_since(UNIX_EPOCH)?.as_secs_f64();
+        let mut measurements = self.measurements.lock();
+        measurements.set_up_end_unix_seconds = wall_time.duration_since(UNIX_EPOCH)?.as_secs_f64();
+        measurements.start_unix_seconds = start_time.duration_since(UNIX_EPOCH)?.as_secs_f64();
         self.load_start.store(timed_start - to_nanoseconds(self.plan.warm_up), Relaxed);
         self.timed_start.store(timed_start, Relaxed);
         if let Some(duration) = self.plan.duration {
