@@ -127,6 +127,8 @@ struct SharedState {
     is_detaching: AtomicBool,
     /// Present on mounts of Varve.
     mount_counter: Option<MountCounter>,
+    /// On mounts, where each process is a thread, all threads share one schedule.
+    mount_schedule_offset: Arc<Mutex<f64>>,
     first_call_error: Mutex<Option<anyhow::Error>>,
     measurements: Mutex<Measurements>,
 }
@@ -221,6 +223,7 @@ impl LoadRun {
             entries: (!plan.faulty_servers.is_empty()).then(EntryTable::default),
             is_detaching: AtomicBool::new(true),
             mount_counter: has_mount_counters.then(MountCounter::new),
+            mount_schedule_offset: Arc::default(),
             first_call_error: Mutex::default(),
             measurements: Mutex::new(measurements),
             plan,

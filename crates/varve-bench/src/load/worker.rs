@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::task::{JoinSet, spawn_local};
 use varve_net::CpuClaim;
 
@@ -42,8 +43,8 @@ pub(super) struct Worker {
     pub(super) progress_batch: ProgressBatch,
     /// Nanoseconds from the start of the load to the next operation that no process has taken, if
     /// the rate were constant.
-    schedule_offset: Cell<f64>,
-    /// Nanoseconds between this thread's operations of the kind that the rate counts.
+    schedule_offset: Arc<Mutex<f64>>,
+    /// Nanoseconds between that schedule's operations of the kind that the rate counts.
     counted_operation_gap: f64,
     cross_server_fraction: Cell<CrossServerFraction>,
 }
@@ -95,12 +96,18 @@ pub(super) async fn run_worker<W: Workload>(
     let own_clients = (thread_index..backend_count).step_by(plan.thread_count);
     let other_mount_count = if plan.target.is_mounted() { plan.client_count - 1 } else { 0 };
     let usable_clients = own_clients.clone().chain((thread_index + 1..).take(other_mount_count));
+    // Schedules of one process each would drift into phase, and cause bursts.
+    let (schedule_offset, schedule_process_count) = match plan.target.is_mounted() {
+        true => (shared.mount_schedule_offset.clone(), plan.paced_process_count),
+        false => (Arc::new(Mutex::new(cluster_gap * thread_index as f64)), local_count),
+    };
     let worker = Rc::new(Worker {
         backends: usable_clients
             .map(|index| plan.target.create_backend(index).map(Rc::new))
             .collect::<anyhow::Result<_>>()?,
-        schedule_offset: Cell::new(cluster_gap * thread_index as f64),
-        counted_operation_gap: cluster_gap * plan.paced_process_count as f64 / local_count as f64,
+        schedule_offset,
+        counted_operation_gap: cluster_gap * plan.paced_process_count as f64
+            / schedule_process_count as f64,
         shared: shared.clone(),
         timer: Timer::new(thread_index, plan.thread_count)?,
         recorder: RefCell::default(),
@@ -152,7 +159,8 @@ impl Worker {
         };
         let gap = self.counted_operation_gap * fraction.max(MIN_CROSS_SERVER_FRACTION);
         let (load_start, warm_up) = (load_start.load(Relaxed), plan.warm_up.as_nanos() as f64);
-        let mut offset = self.schedule_offset.get();
+        let mut next_offset = self.schedule_offset.lock();
+        let mut offset = *next_offset;
         if !schedule.phases.is_empty() {
             let now = read_clock().saturating_sub(load_start) as f64;
             let dropped_count =
@@ -160,7 +168,7 @@ impl Worker {
             self.recorder.borrow_mut().counts.unsent_count += dropped_count as u64;
             offset += dropped_count * gap;
         }
-        self.schedule_offset.set(offset + gap);
+        *next_offset = offset + gap;
         self.timer.round_up(load_start + schedule.compute_due_time(offset, warm_up) as u64)
     }
 
