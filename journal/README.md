@@ -70,6 +70,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [independent-check-metadata](independent-check-metadata.md) | Do replicas, recovery and upgrades keep every acknowledged change? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
 | | [intermittent-failures](intermittent-failures.md) | Why did tests with real processes sometimes fail? |
+| | [deterministic-ci](deterministic-ci.md) | Which tests depended on the speed of the machine, and which still do? |
 | | [changed-tests](changed-tests.md) | Did a changed test become less strict? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
 | | `bug-ID-name.md`, one file for each later bug | Who found it, how did it show, what caused it, how was it fixed or why is it open, and which test shows it? The ID names the area: `bytes` and `names` on a mount, `commands`, `data` and `files` for contents, `shards` for metadata servers. `B9` is about imports |

@@ -124,7 +124,7 @@ A model that had written none of these changes reviewed them, and made the resto
 | Test | Verdict | Now |
 |---|---|---|
 | `outdated_worker_*` | Weaker: a wait of 2 ms removed the worker's request in flight | No wait. The test's own change may be refused once, and only if the epoch has risen |
-| `append_to_a_full_disk_returns_*` | As strict: the same deadline and results, and only a cached read is followed by 10 µs | Unchanged |
+| `append_to_a_full_disk_returns_*` | As strict: the same deadline and results, and only a cached read is followed by 10 µs. It fails at seed 3 without its fix | Unchanged |
 | `sendfile_reaches_the_returned_appends_*` (bytes-49) | Weaker: 20 s instead of 600 s, whatever the rate. The bug had shown in 4 of 1,663 appends | 20 s and at least 4,000 appends, which miss that rate once in 15,000 runs |
 | `seeks_in_growing_files_*` (bytes-50) | One pause instead of three. Each of its 24 readers had failed with a probability of about a half, so more pauses add nothing | Unchanged |
 | Three of `durable_writes.rs` | Weaker: no default mount | From Linux 6.18, the mounts without the barrier have the default options again. Behind the barrier, a default mount may not buffer |

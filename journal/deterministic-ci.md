@@ -7,6 +7,7 @@ so all were at the servers before the first was gone, and the stop held nothing 
 
 **Is that starvation?** No, but it is slow. Beside `rm -r` of 800,000 files in one directory, the first 40 such calls took up to 1.06 s, and the size fell between them (one run, debug build, load average 80).
 With 200,000 files, one call of 1.03 s spanned most of the removal.
+That removal took 1.9 s, but those of 800,000 files took 64 s, and 73 s without any `stat`. The cause is unknown.
 
 The test now stops the server that owns the files, so the removals wait until after the move.
 A second variant, in which `rm` waited in its listing, also passed with batches that had no path, and was dropped.
@@ -24,6 +25,9 @@ These margins were measured at a load average near 90. None was measured on an i
 | `new_owner_is_refused_on_a_path_descriptor` | One `EPERM` in 10 | 40 in 40 |
 | `byte_model.rs` | Over 10% exact observations in each history | 28% to 65% in 84 histories |
 | `concurrent_operations_share_update_requests_and_fsyncs` | 2 records per request | 240 |
+| `session_that_was_unreadable_*`, `power_loss_after_one_failure_*` | One usable set-up in 4 | The first, in 9 of 9 runs each |
+
+The two tests that had failed earlier passed: `nodes_that_append_truncate_and_read_all_finish` 9 times, and `io_uring_writes_are_not_refused_beside_readers` 8 times. That is too few to exclude their old rates.
 
 These still depend on time or chance, the likeliest failure first. The order is an estimate.
 
