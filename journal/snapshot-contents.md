@@ -17,6 +17,20 @@ needs the clone. The clone is an unlinked inode, so repair, drain, scrub and rec
 
 Reflinks are not used: an overwrite of a shared extent needs space that no grant covers, and a journaled overwrite that lacks space stops the server.
 
+### Partial clones
+
+One overwritten byte used to copy the whole file. A NetCDF writer does that with its header after each append, so each hourly snapshot copied its whole output.
+
+A clone now has a range of units, at the file's own offsets, and is sparse elsewhere. So repair and reclaim still need no new case. The inode lists the ranges that are thawed, and a cut freezes them again.
+A reader takes each unit from the oldest clone that covers it and its snapshot, or else from the file. A later clone may thus include units that have changed, because an older one hides them.
+
+| Question | Choice, and why |
+|---|---|
+| How many | Each clone is an inode, an epoch and a list element that every commit rewrites. So the ninth since a cut, or the 257th in all, takes the whole file. That wastes at most the eight ranges |
+| One clone that grows instead | Repair and drain would have to run beside the requests that extend it |
+| A cut during a clone | It is dropped if ranges were thawed, because it may have their earlier bytes |
+| Two clients want different units | The second finishes the first's clone, and then asks again. Replacing it could starve both |
+
 ## Writers at the cut
 
 A write that has returned may still be buffered, so the snapshot takes the file as of the end of that exclusive lease. A write-shared file has committed its returned writes,
@@ -100,7 +114,7 @@ One run of a test build (`opt-level = 1`), with 3 metadata and 3 data servers on
 
 ## Next steps
 
-- Clone units and not files: one overwritten byte copies the whole file.
+- Clone only the cut bytes for a truncation above 0, and let sequential overwrites clone growing ranges.
 - Prefetch attributes in snapshots, as the live mount does for `find` and `tar`.
 - Let the simulator check that a file in a snapshot is a prefix of its writes.
 - Move retained files out of the reclaim queue, which the repair worker counts twice per second.

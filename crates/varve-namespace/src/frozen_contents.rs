@@ -4,9 +4,9 @@ use std::io;
 use std::ops::Range;
 
 use varve_proto::{
-    DataState, FileKind, FrozenContents, InlineContents, InodeId, InodeRole, LateState,
-    MODE_SETGID, MODE_SETUID, Permissions, QueueReason, Sharing, SnapshotEpoch, Timestamp,
-    UnfencedWrites, WriterFence,
+    ALL_OFFSETS, DataState, FileKind, FrozenContents, InlineContents, InodeId, InodeRole,
+    LateState, MODE_SETGID, MODE_SETUID, Permissions, QueueReason, Sharing, SnapshotEpoch,
+    Timestamp, UnfencedWrites, WriterFence,
 };
 use varve_txn::coverage::record_mark;
 
@@ -58,7 +58,12 @@ impl SnapshotFile<'_> {
         self.data.snapshots.epoch = self.data.snapshots.epoch.max(self.current_epoch);
         let has_late_writes = std::mem::take(&mut self.get_frozen().has_late_writes);
         let epochs = epochs?;
-        if self.data.uses_objects(size) && size > self.data.get_frozen_size() {
+        let has_thawed_ranges = !std::mem::take(&mut self.get_frozen().thawed_ranges).is_empty();
+        if has_thawed_ranges {
+            // It may have earlier bytes of those ranges.
+            self.get_frozen().pending_clone = None;
+        }
+        if has_thawed_ranges || self.data.uses_objects(size) && size > self.data.get_frozen_size() {
             record_mark("contents_frozen");
             let is_shared = self.data.lease.sharing.is_shared();
             let reserved_end = size.max(self.data.lease.reserved_size);
@@ -79,7 +84,7 @@ impl SnapshotFile<'_> {
         let inline_clone = self.data.is_inline().then(|| {
             let mut data = DataState::new(times.change);
             data.contents = self.data.contents.clone();
-            retain_clone(&mut data, epochs.clone(), size);
+            retain_clone(&mut data, epochs.clone(), 0..size);
             create_clone(data, size, times.change)
         });
         self.add_late_state(epochs, size, inline_clone.is_some().then_some(new_id));
@@ -116,9 +121,14 @@ impl SnapshotFile<'_> {
         self.add_late_state(epochs, size, None);
     }
 
-    /// Permits changes of all bytes. Readers of a snapshot learn that from the new epoch.
-    pub(crate) fn thaw_contents(&mut self) {
-        self.clear_frozen_size();
+    /// Permits changes of the units at `offsets`. Readers of a snapshot learn that from the new epoch.
+    pub(crate) fn thaw_contents(&mut self, offsets: Range<u64>) {
+        if offsets == ALL_OFFSETS {
+            self.clear_frozen_size();
+        } else {
+            self.get_frozen().thawed_ranges.push(offsets);
+            self.get_frozen().pending_clone = None;
+        }
         self.data.fencing.epoch = self.data.fencing.epoch.get_next();
     }
 
@@ -126,6 +136,7 @@ impl SnapshotFile<'_> {
         let frozen = self.get_frozen();
         (frozen.size, frozen.first_epoch, frozen.pending_clone, frozen.unfenced_writes) =
             Default::default();
+        frozen.thawed_ranges.clear();
     }
 
     /// Forgets what only deleted snapshots have used, and a fence that has taken effect.
@@ -138,7 +149,7 @@ impl SnapshotFile<'_> {
         }
         let frozen = self.get_frozen();
         frozen.late_states.retain(|state| retention.includes_any(state.epochs.clone()));
-        frozen.clones.retain(|(epochs, _)| retention.includes_any(epochs.clone()));
+        frozen.clones.retain(|clone| retention.includes_any(clone.epochs.clone()));
         self.data.snapshots.frozen.take_if(|frozen| **frozen == FrozenContents::default());
     }
 
@@ -161,7 +172,7 @@ impl SnapshotFile<'_> {
         let frozen = self.data.snapshots.frozen.iter();
         let listed_epochs = frozen.flat_map(|frozen| {
             let late_epochs = frozen.late_states.iter().map(|state| state.epochs.clone());
-            late_epochs.chain(frozen.clones.iter().map(|(epochs, _)| epochs.clone()))
+            late_epochs.chain(frozen.clones.iter().map(|clone| clone.epochs.clone()))
         });
         let listed_epochs = listed_epochs.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         let frozen_epochs = self.find_frozen_epochs();
@@ -196,12 +207,28 @@ pub(crate) fn create_clone(data: DataState, size: u64, time: Timestamp) -> Inode
     }
 }
 
-/// Makes the `size` bytes of the clone with `data` those of the snapshots of `epochs`.
-pub(crate) fn retain_clone(data: &mut DataState, epochs: Range<SnapshotEpoch>, size: u64) {
+/// Makes the bytes at `offsets` of the clone with `data` those of the snapshots of `epochs`.
+pub(crate) fn retain_clone(
+    data: &mut DataState,
+    epochs: Range<SnapshotEpoch>,
+    offsets: Range<u64>,
+) {
     (data.snapshots.epoch, data.snapshots.unlink_epoch) = (epochs.end, epochs.end);
-    let (first_epoch, role) = (epochs.start, InodeRole::Retained(epochs));
-    data.snapshots.frozen =
-        Some(FrozenContents { size, first_epoch, role, ..Default::default() }.into());
+    let frozen = FrozenContents {
+        size: offsets.end,
+        thawed_ranges: Vec::from_iter((offsets.start > 0).then_some(0..offsets.start)),
+        first_epoch: epochs.start,
+        role: InodeRole::Retained(epochs),
+        ..Default::default()
+    };
+    data.snapshots.frozen = Some(frozen.into());
+}
+
+/// Returns the frozen size without the thawed ranges.
+fn count_frozen_bytes(data: &DataState) -> u64 {
+    let size = data.get_frozen_size();
+    let ranges = data.snapshots.frozen.iter().flat_map(|frozen| &frozen.thawed_ranges);
+    size.saturating_sub(ranges.map(|range| range.end.min(size) - range.start).sum())
 }
 
 /// Returns the queue reason of a file that only snapshots use, and that lacks no copy.
@@ -213,7 +240,7 @@ pub(crate) fn find_retained_reason(data: &DataState) -> Option<QueueReason> {
             Some(QueueReason::Retained {
                 first_epoch: epochs.start,
                 end_epoch: epochs.end,
-                byte_count: data.get_frozen_size(),
+                byte_count: count_frozen_bytes(data),
                 may_differ: data.may_differ,
                 has_removed_copy: !data.removed_copies.is_empty(),
             })

@@ -1,6 +1,7 @@
 //! The operations on a regular file's [`DataState`].
 //! `docs/data.md` describes the protocol.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -184,9 +185,10 @@ pub enum DataChange {
     SealContents { unresponsive_generation: Option<FileGeneration> },
     /// Gives the file a [`crate::PendingClone`], whose open lease `holder` then has. If no snapshot
     /// needs one, it clears the frozen size instead. Gives `EBUSY` until a write-shared file is sealed.
-    BeginClone { holder: ClientId, method: CloneMethod },
-    /// States that the pending `clone` has the file's first `size` bytes, at `versions`. For a copy,
-    /// this clears the frozen size and raises the epoch.
+    /// The clone may be of other bytes than `offsets`, which the sender is about to change.
+    BeginClone { holder: ClientId, method: CloneMethod, offsets: Range<u64> },
+    /// States that the pending `clone` has its bytes below `size`, at `versions`. For a copy,
+    /// this thaws them and raises the epoch.
     FinishClone { clone: InodeId, size: u64, versions: CopyVersions },
 }
 

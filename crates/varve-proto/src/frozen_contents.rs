@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::encode_value;
 use crate::{
-    CloneMethod, DataEpoch, DataState, FileState, InodeId, Sharing, SnapshotEpoch, Timestamp,
+    CloneMethod, DataEpoch, DataState, FileState, InodeId, STRIPE_UNIT_BYTES, Sharing,
+    SnapshotEpoch, Timestamp,
 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,17 +28,30 @@ pub struct FrozenContents {
     /// The snapshots from `first_epoch` on use the objects' bytes below this offset. A client clones
     /// the objects before it changes one.
     pub size: u64,
+    /// Whole units that are excepted, because clones have taken them over since the latest freeze.
+    pub thawed_ranges: Vec<Range<u64>>,
     pub first_epoch: SnapshotEpoch,
     pub fence: WriterFence,
     pub unfenced_writes: Option<UnfencedWrites>,
     /// The holder of the exclusive lease has committed writes since a cut.
     pub has_late_writes: bool,
     pub late_states: Vec<LateState>,
-    /// The inodes that have taken over frozen bytes, each for the snapshots of some epochs.
-    pub clones: Vec<(Range<SnapshotEpoch>, InodeId)>,
+    /// The oldest first. A byte of a snapshot is in the first one that covers it.
+    pub clones: Vec<ContentsClone>,
     pub pending_clone: Option<PendingClone>,
     pub role: InodeRole,
 }
+
+/// An inode that has taken over frozen bytes for the snapshots of `epochs`. It has them at the same offsets.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ContentsClone {
+    pub epochs: Range<SnapshotEpoch>,
+    /// Whole units, or [`ALL_OFFSETS`].
+    pub offsets: Range<u64>,
+    pub inode: InodeId,
+}
+
+pub const ALL_OFFSETS: Range<u64> = 0..u64::MAX;
 
 /// Whether a writer can still use a data epoch in which [`FrozenContents::size`] was lower.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,9 +86,11 @@ pub struct LateState {
     pub inline_clone: Option<InodeId>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PendingClone {
     pub inode: InodeId,
+    /// As in [`ContentsClone`].
+    pub offsets: Range<u64>,
     pub method: CloneMethod,
     /// From [`DataState::compute_clone_digest`], when the clone was begun.
     pub source_digest: u64,
@@ -106,8 +122,21 @@ impl DataState {
         self.snapshots.frozen.as_ref().map_or(0, |frozen| frozen.size)
     }
 
+    /// Returns the units from the first through the last in which a write to `offsets` changes a
+    /// frozen byte.
+    #[inline]
+    pub fn find_frozen_units(&self, offsets: Range<u64>) -> Option<Range<u64>> {
+        let frozen = self.snapshots.frozen.as_ref().filter(|frozen| offsets.start < frozen.size)?;
+        let end_index = offsets.end.min(frozen.size).div_ceil(STRIPE_UNIT_BYTES);
+        let mut starts = (offsets.start / STRIPE_UNIT_BYTES..end_index)
+            .map(|index| index * STRIPE_UNIT_BYTES)
+            .filter(|start| !frozen.thawed_ranges.iter().any(|range| range.contains(start)));
+        let first_start = starts.next()?;
+        Some(first_start..starts.next_back().unwrap_or(first_start) + STRIPE_UNIT_BYTES)
+    }
+
     pub fn get_pending_clone(&self) -> Option<PendingClone> {
-        self.snapshots.frozen.as_ref()?.pending_clone
+        self.snapshots.frozen.as_ref()?.pending_clone.clone()
     }
 
     pub fn get_writer_fence(&self) -> WriterFence {
@@ -137,21 +166,25 @@ impl DataState {
         }
     }
 
-    /// Returns the inode whose objects have the `size` bytes of the file `inode` in `snapshot`.
+    /// Returns the inode whose objects have the unit at `offset` of the file `inode`, of `size`, in `snapshot`.
     /// Returns `None` only if that snapshot has been deleted.
     pub fn find_snapshot_objects(
         &self,
         inode: InodeId,
         snapshot: SnapshotEpoch,
         size: u64,
+        offset: u64,
     ) -> Option<InodeId> {
         if snapshot >= self.snapshots.epoch {
             return (!self.is_retained()).then_some(inode);
         }
         let frozen = self.snapshots.frozen.as_ref()?;
-        let clone = frozen.clones.iter().find(|(epochs, _)| epochs.contains(&snapshot));
+        let clone = frozen
+            .clones
+            .iter()
+            .find(|it| it.epochs.contains(&snapshot) && it.offsets.contains(&offset));
         let is_frozen = snapshot >= frozen.first_epoch && size <= frozen.size;
-        clone.map(|(_, clone)| *clone).or(is_frozen.then_some(inode))
+        clone.map(|clone| clone.inode).or(is_frozen.then_some(inode))
     }
 
     /// Returns a hash of what must stay the same while a file of `size` is cloned with `method`.

@@ -33,9 +33,17 @@ pub(crate) fn find_snapshots_without_contents(
         } else if inode.get_data().is_none_or(|data| !data.uses_objects(inode.size)) {
             return Ok(true);
         }
-        let source =
-            read_data(id)?.and_then(|it| it.find_snapshot_objects(id, snapshot, inode.size));
-        Ok(source.map(read_data).transpose()?.flatten().is_some())
+        let Some(data) = read_data(id)? else { return Ok(false) };
+        let clones = data.snapshots.frozen.iter().flat_map(|frozen| &frozen.clones);
+        let clones = clones.filter(|clone| clone.epochs.contains(&snapshot));
+        let boundaries = clones.flat_map(|clone| [clone.offsets.start, clone.offsets.end]);
+        for offset in boundaries.chain([0]).filter(|offset| *offset < inode.size) {
+            let source = data.find_snapshot_objects(id, snapshot, inode.size, offset);
+            if source.map(read_data).transpose()?.flatten().is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     };
     let mut damaged_snapshots = Vec::new();
     for &snapshot in snapshots {

@@ -67,7 +67,7 @@ async fn lost_clone_is_reported_in_exactly_the_snapshots_that_need_it() {
         client.create_snapshot(&name.parse().unwrap()).await.unwrap();
     }
     let state = client.get_file_state(file.get_handle().inode, 0).await.unwrap();
-    let (_, clone) = state.data.unwrap().snapshots.frozen.unwrap().clones[1];
+    let clone = state.data.unwrap().snapshots.frozen.unwrap().clones[1].inode;
     file.close().await.unwrap();
     client.close().await;
     assert_eq!(run_fsck(cluster, &[])["clean"], true);

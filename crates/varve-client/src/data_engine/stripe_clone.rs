@@ -10,12 +10,13 @@ use varve_proto::{
 
 use super::{CopyError, StripeAccess};
 
-/// The inode that gets the first `size` bytes of a file.
+/// The inode that gets the bytes `start..size` of a file. `start` is that of a unit.
 #[derive(Clone, Copy)]
 pub(crate) struct CloneTarget<'a> {
     pub inode: InodeId,
     /// It has the file's in-sync copies.
     pub data: &'a DataState,
+    pub start: u64,
     pub size: u64,
     pub method: CloneMethod,
 }
@@ -27,13 +28,14 @@ impl StripeAccess<'_> {
         target: CloneTarget<'_>,
     ) -> Result<CopyVersions, CopyError> {
         let copies = &self.0;
-        let end = copies.data.layout.get_object_size(copies.stripe_index, target.size);
+        let [start, end] = [target.start, target.size]
+            .map(|offset| copies.data.layout.get_object_size(copies.stripe_index, offset));
         if copies.data.may_differ {
-            self.equalize_prefix(end).await?;
+            self.equalize_range(start, end).await?;
         }
         let clone_copy = async |index: usize| {
             let copy = &copies.list_copies()[index];
-            let (mut offset, mut version) = (0, None);
+            let (mut offset, mut version) = (start, None);
             while offset < end {
                 let request = DataRequest::Clone {
                     source: copies.locate_copy(index),
@@ -59,10 +61,11 @@ impl StripeAccess<'_> {
         Ok(versions)
     }
 
-    /// Makes the in-sync copies equal below the object offset `end`. A reader of the snapshot could
+    /// Makes the in-sync copies equal at the object offsets `start..end`. A reader of the snapshot could
     /// otherwise see a unit that only some clones have.
-    async fn equalize_prefix(&self, end: u64) -> Result<(), CopyError> {
-        let (mut first_index, end_index) = (0, end.div_ceil(STRIPE_UNIT_BYTES));
+    async fn equalize_range(&self, start: u64, end: u64) -> Result<(), CopyError> {
+        let (mut first_index, end_index) =
+            (start / STRIPE_UNIT_BYTES, end.div_ceil(STRIPE_UNIT_BYTES));
         while first_index < end_index {
             let indexes = self.0.list_readable_indexes().into_iter();
             let pages = try_join_all(indexes.map(|it| self.list_units(it, first_index))).await?;

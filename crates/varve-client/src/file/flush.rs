@@ -272,8 +272,9 @@ impl<'a> Batch<'a> {
         committed_size: u64,
     ) -> Result<bool, Error> {
         let file = self.file;
-        if buffer.starts_below(data.get_frozen_size()) && !self.may_have_released {
-            file.clone_contents(&self.writer, CloneMethod::Copy, MonotonicTime::NEVER).await?;
+        if let Some(units) = buffer.find_frozen_units(data).filter(|_| !self.may_have_released) {
+            file.clone_contents(&self.writer, CloneMethod::Copy, units, MonotonicTime::NEVER)
+                .await?;
             return Ok(true);
         }
         let (holder, generation) = (file.service.holder, data.lease.generation);

@@ -311,14 +311,16 @@ impl OpenFile {
         }
     }
 
-    /// Lets the file's frozen bytes be changed, or with [`CloneMethod::Link`] be truncated to 0.
+    /// Works towards a change of the frozen bytes at `offsets`, or with [`CloneMethod::Link`] a
+    /// truncation to 0. The caller then checks the state again.
     pub(super) async fn clone_contents(
         &self,
         client: &Client,
         method: CloneMethod,
+        offsets: std::ops::Range<u64>,
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
-        match clone_contents(self.get_owner_shard(client), method, deadline).await {
+        match clone_contents(self.get_owner_shard(client), method, offsets, deadline).await {
             // The state shows why the file is stale.
             Err(error) if error != Errno::ESTALE && error != Errno::ENOENT => Err(error),
             _ => self.refresh_state(client).await.map(drop),

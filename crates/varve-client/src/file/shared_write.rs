@@ -1,6 +1,7 @@
 //! Writes and appends to a write-shared file. Each is durable and committed when it returns.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -101,8 +102,8 @@ impl<'a> SharedWrite<'a> {
                     _ => self.regain_sharing().await?,
                 };
             }
-            if offset < data.get_frozen_size() {
-                self.clone_contents(&data).await?;
+            if let Some(units) = data.find_frozen_units(offset..offset + self.bytes.len() as u64) {
+                self.clone_contents(&data, units).await?;
             } else if data.lease.sharing == Sharing::SharedAppend
                 && data.get_unfenced_writes().is_some()
             {
@@ -116,10 +117,10 @@ impl<'a> SharedWrite<'a> {
         }
     }
 
-    /// Clones the frozen bytes. It waits for space if an earlier attempt may have been applied.
-    async fn clone_contents(&mut self, data: &DataState) -> Result<(), Error> {
+    /// Clones the frozen `units`. It waits for space if an earlier attempt may have been applied.
+    async fn clone_contents(&mut self, data: &DataState, units: Range<u64>) -> Result<(), Error> {
         self.release_reservation(data).await?;
-        match self.file.clone_contents(self.client, CloneMethod::Copy, self.deadline).await {
+        match self.file.clone_contents(self.client, CloneMethod::Copy, units, self.deadline).await {
             Err(error) if error == Errno::ENOSPC && !self.unit_writes.is_empty() => {
                 self.file.service.engine.sleep(SPACE_RETRY_DELAY).await;
                 self.file.get_owner_shard(self.client).check_deadline(self.deadline)

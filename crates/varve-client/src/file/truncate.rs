@@ -75,7 +75,7 @@ impl OpenFile {
                 Ok(ChangeOutput::ContentsFrozen) => {
                     let method =
                         link_attempts.next().map_or(CloneMethod::Copy, |_| CloneMethod::Link);
-                    self.clone_contents(client, method, deadline).await?;
+                    self.clone_contents(client, method, varve_proto::ALL_OFFSETS, deadline).await?;
                 }
                 // The state is outdated, or another client has the exclusive lease.
                 Err(error) if error == Errno::ESTALE => {

@@ -1,9 +1,11 @@
 //! What a `DataChange` does for the snapshots of its file: freezing, fencing and cloning.
 
+use std::ops::Range;
+
 use varve_proto::{
-    Barrier, ChangeOutput, ClientId, CloneMethod, CopyVersions, DataChange, DataState, Errno,
-    FileGeneration, FileHandle, FileKind, InodeId, InodeRole, MAX_FILE_BYTES, PendingClone,
-    Sharing, WriterFence,
+    ALL_OFFSETS, Barrier, ChangeOutput, ClientId, CloneMethod, ContentsClone, CopyVersions,
+    DataChange, DataState, Errno, FileGeneration, FileHandle, FileKind, InodeId, InodeRole,
+    MAX_FILE_BYTES, PendingClone, Sharing, WriterFence,
 };
 use varve_txn::coverage::record_mark;
 
@@ -11,6 +13,11 @@ use super::PlanResult;
 use crate::frozen_contents::{SnapshotFile, create_clone, retain_clone};
 use crate::planner::{PlanError, Planner};
 use crate::{Action, Inode, ReadError};
+
+/// The next overwrite of a file with this many thawed ranges clones all of it.
+const MAX_THAWED_RANGE_COUNT: usize = 8;
+/// So does that of a file with this many clones, which bounds the size of its inode.
+const MAX_CLONE_COUNT: usize = 256;
 
 /// The inode that a `DataChange` is applied to, and its data state.
 type FileParts<'a> = (&'a Inode, &'a mut DataState);
@@ -59,15 +66,16 @@ impl Planner<'_> {
             DataChange::SealContents { unresponsive_generation } => {
                 self.seal_contents((inode, data), unresponsive_generation)?
             }
-            DataChange::BeginClone { holder, method } => {
-                self.begin_clone((inode, data), holder, method)?
+            DataChange::BeginClone { holder, method, ref offsets } => {
+                self.begin_clone((inode, data), holder, method, offsets.clone())?
             }
             DataChange::FinishClone { clone, size, ref versions } => {
                 self.finish_clone((inode, data), clone, size, versions)?
             }
             // The fence cuts off the appends that are pending then, so none may also overwrite.
-            DataChange::ReserveWrite { start, .. }
-                if start < data.get_frozen_size() || data.get_unfenced_writes().is_some() =>
+            DataChange::ReserveWrite { start, end, .. }
+                if data.find_frozen_units(start..end).is_some()
+                    || data.get_unfenced_writes().is_some() =>
             {
                 record_mark("reservation_of_frozen_bytes_refused");
                 return Ok(Some(ChangeOutput::ContentsFrozen));
@@ -123,14 +131,18 @@ impl Planner<'_> {
         (inode, data): FileParts,
         unresponsive_generation: Option<FileGeneration>,
     ) -> PlanResult<()> {
-        let old_size = data.get_frozen_size();
         if self.view_file((inode, data)).awaits_holder() {
             if unresponsive_generation != Some(data.lease.generation) {
                 return Err(Errno::EBUSY.into());
             }
             record_mark("snapshot_passed_unresponsive_holder");
+            let summarize_frozen_bytes = |data: &DataState| {
+                let frozen = data.snapshots.frozen.as_ref();
+                frozen.map_or((0, 0), |frozen| (frozen.size, frozen.thawed_ranges.len()))
+            };
+            let old_summary = summarize_frozen_bytes(data);
             self.freeze_contents((inode, data))?;
-            if data.get_frozen_size() == old_size {
+            if summarize_frozen_bytes(data) == old_summary {
                 return Ok(());
             }
             // The lease stays. Its holder sends its batch again, once it has read the frozen size.
@@ -169,7 +181,7 @@ impl Planner<'_> {
         } else if !is_current {
             return Err(Errno::ESTALE.into());
         } else if self.view_file((inode, data)).find_frozen_epochs().is_none() {
-            self.view_file((inode, data)).thaw_contents();
+            self.view_file((inode, data)).thaw_contents(ALL_OFFSETS);
             return Ok(None);
         }
         match self.find_pending_clone((inode, data), CloneMethod::Link)? {
@@ -177,7 +189,7 @@ impl Planner<'_> {
                 record_mark("linked_clone_adopted");
                 // This cuts nothing. The data servers scrub the clone once they have the new epoch.
                 get_data_mut(&mut clone).truncate_objects(MAX_FILE_BYTES);
-                self.adopt_clone((inode, data), pending.inode, clone)?;
+                self.adopt_clone((inode, data), pending, clone)?;
                 Ok(None)
             }
             _ => Ok(Some(ChangeOutput::ContentsFrozen)),
@@ -210,24 +222,32 @@ impl Planner<'_> {
         (inode, data): FileParts,
         holder: ClientId,
         mut method: CloneMethod,
+        offsets: Range<u64>,
     ) -> PlanResult<()> {
         let sharing = data.lease.sharing;
         let mut file = self.view_file((inode, data));
         if file.data.get_frozen_size() == 0 {
             return Ok(());
         } else if file.find_frozen_epochs().is_none() {
-            file.thaw_contents();
+            file.thaw_contents(ALL_OFFSETS);
             return Ok(());
         } else if sharing.is_shared() && data.get_writer_fence() != WriterFence::Confirmed {
             return Err(Errno::EBUSY.into());
         }
         // Another client's write or a comparison would change the linked files.
-        if data.may_differ || ![Sharing::None, Sharing::Exclusive(holder)].contains(&sharing) {
+        if data.may_differ
+            || offsets != ALL_OFFSETS
+            || ![Sharing::None, Sharing::Exclusive(holder)].contains(&sharing)
+        {
             method = CloneMethod::Copy;
         }
+        let Some(offsets) = choose_cloned_offsets(data, offsets) else { return Ok(()) };
         let id = match self.find_pending_clone((inode, data), method)? {
-            Some((pending, _)) => pending.inode,
-            None => {
+            // Clients that need different units finish each other's clones, so that none starves.
+            Some((pending, _)) if pending.offsets != ALL_OFFSETS || offsets == ALL_OFFSETS => {
+                pending.inode
+            }
+            _ => {
                 let (id, time) = (self.get_clone_id(), self.context.time);
                 let mut clone = DataState { layout: data.layout.clone(), ..DataState::new(time) };
                 clone
@@ -238,8 +258,13 @@ impl Planner<'_> {
                 clone.snapshots.frozen.get_or_insert_default().role = InodeRole::UnfinishedClone;
                 self.add_clone(id, create_clone(clone, inode.size, time))?;
                 let source_digest = data.compute_clone_digest(inode.size, method);
-                self.view_file((inode, data)).get_frozen().pending_clone =
-                    Some(PendingClone { inode: id, method, source_digest, is_linked: false });
+                self.view_file((inode, data)).get_frozen().pending_clone = Some(PendingClone {
+                    inode: id,
+                    offsets,
+                    method,
+                    source_digest,
+                    is_linked: false,
+                });
                 id
             }
         };
@@ -258,7 +283,9 @@ impl Planner<'_> {
             data.get_pending_clone().filter(|it| it.inode == id).ok_or(Errno::ESTALE)?.method;
         let (pending, mut clone) =
             self.find_pending_clone((inode, data), method)?.ok_or(Errno::ESTALE)?;
-        if size < data.get_frozen_size()
+        if size < data.get_frozen_size().min(pending.offsets.end)
+            || size <= pending.offsets.start
+            || data.get_unfenced_writes().is_some()
             || self.view_file((inode, data)).find_frozen_epochs().is_none()
         {
             return Err(Errno::ESTALE.into());
@@ -271,20 +298,33 @@ impl Planner<'_> {
                 Some(PendingClone { is_linked: true, ..pending });
             return self.replace_inode(FileHandle { inode: id, kind: clone.kind }, clone);
         }
-        record_mark("copied_clone_adopted");
+        record_mark(match pending.offsets {
+            ALL_OFFSETS => "copied_clone_adopted",
+            _ => "partial_clone_adopted",
+        });
         // Appends may have extended the last unit while its copies were cloned.
         clone_data.truncate_objects(size);
-        self.adopt_clone((inode, data), id, clone)
+        self.adopt_clone((inode, data), pending, clone)
     }
 
     /// Hands the snapshots of the frozen bytes over to `clone`.
-    fn adopt_clone(&mut self, file: FileParts, id: InodeId, mut clone: Inode) -> PlanResult<()> {
+    fn adopt_clone(
+        &mut self,
+        file: FileParts,
+        pending: PendingClone,
+        mut clone: Inode,
+    ) -> PlanResult<()> {
+        let PendingClone { inode: id, offsets, .. } = pending;
         let (mut file, size) = (self.view_file(file), clone.size);
         let epochs = file.find_frozen_epochs().expect("the caller has found a snapshot");
         let data = get_data_mut(&mut clone);
-        retain_clone(data, epochs.clone(), size);
-        file.get_frozen().clones.push((epochs, id));
-        file.thaw_contents();
+        retain_clone(data, epochs.clone(), offsets.start..size);
+        file.get_frozen().clones.push(ContentsClone {
+            epochs,
+            offsets: offsets.clone(),
+            inode: id,
+        });
+        file.thaw_contents(offsets);
         // The repair worker then compares the copies, and checks what its scans have omitted.
         data.may_differ = data.layout.is_mirrored();
         let (layout, settings) = (&data.layout, &self.namespace.data_settings);
@@ -296,6 +336,18 @@ impl Planner<'_> {
         }
         self.replace_inode(FileHandle { inode: id, kind: clone.kind }, clone)
     }
+}
+
+/// Returns the units to clone before a change of `offsets`, or `None` if they are thawed.
+fn choose_cloned_offsets(data: &DataState, offsets: Range<u64>) -> Option<Range<u64>> {
+    if offsets == ALL_OFFSETS {
+        return Some(ALL_OFFSETS);
+    }
+    let (units, frozen) = (data.find_frozen_units(offsets)?, data.snapshots.frozen.as_ref()?);
+    let is_partial = units.end - units.start <= frozen.size / 2
+        && frozen.thawed_ranges.len() < MAX_THAWED_RANGE_COUNT
+        && frozen.clones.len() < MAX_CLONE_COUNT;
+    Some(if is_partial { units } else { ALL_OFFSETS })
 }
 
 /// Returns whether a pending append was reserved before the cut. One that starts at the reserved size

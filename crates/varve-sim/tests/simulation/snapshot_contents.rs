@@ -5,13 +5,14 @@ use std::rc::Rc;
 
 use varve_client::{Error, File, OpenOptions};
 use varve_maintenance::{run_reclaim_worker, run_seal_worker};
-use varve_proto::{DataServerId, Errno, Space};
+use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Space};
 use varve_sim::{Cluster, DataFault, FIRST_SNAPSHOT_SEED, Fault, SimulatedShardAccess};
 
 use crate::file_support::*;
 use crate::support::{MILLISECOND, SECOND};
 
 const SERVER: DataServerId = DataServerId(0);
+const UNIT_BYTES: usize = STRIPE_UNIT_BYTES as usize;
 static OLD_BYTES: [u8; 300_000] = [1; 300_000];
 
 #[test]
@@ -20,6 +21,7 @@ fn quick_snapshot_seeds_pass() {
         "copied_clone_adopted",
         "late_writes_joined_snapshot",
         "linked_clone_adopted",
+        "partial_clone_adopted",
         "snapshot_passed_unresponsive_holder",
         "snapshot_read_again",
         "unlinked_file_retained",
@@ -91,13 +93,13 @@ impl Fixture {
                 client = client.open_snapshot(&name.parse().unwrap()).await.unwrap();
             }
             let file = client.open("/file", OpenOptions::READ).await.unwrap();
-            file.read_at(0, 2 * OLD_BYTES.len()).await.unwrap().into()
+            file.read_at(0, 32 * UNIT_BYTES).await.unwrap().into()
         })
     }
 
-    fn write_file(&mut self, offset: usize, bytes: &'static [u8]) -> Result<(), Error> {
-        let file = self.file.clone();
-        self.cluster.run_task(0, async move |_| file.write_at(offset as u64, bytes).await)
+    fn write_file(&mut self, offset: usize, bytes: &[u8]) -> Result<(), Error> {
+        let (file, bytes) = (self.file.clone(), bytes.to_vec());
+        self.cluster.run_task(0, async move |_| file.write_at(offset as u64, &bytes).await)
     }
 
     fn truncate_file(&mut self, size: u64) -> Result<(), Error> {
@@ -138,6 +140,42 @@ fn change_whose_clone_lacks_space_is_refused_but_a_truncation_to_0_needs_none() 
     fixture.write_file(0, b"new").unwrap();
     assert_eq!(fixture.read_file(None), b"new");
     assert!(fixture.read_file(Some("first")) == OLD_BYTES);
+}
+
+#[test]
+fn overwrite_clones_only_its_units_until_a_file_has_had_eight() {
+    let mut fixture = Fixture::new();
+    let mut contents = Vec::from_iter((0..12 * UNIT_BYTES - 7).map(|index| (index / 999) as u8));
+    fixture.write_file(0, &contents).unwrap();
+    let count_units = |fixture: &Fixture| {
+        fixture.cluster.get_data_disk(SERVER).get_used_space().bytes / STRIPE_UNIT_BYTES
+    };
+    // Each has the offsets of its writes of two bytes, and the count of the units that they clone.
+    let rounds = [
+        ("first", vec![4, 40], 1),
+        ("second", vec![4, 5 * UNIT_BYTES - 1, contents.len() - 1], 4),
+        ("third", Vec::from_iter((1..10).map(|index| index * UNIT_BYTES)), 8 + 12),
+    ];
+    let mut snapshots = Vec::new();
+    for (name, offsets, expected_count) in rounds {
+        fixture.create_snapshot(name);
+        snapshots.push((Some(name), contents.clone()));
+        let old_count = count_units(&fixture);
+        for offset in offsets {
+            let bytes = &name.as_bytes()[..2];
+            fixture.write_file(offset, bytes).unwrap();
+            contents.splice(offset..contents.len().min(offset + 2), bytes.iter().copied());
+        }
+        assert_eq!(count_units(&fixture) - old_count, expected_count, "after snapshot {name}");
+        for (name, expected) in snapshots.iter().chain([&(None, contents.clone())]) {
+            assert!(fixture.read_file(*name) == *expected, "{name:?}");
+        }
+    }
+    fixture.delete_snapshot("second");
+    fixture.delete_snapshot("third");
+    assert!(fixture.read_file(Some("first")) == snapshots[0].1);
+    fixture.delete_snapshot("first");
+    fixture.wait_until(|cluster| count_objects(cluster) == 1);
 }
 
 #[test]

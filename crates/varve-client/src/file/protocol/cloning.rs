@@ -1,6 +1,7 @@
 //! The steps that keep a file's contents for its snapshots.
 
 use std::convert::Infallible;
+use std::ops::Range;
 
 use futures::future::try_join_all;
 use varve_proto::{
@@ -49,14 +50,16 @@ pub async fn seal_contents(
     }
 }
 
-/// Clones the file's frozen bytes, so that they may be changed. [`CloneMethod::Link`] makes one attempt,
-/// and permits only a truncation to 0. The caller then reads the inode again. No error changes the file's contents.
+/// Clones frozen bytes, so that those at `offsets` may be changed. [`CloneMethod::Link`] makes one attempt,
+/// and permits only a truncation to 0. The caller then reads the inode again, because
+/// the clone may be another client's. No error changes the file's contents.
 pub(crate) async fn clone_contents(
     owner_shard: OwnerShard<'_>,
     method: CloneMethod,
+    offsets: Range<u64>,
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
-    while !Box::pin(try_clone(owner_shard, method, deadline))
+    while !Box::pin(try_clone(owner_shard, method, offsets.clone(), deadline))
         .await
         .map_err(Error::into_not_applied)?
         && method == CloneMethod::Copy
@@ -70,9 +73,10 @@ pub(crate) async fn clone_contents(
 async fn try_clone(
     owner_shard: OwnerShard<'_>,
     method: CloneMethod,
+    offsets: Range<u64>,
     deadline: MonotonicTime,
 ) -> Result<bool, Error> {
-    let change = DataChange::BeginClone { holder: owner_shard.get_holder(), method };
+    let change = DataChange::BeginClone { holder: owner_shard.get_holder(), method, offsets };
     match owner_shard.change_data_until(change, deadline).await {
         Err(error) if error == Errno::EBUSY => {
             return seal_contents(owner_shard, deadline).await.map(|()| false);
@@ -84,7 +88,7 @@ async fn try_clone(
     let Some(pending) = data.get_pending_clone().filter(|it| !it.is_linked) else {
         return Ok(true);
     };
-    let PendingClone { inode, method, source_digest, .. } = pending;
+    let PendingClone { inode, offsets, method, source_digest, .. } = pending;
     // A cut may have followed `BeginClone`.
     if source_digest != data.compute_clone_digest(state.size, method)
         || data.get_unfenced_writes().is_some()
@@ -95,7 +99,8 @@ async fn try_clone(
         return Ok(false);
     };
     let size = if method == CloneMethod::Link { state.size } else { data.get_frozen_size() };
-    let target = CloneTarget { inode, data: &clone, size, method };
+    let (start, size) = (offsets.start, size.min(offsets.end));
+    let target = CloneTarget { inode, data: &clone, start, size, method };
     let result = tokio::select! {
         biased;
         result = finish_clone(owner_shard, data, target, deadline) => result,

@@ -1,11 +1,12 @@
-//! Reads a file's bytes in a snapshot, from the live objects or from their clone.
+//! Reads a file's bytes in a snapshot, from the live objects or from their clones.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Mutex;
 use varve_proto::{
     ChangeOutput, CopyVersions, DataChange, DataState, Errno, InodeId, MonotonicTime, ObjectRange,
     SnapshotEpoch, WriteSummary,
@@ -17,9 +18,6 @@ use super::stripe::StripeIo;
 use crate::data_engine::split_into_units;
 use crate::{Client, Error};
 
-/// An inode whose objects have the snapshot's bytes for as long as they accept the epoch of its state.
-type Source = Arc<(InodeId, DataState)>;
-
 /// The contents of a file that is not inline. They need no lease.
 pub(crate) struct SnapshotContents {
     /// Of the live namespace.
@@ -27,84 +25,83 @@ pub(crate) struct SnapshotContents {
     inode: InodeId,
     snapshot: SnapshotEpoch,
     size: u64,
-    source: Mutex<Option<Source>>,
+    /// Those of the file and its clones. Each is valid for as long as its objects accept its epoch.
+    states: Mutex<FxHashMap<InodeId, Arc<DataState>>>,
 }
 
 impl SnapshotContents {
     pub(crate) fn new(client: Client, inode: InodeId, snapshot: SnapshotEpoch, size: u64) -> Self {
-        Self { client, inode, snapshot, size, source: Mutex::default() }
+        Self { client, inode, snapshot, size, states: Mutex::default() }
     }
 
     /// Reads `range`, which lies below the size. Gives `ESTALE` once a deletion has freed its bytes.
     pub(crate) async fn read_range(&self, range: Range<u64>) -> Result<Bytes, Error> {
         let deadline = self.client.compute_deadline();
+        let units = split_into_units(range.start, range.end);
+        let reads = units.map(|(offset, length)| self.read_unit(offset, length, deadline));
+        match &try_join_all(reads).await?[..] {
+            [bytes] => Ok(bytes.clone()),
+            units => Ok(units.concat().into()),
+        }
+    }
+
+    async fn read_unit(
+        &self,
+        offset: u64,
+        length: usize,
+        deadline: MonotonicTime,
+    ) -> Result<Bytes, Error> {
         loop {
-            let source = self.source.lock().clone();
-            let source = match source {
-                Some(source) => source,
-                None => self.find_source().await?,
+            let data = self.read_state(self.inode).await?;
+            let source = data.find_snapshot_objects(self.inode, self.snapshot, self.size, offset);
+            let owner_shard = OwnerShard::new(&self.client, source.ok_or(Errno::ESTALE)?)?;
+            let data = match owner_shard.inode {
+                inode if inode == self.inode => data,
+                clone => self.read_state(clone).await?,
             };
-            let owner_shard = OwnerShard::new(&self.client, source.0)?;
-            match try_read(owner_shard, &source.1, range.clone(), deadline).await {
+            match try_read(owner_shard, &data, (offset, length), deadline).await {
                 Ok(Some(bytes)) => return Ok(bytes),
                 Err(error) if error != Errno::ENOENT => return Err(error),
-                _ => *self.source.lock() = None,
+                _ => self.states.lock().await.retain(|_, state| !Arc::ptr_eq(state, &data)),
             }
             owner_shard.check_deadline(deadline)?;
         }
     }
 
-    async fn find_source(&self) -> Result<Source, Error> {
-        let read_data = async |inode| {
-            Ok::<_, Error>(
-                find_data(OwnerShard::new(&self.client, inode)?).await?.ok_or(Errno::ESTALE)?,
-            )
-        };
-        let data = read_data(self.inode).await?;
-        let source = match data.find_snapshot_objects(self.inode, self.snapshot, self.size) {
-            None => return Err(Errno::ESTALE.into()),
-            Some(inode) if inode == self.inode => (inode, data),
-            Some(clone) => (clone, read_data(clone).await?),
-        };
-        Ok(self.source.lock().insert(source.into()).clone())
+    async fn read_state(&self, inode: InodeId) -> Result<Arc<DataState>, Error> {
+        let mut states = self.states.lock().await;
+        if let Some(data) = states.get(&inode) {
+            return Ok(data.clone());
+        }
+        let data = find_data(OwnerShard::new(&self.client, inode)?).await?.ok_or(Errno::ESTALE)?;
+        Ok(states.entry(inode).or_insert(data.into()).clone())
     }
 }
 
-/// Returns `None` if `data` is outdated.
+/// Reads `length` bytes within one unit. Returns `None` if `data` is outdated.
 async fn try_read(
     owner_shard: OwnerShard<'_>,
     data: &DataState,
-    range: Range<u64>,
+    (offset, length): (u64, usize),
     deadline: MonotonicTime,
 ) -> Result<Option<Bytes>, Error> {
-    let length = (range.end - range.start) as usize;
     if data.layout.is_empty() {
         return Ok(Some(vec![0; length].into()));
     }
-    let io = StripeIo::new(owner_shard, data, deadline);
-    let read_unit = async |(offset, length): (u64, usize)| {
-        let (stripe_index, offset) = data.layout.locate_offset(offset);
-        // A writer leaves the frozen bytes alone, so only `may_differ` makes copies differ there.
-        let result =
-            io.read_range(stripe_index, ObjectRange { offset, length: length as u32 }, true);
-        Ok::<_, Error>(result.await?.map(|(bytes, writes)| (bytes, length, writes)))
-    };
-    let units = try_join_all(split_into_units(range.start, range.end).map(&read_unit)).await?;
-    let Some(units) = units.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
-    let mut copy_versions = CopyVersions::default();
-    units.iter().for_each(|(.., writes)| copy_versions.merge_versions(&writes.copy_versions));
-    if !commit_versions(owner_shard, data, copy_versions, deadline).await? {
+    let (stripe_index, offset) = data.layout.locate_offset(offset);
+    let (io, range) =
+        (StripeIo::new(owner_shard, data, deadline), ObjectRange { offset, length: length as u32 });
+    // A writer leaves the frozen bytes alone, so only `may_differ` makes copies differ there.
+    let Some((bytes, writes)) = io.read_range(stripe_index, range, true).await? else {
         return Ok(None);
-    } else if let [(bytes, ..)] = &units[..]
-        && bytes.len() == length
-    {
-        return Ok(Some(bytes.clone()));
+    };
+    if !commit_versions(owner_shard, data, writes.copy_versions, deadline).await? {
+        return Ok(None);
+    } else if bytes.len() == length {
+        return Ok(Some(bytes));
     }
-    let mut contents = Vec::with_capacity(length);
-    for (bytes, length, _) in units {
-        contents.extend_from_slice(&bytes);
-        contents.resize(contents.len() + length - bytes.len(), 0);
-    }
+    let mut contents = bytes.to_vec();
+    contents.resize(length, 0);
     Ok(Some(contents.into()))
 }
 

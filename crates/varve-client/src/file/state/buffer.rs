@@ -59,6 +59,16 @@ impl WriteBuffer {
         self.extents.first_key_value().is_some_and(|(start, _)| *start < end)
     }
 
+    /// Returns the first units in which these writes change frozen bytes.
+    pub(crate) fn find_frozen_units(
+        &self,
+        data: &varve_proto::DataState,
+    ) -> Option<std::ops::Range<u64>> {
+        let mut extents = self.extents.range(..data.get_frozen_size());
+        extents
+            .find_map(|(&start, bytes)| data.find_frozen_units(start..start + bytes.len() as u64))
+    }
+
     /// Returns whether these writes leave a hole beyond the end of a file of `size`.
     pub(crate) fn has_hole_beyond(&self, size: u64) -> bool {
         let end = self.get_end_offset().max(size);

@@ -118,7 +118,7 @@ impl ExclusiveLease {
         inline_end: u64,
     ) -> bool {
         // No grant covers the clone that a change of frozen bytes needs.
-        let is_frozen = range.start < data.get_frozen_size();
+        let is_frozen = data.find_frozen_units(range.clone()).is_some();
         if self.requires_write_through || self.is_writing_through() || is_frozen {
             return false;
         } else if inline_end == 0 || self.get_active_bytes() > 0 {
