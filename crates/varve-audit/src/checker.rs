@@ -83,6 +83,14 @@ impl Checker {
                 data::check_locks(sections)
             }
             History::Isolation(calls) => self.check_isolation(calls),
+            History::Quota(history) => {
+                self.add_count("quota refusals", history.refusal_count);
+                ensure!(
+                    history.reported_usage == history.walked_usage,
+                    "quota: the counters differ from the files: {history:?}"
+                );
+                Ok(())
+            }
             History::CachedReadCount(count) => {
                 self.add_count("cached reads", *count);
                 Ok(())

@@ -18,6 +18,7 @@ pub enum History {
     Edits(EditHistory),
     Locks(Vec<CriticalSection>),
     Isolation(Vec<IsolatedCall>),
+    Quota(QuotaHistory),
     /// How many reads of the namespace histories a library client answered from its cache.
     CachedReadCount(usize),
     /// The calls that failed, in a run whose faults may fail none.
@@ -213,4 +214,20 @@ pub struct IsolatedCall {
     pub interval: Interval,
     pub description: String,
     pub error: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub bytes: i64,
+    pub inode_count: i64,
+}
+
+/// A project after a load at its limits. Its files have an [`EditHistory`] each.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct QuotaHistory {
+    /// The calls that gave `EDQUOT`.
+    pub refusal_count: usize,
+    /// From a `stat` of each name.
+    pub walked_usage: Usage,
+    pub reported_usage: Usage,
 }

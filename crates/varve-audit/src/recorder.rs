@@ -7,6 +7,7 @@ mod library_calls;
 mod listing;
 mod locks;
 mod namespace;
+mod quota;
 mod shared_files;
 mod system_calls;
 
@@ -60,6 +61,9 @@ pub struct RecorderOptions {
     /// At most one server is down at a time; enables the check of P7, that no call fails
     #[arg(long)]
     pub single_faults: bool,
+    /// Also write at the limits of a project. That needs root, and makes all writers use allowances
+    #[arg(long)]
+    pub quota: bool,
 }
 
 /// Runs after set-up, and returns its histories once it has read its files back.
@@ -103,6 +107,9 @@ pub fn record_histories(options: &RecorderOptions) -> anyhow::Result<()> {
         locks::prepare_workload(&recorder)?,
         namespace::prepare_workload(&recorder)?,
     ];
+    if options.quota {
+        workloads.push(quota::prepare_workload(&recorder)?);
+    }
     if !options.healthy_servers.is_empty() {
         workloads.push(isolation::prepare_workload(&recorder)?);
     }

@@ -46,6 +46,9 @@ pub(crate) struct RunOptions {
     /// Also drain servers, change the replica count, recover shards, and damage and copy stores
     #[arg(long)]
     administration: bool,
+    /// Also write at the limits of a project
+    #[arg(long)]
+    quota: bool,
 }
 
 fn wait_until(
@@ -93,6 +96,9 @@ pub(crate) fn record_under_faults(options: &RunOptions) -> anyhow::Result<(Machi
     let mut recorder_line =
         format!("record --config cluster.toml --output record.jsonl --duration {duration}");
     recorder_line += &format!(" --user {USER_ID}");
+    if options.quota {
+        recorder_line += " --quota";
+    }
     let mut client_pids = Vec::new();
     for path in (0..MOUNT_COUNT).map(|index| format!("mount-{index}")) {
         fs::create_dir(&path)?;

@@ -326,3 +326,14 @@ fn failed_call_under_single_faults_is_rejected() {
     let doctors: &[Doctor<Vec<String>>] = &[("P7", |it| it.push("EIO".into()))];
     assert_doctors_are_caught(Vec::new(), History::FailedCalls, doctors);
 }
+
+#[test]
+fn quota_counters_that_differ_from_the_files_are_rejected() {
+    let usage = Usage { bytes: 8000, inode_count: 3 };
+    let correct = QuotaHistory { refusal_count: 1, walked_usage: usage, reported_usage: usage };
+    let doctors: &[Doctor<QuotaHistory>] = &[
+        ("quota", |it| it.reported_usage.bytes += 1),
+        ("quota", |it| it.reported_usage.inode_count -= 1),
+    ];
+    assert_doctors_are_caught(correct, History::Quota, doctors);
+}

@@ -65,6 +65,15 @@ fn record_of_a_run_with_a_pause_and_a_kill_is_accepted() {
 
 #[test]
 fn failover_fails_no_call_of_an_ordinary_user() {
+    check_failover(&[]);
+}
+
+#[test]
+fn failover_keeps_the_quota_counters_exact_and_stores_no_refused_write() {
+    check_failover(&["--quota"]);
+}
+
+fn check_failover(options: &[&str]) {
     if !require_fuse() || !require_root() {
         return;
     }
@@ -91,7 +100,7 @@ fn failover_fails_no_call_of_an_ordinary_user() {
         "--single-faults",
         "--config",
     ]);
-    command.arg(cluster.get_config_path()).arg("--output").arg(&record);
+    command.arg(cluster.get_config_path()).arg("--output").arg(&record).args(options);
     for path in ["first", "second"].map(|name| cluster.get_scratch_path(name)) {
         fs::create_dir(&path).unwrap();
         cluster.run_successfully(["mount", path.to_str().unwrap()]);
@@ -108,5 +117,6 @@ fn failover_fails_no_call_of_an_ordinary_user() {
 
     let report =
         CommandOutput::capture(Command::new(&audit_program).arg("check").arg(record)).expect_json();
+    assert_eq!(report["counts"]["quota refusals"].is_u64(), !options.is_empty(), "{report:#}");
     assert!(report["counts"]["mount Rename"].as_u64() > Some(0), "{report:#}");
 }
