@@ -38,7 +38,7 @@ The log's bytes per change are the same.
 
 With a debug build at a load of 200 on 32 cores, 4 shards and 30,000 IDs: `quota show` lists all in 3.0 s and one in 31 ms, and `project set` changes 15,000 files in 0.5 s.
 A mount wrote 256 MiB in 0.6 to 1.0 s without a byte limit, and in 0.8 to 0.9 s with one. 1,000 small files took 11 to 16 s and 15 to 27 s. That is noisy, but each has one more round trip,
-for its allowance. The next step is to return the first allowance with the create's lease. The recount was not timed on a large store.
+for its allowance. The create's reply now has the first 64 KiB, in a variant of its own, if half the budget covers that. It starts no round, so no create waits or fails for bytes. In the simulator, the first write then takes no time. The recount was not timed on a large store.
 
 ## Two bugs of allowances
 

@@ -74,6 +74,7 @@ impl Changed {
         let participant_count = self.participant_count;
         match self.output {
             ChangeOutput::Created { node: Node::File(handle), permissions, time }
+            | ChangeOutput::CreatedWithAllowance { file: handle, permissions, time, .. }
             | ChangeOutput::CreatedWithPolicy { file: handle, permissions, time, .. } => {
                 Ok(Created { handle, permissions, time, participant_count })
             }

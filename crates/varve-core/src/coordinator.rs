@@ -21,7 +21,7 @@ use crate::latency::RequestTimer;
 use crate::lease::{EncodedLeaseUpdate, GrantBuilder};
 use crate::message::{AbortReason, ForwardedLeaseRequest};
 use crate::placement::Placer;
-use crate::quota::{QuotaVerdict, admit_change, wait_for_round};
+use crate::quota::{QuotaVerdict, add_initial_allowance, admit_change, wait_for_round};
 use crate::rank_update::RankUpdateTask;
 use crate::session::Sessions;
 use crate::snapshot::{find_hold_deadline, wait_for_release};
@@ -494,7 +494,7 @@ impl Coordinator {
         {
             return self.wait_for_lock(context, task, &conflict);
         }
-        let result = match result {
+        let mut result = match result {
             Ok(output) => Ok(output),
             Err(PlanError::Errno(errno)) => Err(errno),
             Err(PlanError::Miss(key)) => return context.wait_for_load(Task::Change(task), key),
@@ -523,6 +523,9 @@ impl Coordinator {
         if let Some(peer) = self.admission.find_full_participant(&task, header.get_voters()) {
             return self.wait_for_participant(context, task, peer);
         }
+        let output = result.as_mut().ok().filter(|_| participants.len() == 1);
+        let allowed_file =
+            output.and_then(|it| add_initial_allowance(context, &task.body.change, growth, it));
         let mut record = task.create_record(context.now.wall, header, steps, result);
         if let Some(wait) = context.revoke_leases(&record) {
             if context.now.monotonic >= task.deadline {
@@ -544,6 +547,12 @@ impl Coordinator {
         }
         if record.is_local() {
             self.commit_local(context, &record, &locks);
+            if let Some(inode) = allowed_file {
+                context
+                    .database
+                    .namespace
+                    .reserve_size(inode, varve_proto::INITIAL_ALLOWANCE_BYTES);
+            }
         } else {
             record.set_epoch(context.database.namespace.get_snapshot_epoch());
             task.missing_voters = header.get_voters();

@@ -11,7 +11,10 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Growth, UsageTable};
-use varve_proto::{MonotonicTime, QuotaKey, ShardId, ShardSet};
+use varve_proto::{
+    Change, ChangeOutput, DataPolicy, INITIAL_ALLOWANCE_BYTES, InodeId, MonotonicTime, NewFile,
+    Node, QuotaKey, ShardId, ShardSet,
+};
 use varve_txn::WaiterId;
 
 use self::account::Account;
@@ -91,6 +94,18 @@ impl Quotas {
         verdict
     }
 
+    /// Returns by how much `growth`, which no call needs yet, exceeds half of a budget. The other half
+    /// stays for the shard's other writers.
+    fn compute_shortfall(&self, usage: &UsageTable, growth: &Growth) -> u64 {
+        let compute_shortfall = |(key, amount): (_, u64)| {
+            self.limits.find_value(key)?;
+            let ceiling = self.accounts.get(&key).map_or(0, |account| account.ceiling);
+            let budget = (ceiling - usage.get_level(key)).max(0);
+            u64::try_from(i128::from(amount) - budget / 2).ok()
+        };
+        growth.iterate_amounts().filter_map(compute_shortfall).max().unwrap_or(0)
+    }
+
     pub(crate) fn get_next_deadline(&self) -> MonotonicTime {
         match &self.round {
             Some(round) => round.deadline,
@@ -119,6 +134,35 @@ pub(crate) fn admit_change(
         namespace.reserve_size(inode, size);
     }
     verdict
+}
+
+/// Adds an allowance to the `output` of a one-shard `change` with `growth`, if that creates a leased
+/// file and the budgets suffice. Returns the file, whose size the caller reserves after the commit.
+#[inline]
+pub(crate) fn add_initial_allowance(
+    context: &Context,
+    change: &Change,
+    growth: Option<Growth>,
+    output: &mut ChangeOutput,
+) -> Option<InodeId> {
+    let (quotas, usage) = (&context.quotas, &context.database.namespace.usage);
+    if !matches!(change, Change::Create { file: NewFile::LeasedRegular { .. }, .. })
+        || !quotas.limits.has_byte_limits()
+        || quotas.compute_shortfall(usage, &growth?.with_bytes(INITIAL_ALLOWANCE_BYTES)) > 0
+    {
+        return None;
+    }
+    let (file, permissions, time, policy) = match *output {
+        ChangeOutput::Created { node: Node::File(file), permissions, time } => {
+            (file, permissions, time, DataPolicy::default())
+        }
+        ChangeOutput::CreatedWithPolicy { file, permissions, time, policy } => {
+            (file, permissions, time, policy)
+        }
+        _ => return None,
+    };
+    *output = ChangeOutput::CreatedWithAllowance { file, permissions, time, policy };
+    Some(file.inode)
 }
 
 /// Suspends `task`, which got [`QuotaVerdict::Wait`], until a round ends or until `deadline`.

@@ -194,6 +194,10 @@ impl Growth {
         })
     }
 
+    pub fn with_bytes(self, bytes: u64) -> Self {
+        Self { bytes, is_inode_added: false, ..self }
+    }
+
     /// Returns each key whose usage grows, with the amount.
     pub fn iterate_amounts(&self) -> impl Iterator<Item = (QuotaKey, u64)> + use<> {
         let previous_ids = self.previous_owners.map(Owners::list_ids);

@@ -356,6 +356,14 @@ pub enum ChangeOutput {
     /// A truncation was refused, because snapshots use bytes beyond its size. The sender keeps its
     /// exclusive lease, clones the objects, and repeats it.
     ContentsFrozen,
+    /// Like `CreatedWithPolicy`. The lease's holder may write [`crate::INITIAL_ALLOWANCE_BYTES`] without
+    /// a `QuotaQuery::ReserveSize`.
+    CreatedWithAllowance {
+        file: FileHandle,
+        permissions: Permissions,
+        time: Timestamp,
+        policy: DataPolicy,
+    },
 }
 
 /// The final result of a change. It is stored, and a retry receives it again.

@@ -11,6 +11,8 @@ use crate::{FileGeneration, InodeId};
 pub const QUOTA_PAGE_LENGTH: usize = 16_384;
 /// Limits that were ever set. All of them must fit in one frame.
 pub const MAX_QUOTA_LIMIT_COUNT: usize = 500_000;
+/// See [`crate::ChangeOutput::CreatedWithAllowance`].
+pub const INITIAL_ALLOWANCE_BYTES: u64 = 64 << 10;
 
 /// What an inode is charged to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -22,6 +22,15 @@ pub(super) struct Allowance {
     size: u64,
 }
 
+impl Allowance {
+    /// That of the lease with which the file was created.
+    pub(super) const INITIAL: Self = Self {
+        generation: FileGeneration(0),
+        expiry_time: MonotonicTime(0),
+        size: varve_proto::INITIAL_ALLOWANCE_BYTES,
+    };
+}
+
 impl OpenFile {
     /// Returns whether a write that ends at `end` needs no further allowance.
     pub(super) fn has_allowance(&self, state: &State, end: u64) -> bool {

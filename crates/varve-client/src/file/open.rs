@@ -159,9 +159,11 @@ pub(crate) async fn create_file(
     };
     let (changed, new_file) = submit_layout(layout, create_with_layout).await?;
     let policy = match changed.output {
-        ChangeOutput::CreatedWithPolicy { policy, .. } => policy,
+        ChangeOutput::CreatedWithPolicy { policy, .. }
+        | ChangeOutput::CreatedWithAllowance { policy, .. } => policy,
         _ => DataPolicy::default(),
     };
+    let has_allowance = matches!(changed.output, ChangeOutput::CreatedWithAllowance { .. });
     let created = changed.into_file()?;
     let time = created.time;
     let data = new_file.create_data_state(policy, time).expect("the file is regular");
@@ -178,6 +180,9 @@ pub(crate) async fn create_file(
         let mut state = file.shared.state.lock();
         if state.get_lease().is_none() && !state.cache.has_ever_expired() {
             state.accept_lease(FileGeneration(0));
+            if has_allowance {
+                state.allowance = super::allowance::Allowance::INITIAL;
+            }
             if notice_count == service.unmatched_notice_count.load(SeqCst) {
                 state.publication.exempt_period = Some(LeasePeriod::default());
             }

@@ -44,7 +44,7 @@ impl Limits {
         self.active_counts == [0, 0]
     }
 
-    fn has_byte_limits(&self) -> bool {
+    pub(super) fn has_byte_limits(&self) -> bool {
         self.active_counts[QuotaResource::Bytes as usize] > 0
     }
 

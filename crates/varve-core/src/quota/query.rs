@@ -151,16 +151,9 @@ fn reserve_size(
         QuotaVerdict::Wait => return Err(Obstacle::Round),
     }
     namespace.reserve_size(inode, size);
-    // Half of each budget stays for the shard's other writers.
     let spare_size = size + size.clamp(MIN_SPARE_BYTES, MAX_SPARE_BYTES);
-    let amounts = namespace.plan_reservation(inode, generation, spare_size)?.iterate_amounts();
-    let compute_shortfall = |(key, amount): (_, u64)| {
-        quotas.limits.find_value(key)?;
-        let ceiling = quotas.accounts.get(&key).map_or(0, |account| account.ceiling);
-        let budget = (ceiling - namespace.usage.get_level(key)).max(0);
-        u64::try_from(i128::from(amount) - budget / 2).ok()
-    };
-    let allowed_size = spare_size - amounts.filter_map(compute_shortfall).max().unwrap_or(0);
+    let growth = namespace.plan_reservation(inode, generation, spare_size)?;
+    let allowed_size = spare_size - quotas.compute_shortfall(&namespace.usage, &growth);
     namespace.reserve_size(inode, allowed_size);
     Ok(allowed_size)
 }

@@ -439,3 +439,31 @@ fn listing_has_more_ids_than_one_page() {
     });
     cluster.finish_scenario();
 }
+
+#[test]
+fn first_write_of_a_new_file_needs_no_request_and_open_files_pass_no_limit() {
+    let mut cluster = start_with_project(1, 1);
+    set_limits(&mut cluster, PROJECT, Some(8 * MIB), None);
+    let create_file = |cluster: &mut Cluster, index: usize| {
+        let path = format!("/project/0/{index}");
+        cluster.run_task(0, async move |it| Rc::new(it.create_and_open(path, 0o644).await.unwrap()))
+    };
+    let write_file = |cluster: &mut Cluster, file: &Rc<varve_client::File>, length: usize| {
+        let file = file.clone();
+        cluster.run_task(0, async move |_| file.write_at(0, &vec![1; length]).await)
+    };
+    // This gives the shard its budget.
+    let mut files = vec![create_file(&mut cluster, 0)];
+    write_file(&mut cluster, &files[0], 100).unwrap();
+    cluster.run_for(100 * MILLISECOND);
+    files.push(create_file(&mut cluster, 1));
+    let start_time = cluster.get_time();
+    write_file(&mut cluster, &files[1], 100).unwrap();
+    assert_eq!(cluster.get_time(), start_time);
+
+    files.extend((2..200).map(|index| create_file(&mut cluster, index)));
+    let results = Vec::from_iter(files.iter().map(|file| write_file(&mut cluster, file, 64 << 10)));
+    assert!(results.iter().all(|it| it.as_ref().err().is_none_or(|it| *it == Errno::EDQUOT)));
+    let written_count = results.iter().flatten().count();
+    assert!((64..=128).contains(&written_count), "{written_count} files of 64 KiB");
+}
