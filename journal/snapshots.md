@@ -73,6 +73,9 @@ One machine with 32 cores and a load average near 100, a development build, 4 se
 | Freeing 358 MiB of history after `rm -r` of all files | 6 s |
 | fsck with 1,024 snapshots and that history | 1.3 s |
 
+With entry positions, on 20 million files of `populate`, 4 servers with one replica, and the same build type and load: `diff` of 1,000 modified files in 793 directories took 0.36 s in each of three runs.
+One modified file with 18 links, which needs the scan, took 1.2 to 1.6 s. The cost of the positions for `climate` was not measured.
+
 Seven diffs were the same after the kills and added shards, and five of them again after a server was added and another drained.
 
 **Without a snapshot,** callgrind counts these instructions for `state_machine climate 100000`, each commit against its parent. That excludes the later hooks for file contents.
