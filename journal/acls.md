@@ -8,8 +8,9 @@ GETXATTR after its GETATTR, also where no ACL exists.
 
 | Option | Verdict |
 |---|---|
-| Always `FUSE_POSIX_ACL` | Chosen. The request is answered from the lease that the GETATTR has just used, on the thread that read it, without `/proc` |
-| A setting in the cluster file, off by default | Built, and removed before it landed. It costs nothing while off. But `setfacl` then fails on every new cluster, turning it on needs a remount of every node, and a node with an old file ignores stored lists |
+| Always `FUSE_POSIX_ACL` | Chosen. The request is answered from the lease that the GETATTR has just used, on the thread that read it, without `/proc`. A metadata workload of a user who owns no ancestor directory went from 11.5 to 15.7 requests per operation |
+| A setting in the cluster file, off by default | It costs nothing while off. But `setfacl` then fails on every new cluster, turning it on needs a remount of every node, and a node with an old file ignores stored lists |
+| `acls = false` as an opt-out | Also chosen. Such a mount cannot evaluate a list, so it denies access to inodes that have one |
 | No flag; give the kernel a permissive mode for inodes with a list | `stat` must show the true mode, and its reply overwrites the shared inode. `access`, `chdir` and FIFOs would need the inspection of system calls that leaked before |
 | Report group bits of 0 to a check, which makes the kernel skip the list | The mount would have to read a stack for each GETATTR, which costs more than the request |
 | Answer "no list" from the thread's previous GETATTR | The kernel caches that answer for a concurrent check, which may have started after a `setfacl` returned |

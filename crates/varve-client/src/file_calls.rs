@@ -9,6 +9,7 @@ use varve_proto::{
 
 use crate::data_engine::DataEngine;
 use crate::file::{self, DataService};
+use crate::file::{Linkage, create_file};
 use crate::handle::extract_attributes;
 use crate::path_change::Resolver;
 use crate::{ChangeListener, Client, Error, File, FileSubscription, OpenOptions, Symlinks};
@@ -72,6 +73,25 @@ impl Client {
         options: OpenOptions,
     ) -> Result<(File, Attributes), Error> {
         self.shared.backend.create_open_file(self, parent, name, mode, options).await
+    }
+
+    /// Like `O_TMPFILE` in `parent`. With `is_linkable`, [`Self::link_at`] can give the file its first
+    /// name while it is open. Gives `EINVAL` without `options.write`, and `EOPNOTSUPP` for a client of a
+    /// mount or a snapshot.
+    pub async fn create_temporary_file(
+        &self,
+        parent: DirectoryHandle,
+        mode: u16,
+        options: OpenOptions,
+        is_linkable: bool,
+    ) -> Result<(File, Attributes), Error> {
+        if !options.write {
+            return Err(Errno::EINVAL.into());
+        }
+        self.get_data_service().map_err(|_| Errno::EOPNOTSUPP)?;
+        let linkage = Linkage::Temporary { is_linkable };
+        let (file, attributes) = create_file(self, parent, linkage, mode, options).await?;
+        Ok((File::new(file), attributes))
     }
 
     /// Sets the size of a regular file, which requires write permission.

@@ -114,6 +114,7 @@ impl Connector {
             first_leaders: shards.map(|shard| cluster.get_first_leader(shard)).collect(),
             is_replicated: cluster.replica_count > 1,
             root_squash: cluster.root_squash,
+            has_kernel_acls: cluster.acls != Some(false),
             lease_term: cluster.get_lease_term(),
             seed: ClusterId::generate_random().0,
             client_name: format!("{host_name} (process {})", std::process::id()).into(),

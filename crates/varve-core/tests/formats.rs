@@ -305,7 +305,7 @@ fn records_of_format_5_have_their_golden_encoding() {
         [AclTag::Owner, AclTag::User(9), AclTag::OwningGroup, AclTag::Mask, AclTag::Other];
     let acl = Acl::new(&entries.map(|tag| AclEntry { tag, access: 0o5 })).ok();
     let acls = Acls { access: acl.clone(), default: acl };
-    let reserved = Some(Box::new(ReservedFields { is_immutable: false, project_id: 1, acls }));
+    let reserved = Some(Box::new(ReservedFields { project_id: 1, acls, ..Default::default() }));
     let (directory, data) = (create_directory_handle(), Some(create_shared_data_state()));
     let extension = InodeExtension { data, reserved: reserved.clone(), ..Default::default() };
     let inode = Inode { extension: Some(extension.into()), ..list_inodes().pop().unwrap() };

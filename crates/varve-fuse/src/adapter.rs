@@ -1,7 +1,7 @@
 //! Turns each kernel request into a call of one operation, and names its `RequestKind`.
 //!
 //! The requests that are absent here give `ENOSYS`, which the kernel turns into `EOPNOTSUPP`
-//! (`fallocate`, `O_TMPFILE`) or into its generic code (`lseek`, `copy_file_range`, `poll`).
+//! (`fallocate`) or into its generic code (`lseek`, `copy_file_range`, `poll`).
 
 use std::ffi::OsStr;
 use std::io;
@@ -47,7 +47,6 @@ use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_POSIX_ACL)
     // A default ACL replaces the umask, so the servers apply it.
     .union(InitFlags::FUSE_DONT_MASK)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
@@ -165,9 +164,10 @@ impl Adapter {
 impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let mapping_mode = self.file_system.files.page_cache.context.mapping_mode;
-        let capabilities = REQUIRED_CAPABILITIES
+        let mut capabilities = REQUIRED_CAPABILITIES
             | mapping_mode.get_capabilities(config.kernel_abi())?
             | OPTIONAL_CAPABILITIES & config.capabilities();
+        capabilities.set(InitFlags::FUSE_POSIX_ACL, self.file_system.client.get_config().has_kernel_acls);
         config.add_capabilities(capabilities).map_err(|missing| {
             io::Error::other(format!("the kernel lacks {missing:?}; Linux 5.11 or later is needed"))
         })?;
@@ -360,7 +360,7 @@ impl Filesystem for Adapter {
         let caller = Caller::from(request);
         let reply = XattrReply { reply, buffer_size };
         let name = name.as_bytes().to_vec();
-        if is_acl_xattr(&name) {
+        if is_acl_xattr(&name) && client.get_config().has_kernel_acls {
             let classifier = &self.file_system.classifier;
             let get_lock = move || classifier.find_kernel_lock(caller.thread_id).unwrap_or(KernelLock::None);
             let operation = self.file_system.limit_wait(caller.call_label, number, get_lock, namespace.read_acl(caller, number, name));
@@ -476,20 +476,32 @@ impl Filesystem for Adapter {
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode,
         flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
-        let FileSystem { client, namespace, files, .. } = self.file_system;
+        let file_system @ FileSystem { client, namespace, files, .. } = self.file_system;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         self.run_change(request, parent, reply, async move {
-            let key = key?;
+            let name = key?.name;
             let start_time = BootClock.get_time();
             let client = caller.create_client(client)?.with_umask(umask.bits());
             let parent = namespace.get_directory(parent)?;
-            let create = files.create_file(client, parent, key.name.clone(), mode.bits(), flags, caller.thread_id);
-            let (attributes, opened) = create.await?;
-            let attributes = *namespace.register_creation(caller, key, attributes, start_time);
-            let open_file = files.handles.get_handle(opened.handle)?;
-            open_file.reference.file.record_create_reply(&attributes);
-            Ok((attributes, opened))
+            let create = files.create_file(client, parent, name, mode.bits(), flags, caller.thread_id);
+            file_system.register_creation(caller, create.await?, start_time)
+        });
+    }
+
+    fn tmpfile(
+        &self, request: &Request, parent: INodeNo, mode: Mode, umask: Mode, flags: OpenFlags, _: bool,
+        _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
+    ) {
+        let file_system @ FileSystem { client, namespace, files, .. } = self.file_system;
+        let caller = self.end_lookups(request, parent);
+        // The kernel holds no lock.
+        self.dispatcher.run_operation(request, MetadataChange, reply, async move {
+            let start_time = BootClock.get_time();
+            let client = caller.create_client(client)?.with_umask(umask.bits());
+            let parent = namespace.get_directory(parent)?;
+            let create = files.create_temporary_file(client, parent, mode.bits(), flags, caller.thread_id);
+            file_system.register_creation(caller, create.await?, start_time)
         });
     }
 

@@ -260,6 +260,30 @@ impl OpenFiles {
                 Err(error) => return Err(error),
             }
         };
+        self.register_new_file(client, (file, attributes), flags, thread_id).await
+    }
+
+    pub(crate) async fn create_temporary_file(
+        &self,
+        client: Client,
+        parent: DirectoryHandle,
+        mode: u16,
+        flags: OpenFlags,
+        thread_id: u32,
+    ) -> Result<(Attributes, Opened), Error> {
+        let options = OpenOptions { truncate: false, ..convert_open_flags(flags) };
+        let is_linkable = flags.0 & libc::O_EXCL == 0;
+        let created = client.create_temporary_file(parent, mode, options, is_linkable).await?;
+        self.register_new_file(client, created, flags, thread_id).await
+    }
+
+    async fn register_new_file(
+        &self,
+        client: Client,
+        (file, attributes): (File, Attributes),
+        flags: OpenFlags,
+        thread_id: u32,
+    ) -> Result<(Attributes, Opened), Error> {
         // The file exists by now, so an error must not be `EAGAIN`.
         let file = Arc::new(file);
         let result = self.register_file(&client, file.clone(), flags, true, thread_id).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle as HandleNumber, FileType, INodeNo};
 use varve_client::{Client, Error};
-use varve_proto::{AttributeChanges, Errno, Node, ShardSet};
+use varve_proto::{AttributeChanges, Attributes, Errno, MonotonicTime, Node, ShardSet};
 use varve_proxy::ProxyServer;
 
 use crate::attributes::ReplyAttributes;
@@ -17,6 +17,7 @@ use crate::inode_table::DentryKey;
 use crate::namespace::Namespace;
 use crate::outage::OutageMonitor;
 use crate::page_cache::WriteBackMode;
+use crate::reply::Opened;
 
 /// A change or sync of a file that has run for this long is taken to wait for an unreachable node.
 const STALLED_CHANGE_DURATION: Duration = Duration::from_secs(1);
@@ -87,6 +88,23 @@ impl FileSystem {
             }
         }
         Ok(reply)
+    }
+
+    /// Returns the reply to a CREATE or TMPFILE that started at `start_time`. No `await` may follow.
+    pub(crate) fn register_creation(
+        &self,
+        caller: Caller,
+        (attributes, opened): (Attributes, Opened),
+        start_time: MonotonicTime,
+    ) -> Result<(FileAttr, Opened), Error> {
+        let attributes = *self.namespace.register_creation(caller, attributes, start_time);
+        self.files
+            .handles
+            .get_handle(opened.handle)?
+            .reference
+            .file
+            .record_create_reply(&attributes);
+        Ok((attributes, opened))
     }
 
     pub(crate) async fn set_attributes(

@@ -23,6 +23,7 @@ use varve_proto::{
     MonotonicTime, NewFile, Node, Permissions,
 };
 
+pub(crate) use self::acl_reads::create_acl_refusal;
 pub(crate) use self::owner_watch::OwnerWatch;
 pub(crate) use self::permission_refresh::PendingRefresh;
 use crate::attributes::{
@@ -30,7 +31,7 @@ use crate::attributes::{
 };
 use crate::call_stack::CallClassifier;
 use crate::caller::Caller;
-use crate::convert::get_file_type;
+use crate::convert::{convert_inode, get_file_type};
 use crate::errno::report_stale_inode;
 use crate::inode_table::{DentryKey, InodeTable};
 use crate::lookup::EntryContents;
@@ -176,17 +177,18 @@ impl Namespace {
         reply.with_number(self.inodes.lock().add_alias(key, &mut attributes.into()))
     }
 
-    /// Counts the reply to a CREATE that started at `link_time`.
+    /// Counts the reply to a CREATE or TMPFILE that started at `link_time`.
     pub(crate) fn register_creation(
         &self,
         caller: Caller,
-        key: DentryKey,
         attributes: Attributes,
         link_time: MonotonicTime,
     ) -> ReplyAttributes {
         let inode = RecentInode { attributes, link_time, awaits_creation_check: true };
         self.with_record(caller, |record| record.walk.inode = Some(inode));
-        self.register_entry(key, attributes.into())
+        let number = convert_inode(attributes.node.get_inode());
+        self.inodes.lock().count_lookup(number, &mut attributes.into());
+        attributes.into()
     }
 
     /// Runs a read that the kernel has permitted. Most such reads succeed

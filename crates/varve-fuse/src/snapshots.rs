@@ -18,8 +18,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_client::{Client, Error, File};
 use varve_proto::{
-    ACCESS_WRITE, DirectoryEntry, DirectoryHandle, Errno, Name, Node, SNAPSHOT_DIRECTORY_NAME,
-    SnapshotEpoch, SnapshotName,
+    ACCESS_WRITE, Attributes, DirectoryEntry, DirectoryHandle, Errno, Name, Node,
+    SNAPSHOT_DIRECTORY_NAME, SnapshotEpoch, SnapshotName,
 };
 
 pub(crate) use self::adapter::SnapshotAdapter;
@@ -32,6 +32,7 @@ use crate::convert::{convert_attributes, convert_name};
 use crate::directory::{DOT_OFFSET, ListedEntry, NAMES_OFFSET, OpenDirectories};
 use crate::file::convert_open_flags;
 use crate::handle_table::HandleTable;
+use crate::namespace::create_acl_refusal;
 use crate::reply::Opened;
 use crate::system_call::SystemCall;
 
@@ -81,6 +82,14 @@ impl SnapshotTrees {
         }
     }
 
+    /// The kernel caches the result for all users, so it must not have a list that the kernel ignores.
+    fn convert_attributes(&self, attributes: &Attributes) -> Result<FileAttr, Error> {
+        match attributes.has_acl && !self.client.get_config().has_kernel_acls {
+            true => Err(create_acl_refusal()),
+            false => Ok(convert_attributes(attributes)),
+        }
+    }
+
     async fn read_root(
         &self,
         epoch: SnapshotEpoch,
@@ -102,7 +111,7 @@ impl SnapshotTrees {
         let node = Node::Directory(view.client.get_root());
         let attributes = match self.nodes.get_node(compute_number(epoch, node.get_inode())) {
             Ok(known) if (known.view.epoch, known.node) == (epoch, node) => known.attributes,
-            _ => convert_attributes(&view.client.get_attributes_of(node).await?),
+            _ => self.convert_attributes(&view.client.get_attributes_of(node).await?)?,
         };
         Ok(SnapshotNode { view, node, parent, attributes })
     }
@@ -125,7 +134,7 @@ impl SnapshotTrees {
         let (view, directory) = self.get_directory(parent)?;
         let client = caller.create_client(&view.client)?;
         let attributes = client.stat_at(directory, convert_name(name)?).await?;
-        let (node, attributes) = (attributes.node, convert_attributes(&attributes));
+        let (node, attributes) = (attributes.node, self.convert_attributes(&attributes)?);
         // The kernel does not know of root squash, so the servers must check each walk.
         let timeout = if client.has_root_squash() { Duration::ZERO } else { CACHE_TIMEOUT };
         Ok((self.nodes.add_lookup(SnapshotNode { view, node, parent, attributes }), timeout))

@@ -18,6 +18,11 @@ const CAPABILITY_NAME: &[u8] = b"security.capability";
 /// Includes other file systems' access control lists, which `ls` and `cp` ask for.
 const SYSTEM_PREFIX: &[u8] = b"system.";
 
+fn is_unsupported(client: &Client, name: &[u8]) -> bool {
+    let is_applied_acl = is_acl_xattr(name) && client.get_config().has_kernel_acls;
+    name.starts_with(SYSTEM_PREFIX) && !is_field_xattr(name) && !is_applied_acl
+}
+
 pub(crate) fn convert_xattr_change(value: &[u8], flags: XattrFlags) -> XattrChange {
     if flags.contains(XattrFlags::XATTR_CREATE) {
         XattrChange::Create(value.into())
@@ -48,9 +53,7 @@ pub(crate) async fn get_xattr(
 ) -> Result<Vec<u8>, Error> {
     match name {
         CAPABILITY_NAME => Err(Errno::ENODATA.into()),
-        name if name.starts_with(SYSTEM_PREFIX) && !is_field_xattr(name) && !is_acl_xattr(name) => {
-            Err(Errno::EOPNOTSUPP.into())
-        }
+        name if is_unsupported(client, name) => Err(Errno::EOPNOTSUPP.into()),
         DEFAULT_STRIPE_COUNT_NAME if node.is_directory() => {
             let attributes = caller.create_primary_client(client).get_attributes_of(node).await;
             attributes.map(|attributes| attributes.default_stripe_count.to_string().into())
@@ -82,7 +85,8 @@ pub(crate) async fn list_xattrs(
     // `get_xattr` never returns the first. An archiver must neither copy nor remove the others.
     let unlisted_names =
         [CAPABILITY_NAME, varve_proto::COPY_COUNT_XATTR, varve_proto::STRIPE_COUNT_XATTR];
-    names.retain(|name| !unlisted_names.contains(&name.as_slice()));
+    names
+        .retain(|name| !unlisted_names.contains(&name.as_slice()) && !is_unsupported(client, name));
     Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
 }
 
@@ -96,6 +100,7 @@ pub(crate) async fn change_xattr(
     let client = caller.create_client(client)?;
     let result = match name.as_slice() {
         CAPABILITY_NAME | CROSS_SERVER_COUNT_NAME => Err(Errno::EOPNOTSUPP.into()),
+        name if is_unsupported(&client, name) => Err(Errno::EOPNOTSUPP.into()),
         DEFAULT_STRIPE_COUNT_NAME if !node.is_directory() => Err(Errno::ENOTDIR.into()),
         DEFAULT_STRIPE_COUNT_NAME => {
             let default_stripe_count = Some(parse_stripe_count(&change)?);

@@ -72,9 +72,14 @@ pub async fn run_reclaim_worker(
                 engine: &service.engine,
                 inode,
             });
+            let may_be_linkable = |(_, reason): &&(InodeId, QueueReason)| {
+                matches!(reason, QueueReason::Linkable | QueueReason::MissingCopy)
+            };
+            let linkable_inodes = entries.iter().filter(may_be_linkable).map(|it| it.0).collect();
             let (files, ..) = futures::join!(
                 reclaim_files(client, engine, shard, &settings, select_inodes(true)),
                 join_all(Vec::from_iter(owner_shards.map(settle_writes))),
+                apply_step(engine, shard, ReclaimStep::Abandon, linkable_inodes),
                 engine.sleep(interval),
             );
             remaining_files

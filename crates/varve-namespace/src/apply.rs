@@ -113,9 +113,7 @@ impl Namespace {
                 }
                 self.cache.put_value(InodeKey(*id), Some(inode.clone()), !is_new);
             }
-            Action::AddLink { file } => {
-                self.cache.get_value_mut(InodeKey(file.inode)).change_link_count(1, time)
-            }
+            Action::AddLink { file } => self.add_link(*file, time),
             Action::DropLink { file } => self.drop_link(*file, time),
             Action::CreateDirectory(directory) => {
                 self.create_stripe(directory, Xattrs::default(), None, time)
@@ -289,6 +287,18 @@ impl Namespace {
                 self.name_filters.insert_name(directory, &entry.name);
                 self.cache.put_value(EntryKey(directory, &entry.name), Some(entry.node), false);
             }
+        }
+    }
+
+    #[inline]
+    fn add_link(&mut self, file: FileHandle, time: Timestamp) {
+        let inode = self.cache.get_value_mut(InodeKey(file.inode));
+        inode.change_link_count(1, time);
+        if inode.link_count == 1 {
+            inode.clear_linkable_flag();
+            let reason = inode.get_queue_reason();
+            self.counts.file_count += 1;
+            self.cache.put_value(QueueKey(file.inode), reason, true);
         }
     }
 

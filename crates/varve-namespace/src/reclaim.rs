@@ -37,6 +37,11 @@ impl Namespace {
         let removal =
             ReclaimPlan { action: Some(Action::RemoveInode { id }), ..Default::default() };
         Ok(match (step, data.is_reclaiming) {
+            (ReclaimStep::Abandon, _) if inode.is_linkable() && !self.holds.is_file_held(id) => {
+                inode.clear_linkable_flag();
+                create_plan(inode, None)
+            }
+            (ReclaimStep::Abandon, _) => ReclaimPlan::default(),
             (ReclaimStep::Finish, true) => removal,
             (ReclaimStep::Begin, true) => {
                 ReclaimPlan { closed_data: Some(data.clone()), ..Default::default() }

@@ -81,6 +81,8 @@ pub struct ReservedFields {
     pub project_id: u32,
     pub acls: Acls,
     pub is_immutable: bool,
+    /// A file from `O_TMPFILE` that may get its first link.
+    pub is_linkable: bool,
 }
 
 impl Inode {
@@ -91,6 +93,18 @@ impl Inode {
 
     pub(crate) fn get_data_mut(&mut self) -> Option<&mut DataState> {
         self.extension.as_mut()?.data.as_mut()
+    }
+
+    #[inline]
+    pub(crate) fn is_linkable(&self) -> bool {
+        let fields = self.extension.as_ref().and_then(|it| it.reserved.as_ref());
+        fields.is_some_and(|fields| fields.is_linkable)
+    }
+
+    pub(crate) fn clear_linkable_flag(&mut self) {
+        let Some(extension) = &mut self.extension else { return };
+        let fields = *extension.reserved.take().unwrap_or_default();
+        extension.reserved = ReservedFields { is_linkable: false, ..fields }.into_stored();
     }
 
     /// Returns whether inline contents, if any, fit the size and the sharing mode.
@@ -105,6 +119,9 @@ impl Inode {
         let data = self.get_data()?;
         match data.get_queue_reason() {
             reason if self.link_count > 0 => reason,
+            reason if self.is_linkable() => {
+                reason.filter(|reason| reason.is_degraded()).or(Some(QueueReason::Linkable))
+            }
             Some(QueueReason::MissingCopy) if !data.is_reclaiming => {
                 Some(QueueReason::UnlinkedMissingCopy)
             }

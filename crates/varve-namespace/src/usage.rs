@@ -1,6 +1,7 @@
 //! The bytes and inodes that this shard's inodes charge to each user, group and project.
 //!
-//! An inode is charged at its owner shard, from its creation until its last link is removed.
+//! An inode is charged at its owner shard, from its creation until its last link is removed. A linkable
+//! file is charged from its creation too, so that no limit has to admit its first link.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,8 @@ impl Inode {
 
     #[inline]
     pub(crate) fn get_charge(&self) -> Option<Charge> {
-        (self.link_count > 0).then(|| Charge { owners: self.get_owners(), bytes: self.size })
+        (self.link_count > 0 || self.is_linkable())
+            .then(|| Charge { owners: self.get_owners(), bytes: self.size })
     }
 
     fn get_charged_bytes(&self) -> u64 {

@@ -130,7 +130,7 @@ impl Namespace {
                 let inode = self.get_inode(*file)?;
                 inode.check_mutable()?;
                 match inode.link_count {
-                    0 => return Err(Errno::ENOENT.into()),
+                    0 if !inode.is_linkable() => return Err(Errno::ENOENT.into()),
                     MAX_LINK_COUNT.. => return Err(Errno::EMLINK.into()),
                     _ => check_link_source(caller, inode)?,
                 }

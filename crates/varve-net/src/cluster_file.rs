@@ -130,6 +130,10 @@ pub struct ClusterConfig {
     /// Whether servers treat a client's root user as `nobody`.
     #[serde(default)]
     pub root_squash: bool,
+    /// With `false`, a mount saves one request for each path component that the caller does not own, and
+    /// refuses inodes that have an access control list. Only mounts use it. See `journal/acls.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acls: Option<bool>,
     /// How long an open file's data and locks outlive an unresponsive client. The default is 60. Change
     /// it only while no client is running.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -187,6 +191,7 @@ impl ClusterConfig {
             data_replica_count: 1,
             inline_file_bytes: None,
             root_squash: false,
+            acls: None,
             hold_term_seconds: None,
             lease_term_milliseconds: None,
             data_rebuild_delay_seconds: None,

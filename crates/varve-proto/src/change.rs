@@ -44,6 +44,13 @@ pub enum NewFile {
         layout: LayoutProposal,
         holder: ClientId,
     },
+    /// Like `LeasedRegular`, without a link: the name only selects the owner shard. With `is_linkable`,
+    /// it can get one for as long as a client keeps it open.
+    Temporary {
+        layout: LayoutProposal,
+        holder: ClientId,
+        is_linkable: bool,
+    },
 }
 
 impl NewFile {
@@ -53,7 +60,8 @@ impl NewFile {
             Self::OpenRegular { ref layout } => {
                 Some(DataState { layout: DataLayout::new(layout, policy), ..DataState::new(time) })
             }
-            Self::LeasedRegular { ref layout, holder } => Some(DataState {
+            Self::LeasedRegular { ref layout, holder }
+            | Self::Temporary { ref layout, holder, .. } => Some(DataState {
                 layout: DataLayout::new(layout, policy),
                 lease: WriteLease { sharing: Sharing::Exclusive(holder), ..WriteLease::default() },
                 ..DataState::new(time)
@@ -68,9 +76,10 @@ impl NewFile {
 
     pub fn get_kind(&self) -> FileKind {
         match self {
-            Self::Regular | Self::OpenRegular { .. } | Self::LeasedRegular { .. } => {
-                FileKind::Regular
-            }
+            Self::Regular
+            | Self::OpenRegular { .. }
+            | Self::LeasedRegular { .. }
+            | Self::Temporary { .. } => FileKind::Regular,
             Self::Symlink { .. } => FileKind::Symlink,
             Self::Fifo => FileKind::Fifo,
             Self::Socket => FileKind::Socket,

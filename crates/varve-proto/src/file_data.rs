@@ -277,6 +277,8 @@ pub enum QueueReason {
         may_differ: bool,
         has_removed_copy: bool,
     },
+    /// It has never had a link, and may get one.
+    Linkable,
 }
 
 impl QueueReason {
@@ -323,6 +325,9 @@ pub enum ReclaimStep {
     Begin,
     /// Removes the inode of a file whose objects are deleted.
     Finish,
+    /// Unless the file is held, ends its right to get a first link. `Begin` cannot do that: the file may
+    /// have been linked, opened and unlinked since its entry was read.
+    Abandon,
 }
 
 /// The result of one [`ReclaimStep`] on several files.

@@ -148,6 +148,8 @@ impl Model {
             NewFile::CharacterDevice { .. } | NewFile::BlockDevice { .. } => {
                 errnos.insert_if(caller.uid != 0, Errno::EPERM);
             }
+            // It is outside the model, like the open files that alone can use it.
+            NewFile::Temporary { .. } => return Err(errnos),
             NewFile::Regular
             | NewFile::OpenRegular { .. }
             | NewFile::LeasedRegular { .. }

@@ -225,7 +225,8 @@ impl LinuxDirectory {
                     }
                     NewFile::Regular
                     | NewFile::OpenRegular { .. }
-                    | NewFile::LeasedRegular { .. } => (FileType::RegularFile, 0),
+                    | NewFile::LeasedRegular { .. }
+                    | NewFile::Temporary { .. } => (FileType::RegularFile, 0),
                     NewFile::Fifo => (FileType::Fifo, 0),
                     NewFile::Socket => (FileType::Socket, 0),
                     NewFile::CharacterDevice { device } => (FileType::CharacterDevice, device),

@@ -167,3 +167,23 @@ async fn invalid_acl_is_refused_and_the_largest_is_enforced() {
     }
     assert_eq!(client.get_xattr_of(node, ACCESS_ACL_XATTR).await, Ok(value));
 }
+
+#[test]
+fn mount_without_acls_refuses_the_inodes_that_have_one() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let mut config = mounts.cluster.load_config().unwrap();
+    config.acls = Some(false);
+    config.save_file(&mounts.cluster.get_config_path()).unwrap();
+    let script = r#"
+mkdir -m 777 plain denied; mkfifo -m 666 fifo; setfacl -m u:1002:- denied fifo; setfacl -dm u:5:rw,o::r plain
+varve snapshot create first
+mkdir "$LOCAL/mount"; varve mount "$LOCAL/mount"; trap 'cd /; umount "$LOCAL/mount"' EXIT; cd "$LOCAL/mount"
+for top in . .snapshots/first; do
+    for script in "cd $top/plain" "cd $top/denied" ": <> $top/fifo"; do $USER bash -c "$script" && echo -n "1" || echo -n "0"; done
+done
+setfacl -m u:5:r plain || echo " unsupported"
+umask 077; touch plain/new; getfacl -cn "$FIRST/plain/new" | grep other
+"#;
+    let output = run_with_program(&mounts, &format!("USER='{NON_MEMBER}'{script}"));
+    assert_eq!(output, "100100 unsupported\nother::r--\n");
+}

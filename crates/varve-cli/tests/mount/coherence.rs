@@ -283,7 +283,7 @@ fn exchange_swaps_a_directory_and_a_file_on_both_mounts() {
 
 #[test]
 fn unsupported_calls_fail_with_their_errno() {
-    use rustix::fs::{FallocateFlags, Mode, OFlags, XattrFlags};
+    use rustix::fs::{FallocateFlags, XattrFlags};
     use rustix::io::Errno;
     let Some(mounts) = MountedCluster::start() else { return };
     let [path, other_path] = ["a", "b"].map(|name| mounts.first.join(name));
@@ -292,9 +292,6 @@ fn unsupported_calls_fail_with_their_errno() {
     assert_eq!(rename_file(RenameFlags::WHITEOUT), Err(Errno::INVAL));
     assert_eq!(rename_file(RenameFlags::NOREPLACE), Err(Errno::EXIST));
     assert_eq!(rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 9), Err(Errno::OPNOTSUPP));
-    let temporary_flags = OFlags::TMPFILE | OFlags::WRONLY;
-    let result = rustix::fs::open(&mounts.first, temporary_flags, Mode::RWXU);
-    assert_eq!(result.unwrap_err(), Errno::OPNOTSUPP);
     assert_eq!(rustix::fs::ioctl_blksszget(&file).unwrap_err(), Errno::NOTTY);
     let result = rustix::fs::setxattr(&path, "system.nfs4_acl", b"", XattrFlags::empty());
     assert_eq!(result, Err(Errno::OPNOTSUPP));

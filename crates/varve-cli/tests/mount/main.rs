@@ -50,6 +50,7 @@ mod root_squash;
 mod small_disks;
 mod snapshots;
 mod socket_calls;
+mod temporary_files;
 mod unknown_flags;
 mod unprivileged_mounts;
 mod unresponsive_mounts;

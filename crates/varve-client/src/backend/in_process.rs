@@ -11,6 +11,7 @@ use varve_proto::{
 use super::{Backend, CallHandle};
 use crate::engine::{CallRequest, CallResponse};
 use crate::file;
+use crate::file::Linkage;
 use crate::{Client, Error, File, OpenOptions, Request};
 
 pub(crate) struct InProcess;
@@ -72,7 +73,8 @@ impl Backend for InProcess {
         mode: u16,
         options: OpenOptions,
     ) -> Result<(File, Attributes), Error> {
-        let (file, attributes) = file::create_file(client, parent, name, mode, options).await?;
+        let (file, attributes) =
+            file::create_file(client, parent, Linkage::Entry(name), mode, options).await?;
         Ok((File::new(file), attributes))
     }
 

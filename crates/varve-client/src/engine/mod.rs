@@ -77,6 +77,8 @@ pub struct EngineConfig {
     /// If false, the engine learns it from the first leader that a server names.
     pub is_replicated: bool,
     pub root_squash: bool,
+    /// Whether a mount has its kernel apply access control lists.
+    pub has_kernel_acls: bool,
     /// The cluster's lease term. The timers that detect a failure are proportional to it.
     pub lease_term: std::time::Duration,
     /// The client's ID, which must be unique in the cluster. It also seeds all random choices.
@@ -100,6 +102,7 @@ impl EngineConfig {
                 .collect(),
             is_replicated: false,
             root_squash: false,
+            has_kernel_acls: true,
             lease_term: varve_proto::limits::LEASE_TERM,
             seed,
             client_name: Arc::default(),

@@ -49,7 +49,7 @@ pub(crate) use self::attributes::{
 };
 pub(crate) use self::lock::FileLocks;
 pub use self::open::OpenOptions;
-pub(crate) use self::open::{create_file, open_file, truncate_file};
+pub(crate) use self::open::{Linkage, create_file, open_file, truncate_file};
 use self::open_file::OpenFile;
 pub use self::page_lease::PageLease;
 pub(crate) use self::publication::ChangeKind;

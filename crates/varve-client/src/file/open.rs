@@ -131,11 +131,17 @@ async fn submit_layout<T, F: Future<Output = Result<T, Error>>>(
     }
 }
 
-/// See [`Client::create_open_file`].
+/// The links that a new file has.
+pub(crate) enum Linkage {
+    Entry(Name),
+    Temporary { is_linkable: bool },
+}
+
+/// See [`Client::create_open_file`] and [`Client::create_temporary_file`].
 pub(crate) async fn create_file(
     client: &Client,
     parent: DirectoryHandle,
-    name: Name,
+    linkage: Linkage,
     mode: u16,
     options: OpenOptions,
 ) -> Result<(InProcessFile, Attributes), Error> {
@@ -143,6 +149,11 @@ pub(crate) async fn create_file(
     // Without a usable data server, the layout is left to the first flush.
     let layout = choose_layout(&service.engine).await.unwrap_or_default();
     let send_time = client.get_engine().get_time();
+    let name = match &linkage {
+        Linkage::Entry(name) => name.clone(),
+        Linkage::Temporary { .. } => Name::new(send_time.0.to_string())?,
+    };
+    let link_count = matches!(linkage, Linkage::Entry(_)).into();
     let owner_shard = parent.get_entry_shard(&name);
     let _pending = service.pending_creates.start_create(owner_shard, service.allocate_sequence());
     let notice_count = service.unmatched_notice_count.load(SeqCst);
@@ -150,7 +161,13 @@ pub(crate) async fn create_file(
         let new_file = match options.write {
             true => {
                 service.engine.request_initial_grants(layout.servers.iter().map(|it| it.server));
-                NewFile::LeasedRegular { layout, holder: service.holder }
+                let holder = service.holder;
+                match linkage {
+                    Linkage::Entry(_) => NewFile::LeasedRegular { layout, holder },
+                    Linkage::Temporary { is_linkable } => {
+                        NewFile::Temporary { layout, holder, is_linkable }
+                    }
+                }
             }
             false => NewFile::OpenRegular { layout },
         };
@@ -169,8 +186,7 @@ pub(crate) async fn create_file(
     let data = new_file.create_data_state(policy, time).expect("the file is regular");
     let contents = ContentState::Stable(data.lease.generation);
     let data = Some(data);
-    let file_state =
-        FileState { size: 0, link_count: 1, modify_time: time, change_time: time, data };
+    let file_state = FileState { size: 0, link_count, modify_time: time, change_time: time, data };
     let inode = created.handle.inode;
     let shared = service.register_file(client, inode, file_state, send_time);
     let file = InProcessFile::new(client.clone(), shared, options);
@@ -194,7 +210,7 @@ pub(crate) async fn create_file(
     let attributes = Attributes {
         node: Node::File(created.handle),
         permissions: created.permissions,
-        link_count: 1,
+        link_count,
         size: 0,
         device: 0,
         default_stripe_count: 0,

@@ -3,12 +3,12 @@
 //! With `FUSE_POSIX_ACL`, each permission check discards the kernel's copy, and sends this after its
 //! GETATTR unless the caller is the owner. So the request may be part of a path walk.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Once};
 
 use fuser::INodeNo;
 use rustix::thread::{CapabilitySet, capabilities};
-use varve_client::Error;
-use varve_proto::{ACCESS_ACL_XATTR, Errno, Query};
+use varve_client::{Client, Error};
+use varve_proto::{ACCESS_ACL_XATTR, Acl, Attributes, Errno, Query};
 
 use super::Namespace;
 use crate::caller::Caller;
@@ -17,6 +17,44 @@ use crate::own_thread::is_own_thread;
 static OVERRIDES_PERMISSIONS: LazyLock<bool> = LazyLock::new(|| {
     capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::DAC_OVERRIDE))
 });
+
+/// A directory's `attributes` may be from a read of its permissions alone, so its list is always read.
+pub(super) async fn read_access_acl(
+    client: &Client,
+    attributes: &Attributes,
+) -> Result<Option<Acl>, Error> {
+    if !attributes.has_acl && !attributes.node.is_directory() {
+        return Ok(None);
+    }
+    match client.get_xattr_of(attributes.node, ACCESS_ACL_XATTR).await {
+        Err(Error::Errno(Errno::ENODATA | Errno::ENOENT)) => Ok(None),
+        result => Ok(Acl::from_xattr(&result?)?),
+    }
+}
+
+/// Precedes the reply to a GETATTR. A kernel that ignores lists would decide some calls from the mode alone.
+pub(super) async fn refuse_unapplied_acl(
+    client: &Client,
+    attributes: &Attributes,
+) -> Result<(), Error> {
+    let is_exempt = [0, attributes.permissions.uid].contains(&client.get_credentials().uid);
+    if client.get_config().has_kernel_acls || is_exempt {
+        return Ok(());
+    }
+    Box::pin(read_access_acl(client, attributes))
+        .await?
+        .map_or(Ok(()), |_| Err(create_acl_refusal()))
+}
+
+pub(crate) fn create_acl_refusal() -> Error {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| {
+        tracing::warn!(
+            "refusing inodes that have an ACL, because the cluster file has `acls = false`"
+        )
+    });
+    Errno::EACCES.into()
+}
 
 impl Namespace {
     /// Leaves the record of the caller's walk as it is.

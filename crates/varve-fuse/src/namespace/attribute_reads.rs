@@ -7,6 +7,7 @@ use varve_client::{Client, Error};
 use varve_proto::{Attributes, ContentState, DirectoryHandle, Errno, Node};
 
 use super::Namespace;
+use super::acl_reads::refuse_unapplied_acl;
 use crate::attributes::{
     ReplyAttributes, find_leased_attributes, read_attributes, read_directory_permissions,
 };
@@ -75,6 +76,7 @@ impl Namespace {
             }
             result => result?,
         };
+        refuse_unapplied_acl(&client, &attributes).await?;
         self.check_squashed_root(&client, caller, &attributes).await?;
         let pending_refresh = self.inodes.lock().find_pending_refresh(number);
         if let Some(refresh) = pending_refresh {

@@ -2,11 +2,11 @@
 
 use varve_client::{Client, Error};
 use varve_proto::{
-    ACCESS_ACL_XATTR, ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Acl, Attributes, Errno,
-    FileHandle, FileKind, Node,
+    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, FileHandle, FileKind, Node,
 };
 
 use super::Namespace;
+use super::acl_reads::read_access_acl;
 use crate::call_stack::{KernelCall, is_in_function};
 use crate::caller::Caller;
 use crate::system_call::SystemCall;
@@ -20,14 +20,6 @@ fn find_special_access(node: Node) -> Option<u16> {
     }
 }
 
-async fn read_access_acl(client: &Client, node: Node) -> Result<Option<Acl>, Errno> {
-    match client.get_xattr_of(node, ACCESS_ACL_XATTR).await {
-        Ok(value) => Acl::from_xattr(&value),
-        Err(Error::Errno(Errno::ENODATA | Errno::ENOENT)) => Ok(None),
-        Err(_) => Err(Errno::EAGAIN),
-    }
-}
-
 impl Namespace {
     /// Gives `EACCES` if `caller` is known to wait in a check of `attributes` that the kernel would
     /// pass and the servers would not. `client` acts as `caller`.
@@ -36,17 +28,16 @@ impl Namespace {
         client: &Client,
         caller: Caller,
         attributes: &Attributes,
-    ) -> Result<(), Errno> {
+    ) -> Result<(), Error> {
         let Attributes { node, permissions, .. } = *attributes;
         if caller.uid != 0 || !client.has_root_squash() {
             return Ok(());
         }
-        let acl = match attributes.has_acl {
-            true => Box::pin(read_access_acl(client, node)).await?,
-            false => None,
-        };
+        let acl = Box::pin(read_access_acl(client, attributes)).await?;
         let check_access = |access| {
-            permissions.check_access(acl.as_ref(), &client.get_effective_credentials(), access)
+            permissions
+                .check_access(acl.as_ref(), &client.get_effective_credentials(), access)
+                .map_err(Error::from)
         };
         if check_access(ACCESS_READ | ACCESS_WRITE | ACCESS_EXECUTE).is_ok() {
             return Ok(());

@@ -108,6 +108,7 @@ impl Filesystem for Router {
         mkdir(parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, owner: Owner, contexts: &[SecurityContext<'_>]; ReplyEntry) [(parent, name)] [];
         symlink(parent: INodeNo, name: &OsStr, target: &Path, owner: Owner, contexts: &[SecurityContext<'_>]; ReplyEntry) [(parent, name)] [];
         create(parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags, kills_set_id: bool, owner: Owner, contexts: &[SecurityContext<'_>]; ReplyCreate) [(parent, name)] [];
+        tmpfile(parent: INodeNo, mode: Mode, umask: Mode, flags: OpenFlags, kills_set_id: bool, owner: Owner, contexts: &[SecurityContext<'_>]; ReplyCreate) [] [parent];
         unlink(parent: INodeNo, name: &OsStr; ReplyEmpty) [(parent, name)] [];
         rmdir(parent: INodeNo, name: &OsStr; ReplyEmpty) [(parent, name)] [];
         rename(parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr, flags: RenameFlags, owner: Option<Owner>; ReplyEmpty) [(parent, name), (new_parent, new_name)] [];

@@ -70,7 +70,10 @@ pub(super) async fn count_queue(
                     counts.snapshot_bytes += byte_count;
                     counts.other_file_count += u64::from(may_differ || has_removed_copy);
                 }
-                QueueReason::Unlinked | QueueReason::Truncation | QueueReason::WriteShared => {}
+                QueueReason::Unlinked
+                | QueueReason::Truncation
+                | QueueReason::WriteShared
+                | QueueReason::Linkable => {}
             }
         }
         Ok(counts)
@@ -138,7 +141,10 @@ async fn run_pass(worker: &Worker<'_>, shard: &impl ShardAccess) -> io::Result<(
             QueueReason::Retained { may_differ, has_removed_copy, .. } => {
                 *may_differ || (*has_removed_copy && can_delete)
             }
-            QueueReason::Unlinked | QueueReason::Truncation | QueueReason::WriteShared => false,
+            QueueReason::Unlinked
+            | QueueReason::Truncation
+            | QueueReason::WriteShared
+            | QueueReason::Linkable => false,
         };
         futures::stream::iter(entries.into_iter().filter(is_due)).map(Ok)
     };

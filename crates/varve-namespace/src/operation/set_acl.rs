@@ -82,7 +82,7 @@ impl Stripe {
         let mut acls = Acls::default();
         acls.set_access_acl(default);
         acls.default = default.filter(|_| kind == ChildKind::Directory).cloned();
-        ReservedFields { project_id: fields.project_id, acls, is_immutable: false }.into_stored()
+        ReservedFields { project_id: fields.project_id, acls, ..Default::default() }.into_stored()
     }
 }
 

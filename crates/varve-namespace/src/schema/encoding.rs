@@ -46,6 +46,7 @@ pub(super) enum ReservedField<'a> {
     Acl(Cow<'a, Acl>),
     Immutable,
     DefaultAcl(Cow<'a, Acl>),
+    Linkable,
 }
 
 impl ReservedFields {
@@ -60,6 +61,7 @@ impl ReservedFields {
             self.acls.access.as_ref().map(Cow::Borrowed).map(ReservedField::Acl),
             self.is_immutable.then_some(ReservedField::Immutable),
             self.acls.default.as_ref().map(Cow::Borrowed).map(ReservedField::DefaultAcl),
+            self.is_linkable.then_some(ReservedField::Linkable),
         ];
         fields.into_iter().flatten()
     }
@@ -67,6 +69,7 @@ impl ReservedFields {
     fn set_field(&mut self, field: ReservedField<'_>) {
         match field {
             ReservedField::ProjectId(id) => self.project_id = id,
+            ReservedField::Linkable => self.is_linkable = true,
             ReservedField::Immutable => self.is_immutable = true,
             ReservedField::Acl(acl) => self.acls.access = Some(acl.into_owned()),
             ReservedField::DefaultAcl(acl) => self.acls.default = Some(acl.into_owned()),

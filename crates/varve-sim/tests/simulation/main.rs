@@ -48,6 +48,7 @@ mod store_repair;
 mod subscribed_caches;
 mod subscriptions;
 mod support;
+mod temporary_files;
 mod truncations;
 mod unresponsive_nodes;
 mod verification;

@@ -28,7 +28,7 @@ const EXCLUSIVE_LOCK: LockRequest = LockRequest {
 };
 
 /// Returns a cluster with the default term, after its grace period, in which `/file` exists.
-fn start_default_cluster() -> Cluster {
+pub(crate) fn start_default_cluster() -> Cluster {
     start_with_file(create_config(1, 1, 1))
 }
 
@@ -90,7 +90,7 @@ fn open_unlinked_file() -> (Cluster, [Rc<File>; 1], Rc<SimulatedShardAccess>) {
 }
 
 /// Starts the worker of the owner shard of `file` on the client with `index`.
-fn start_reclaim_worker(
+pub(crate) fn start_reclaim_worker(
     cluster: &mut Cluster,
     file: &File,
     index: usize,
