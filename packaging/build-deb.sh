@@ -35,7 +35,7 @@ install_completions fish fish/vendor_completions.d/varve.fish
 
 install -D -m 0644 -t "$share/doc/varve" README.md
 install -D -m 0644 -t "$share/doc/varve/docs" docs/*.md
-install -D -m 0644 -t "$share/doc/varve/packaging" packaging/prometheus-alerts.yml
+install -D -m 0644 -t "$share/doc/varve/packaging" packaging/{prometheus-alerts.yml,grafana-dashboard.json}
 install -m 0644 LICENSE-MIT "$share/doc/varve/copyright"
 gzip -9n <CHANGELOG.md >"$share/doc/varve/changelog.gz"
 

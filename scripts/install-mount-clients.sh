@@ -5,6 +5,7 @@ cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh attr cdo fuse3 git libacl1-dev nco python3-venv rsync stress-ng \
     libhdf5-openmpi-dev libnetcdf-mpi-dev openmpi-bin pkg-config
+scripts/install-prometheus.sh >/dev/null
 
 tool_directory=${VARVE_TEST_TOOLS:-target/test-tools}
 for crate in pjdfstest@0.2.2 fsx@0.3.2; do

@@ -66,6 +66,9 @@ enum Command {
     Data(varve_data::DataArgs),
     /// Mount the file system with FUSE
     Mount(varve_fuse::MountArgs),
+    /// The parent process of a background mount
+    #[command(hide = true)]
+    SuperviseMount(varve_fuse::MountArgs),
     #[command(flatten)]
     File(file::FileCommand),
     /// Copy files into, out of or within the cluster
@@ -150,6 +153,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::FaultRun(args) => varve_bench::run_fault_scenario(args),
         Command::Chaos(args) => varve_bench::run_chaos(args),
         Command::Mount(args) => varve_fuse::run_mount(args),
+        Command::SuperviseMount(args) => varve_fuse::run_supervisor(args),
         Command::Completions(args) => manual::run_completions(args, Command::command()),
         Command::Manual(args) => manual::run_manual(args, Command::command()),
     };

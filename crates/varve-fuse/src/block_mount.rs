@@ -9,18 +9,17 @@ mod detached_mount;
 mod loop_device;
 mod probe;
 
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
 use procfs::KernelVersion;
-use rustix::fs::{CWD, Dev, MemfdFlags, OFlags};
-use rustix::mount::{MountAttrFlags, MoveMountFlags};
+use rustix::fs::{Dev, MemfdFlags, OFlags};
+use rustix::mount::MountAttrFlags;
 
 pub(crate) use self::barrier::{SyncBarrier, SyncTarget};
-use self::detached_mount::DetachedMount;
-pub(crate) use self::detached_mount::remount_device;
+pub(crate) use self::detached_mount::{DetachedMount, remount_device};
 pub(crate) use self::probe::ErrorScope;
 use crate::own_thread::hold_mount_namespace;
 
@@ -64,10 +63,7 @@ impl BlockMount {
         create_on_device(device, Some(barrier.clone())).inspect_err(|_| barrier.shut_down())
     }
 
-    /// Mounts the file system on `path`, and returns its `/dev/fuse`.
-    pub(crate) fn attach(self, path: &Path) -> std::io::Result<OwnedFd> {
-        let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH;
-        rustix::mount::move_mount(&self.mount.root, "", CWD, path, flags)?;
-        Ok(self.mount.connection)
+    pub(crate) fn into_mount(self) -> DetachedMount {
+        self.mount
     }
 }

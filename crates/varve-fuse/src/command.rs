@@ -1,22 +1,25 @@
-//! `varve mount`: options, the background process, and the mount's life cycle.
+//! `varve mount`: options, and the mount's life cycle.
 
-use std::fs::File;
-use std::io::{Read, Write};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use fuser::MountOption;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::{Errno, Node, SnapshotName};
 
+use crate::background::{
+    create_command, detach_process, find_start_directory, open_log, start_process,
+};
 use crate::durability::Buffering;
+use crate::metrics::start_metrics;
+use crate::mount_point::is_disconnected_mount;
 use crate::page_cache::MappingMode;
 use crate::session::{Session, SessionOptions, join_session, start_snapshot_session};
 use crate::snapshots::SnapshotTrees;
+use crate::supervisor::{disable_oom_kill, supervise_mount};
 
 /// Bound on the wait for the cluster at the start.
 pub(crate) const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -30,8 +33,6 @@ const DATA_THREAD_COUNT: usize = 4;
 const MAX_BLOCKING_THREAD_COUNT: usize = 1 << 15;
 /// Leased entries, inodes and stripes, of about 200 bytes each.
 const CACHE_CAPACITY: usize = 1 << 19;
-/// Marks the background process, which reports on stdout when it has mounted.
-const BACKGROUND_VARIABLE: &str = "VARVE_MOUNT_BACKGROUND";
 
 /// The options of `varve mount`.
 #[derive(Debug, clap::Args)]
@@ -57,9 +58,12 @@ pub struct MountArgs {
     /// Stay in the foreground until the file system is unmounted
     #[arg(long)]
     foreground: bool,
-    /// Append the log of the background process to this file
+    /// Append the log of the background process to this file [default: the system's journal]
     #[arg(long, value_name = "FILE", conflicts_with = "foreground")]
     log_file: Option<PathBuf>,
+    /// Answer `GET /metrics` on this address, with the requests, bytes and latencies of each job
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics_address: Option<String>,
     /// Serve all users, as a mount by root does (needs user_allow_other in /etc/fuse.conf)
     #[arg(long)]
     allow_other: bool,
@@ -91,42 +95,41 @@ fn parse_timeout(text: &str) -> Result<Timeout, &'static str> {
     }
 }
 
+impl MountArgs {
+    /// A replacement process does not start in the directory of the command.
+    fn resolve_paths(&mut self) {
+        let Some(directory) = find_start_directory() else { return };
+        let paths = [Some(&mut self.config), Some(&mut self.mount_point), self.log_file.as_mut()];
+        paths.into_iter().flatten().for_each(|path| *path = directory.join(&path));
+    }
+}
+
 /// Mounts the file system. Without `--foreground`, it runs this process's command line again in
 /// the background, and returns when the mount is ready.
-pub fn run_mount(args: MountArgs) -> anyhow::Result<()> {
-    if !args.foreground && std::env::var_os(BACKGROUND_VARIABLE).is_none() {
-        return start_background_process();
+pub fn run_mount(mut args: MountArgs) -> anyhow::Result<()> {
+    if !args.foreground && find_start_directory().is_none() {
+        // Another user cannot replace a mount without exposing the directory below it.
+        let is_root = rustix::process::geteuid().is_root();
+        let subcommand = if is_root { "supervise-mount" } else { "mount" };
+        return start_process(&mut create_command(subcommand)?).map(drop);
     }
+    args.resolve_paths();
     serve_mount(&args).with_context(|| format!("cannot mount {:?}", args.mount_point))
 }
 
-fn start_background_process() -> anyhow::Result<()> {
-    let mut command = Command::new(std::env::current_exe()?);
-    command.args(std::env::args_os().skip(1)).env(BACKGROUND_VARIABLE, "1");
-    let process = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn();
-    let mut process = process.context("cannot start the background process")?;
-    if process.stdout.take().expect("stdout is piped").read(&mut [0])? > 0 {
-        return Ok(());
-    }
-    let status = process.wait()?;
-    // The process has printed its error.
-    std::process::exit(status.code().ok_or_else(|| anyhow!("the mount ended with {status}"))?)
-}
-
-/// Reports readiness to the starting process, and lets go of its terminal, pipes and directory.
-fn detach_process(log_file: &File) -> anyhow::Result<()> {
-    rustix::process::setsid()?;
-    std::env::set_current_dir("/")?;
-    rustix::stdio::dup2_stderr(log_file)?;
-    std::io::stdout().write_all(b"\n")?;
-    Ok(rustix::stdio::dup2_stdout(log_file)?)
+/// Runs the mount's process as a child, and replaces it after a crash.
+pub fn run_supervisor(mut args: MountArgs) -> anyhow::Result<()> {
+    args.resolve_paths();
+    supervise_mount(&args.mount_point, args.log_file.as_deref())
 }
 
 fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
-    ensure!(std::fs::metadata(&args.mount_point)?.is_dir(), "it is not a directory");
-    let log_path = args.log_file.clone().unwrap_or_else(|| "/dev/null".into());
-    let log_file = File::options().append(true).create(true).open(&log_path);
-    let log_file = log_file.with_context(|| format!("cannot open {log_path:?}"))?;
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root || !is_disconnected_mount(&args.mount_point) {
+        ensure!(std::fs::metadata(&args.mount_point)?.is_dir(), "it is not a directory");
+    }
+    let log = (!args.foreground).then(|| open_log(args.log_file.as_deref())).transpose()?;
+    let oom_result = disable_oom_kill();
 
     // The usual soft limit of 1,024 is below one descriptor per server.
     let limit = getrlimit(Resource::Nofile);
@@ -135,12 +138,15 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     rustix::thread::disable_transparent_huge_pages(true)?;
     let runtime = create_runtime("request", REQUEST_THREAD_COUNT)?;
     let _runtime_context = runtime.enter();
+    if let Some(address) = &args.metrics_address {
+        start_metrics(address).with_context(|| format!("cannot listen on {address:?}"))?;
+    }
     let (client, connector) = runtime.block_on(connect_client(args))?;
     let is_read_only = args.read_only || args.snapshot.is_some();
     let flags =
         [is_read_only.then_some(MountOption::RO), args.noexec.then_some(MountOption::NoExec)];
     let options = SessionOptions {
-        is_shared: args.allow_other || rustix::process::geteuid().is_root(),
+        is_shared: args.allow_other || is_root,
         has_explicit_timeout: args.timeout.is_some(),
         buffering: match (args.sync, args.buffer_writes) {
             (true, _) => Buffering::Never,
@@ -154,7 +160,14 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         flags: flags.into_iter().flatten().collect(),
     };
     let mount_point = &args.mount_point.canonicalize()?;
-    let report_readiness = || if args.foreground { Ok(()) } else { detach_process(&log_file) };
+    let report_readiness = || {
+        log.as_ref().map(detach_process).transpose()?;
+        tracing::info!(path = ?mount_point, version = env!("CARGO_PKG_VERSION"), "mounted");
+        if let (true, Err(error)) = (is_root, oom_result) {
+            tracing::warn!(%error, "cannot exempt the mount from the OOM killer");
+        }
+        anyhow::Ok(())
+    };
     if let Some(name) = &args.snapshot {
         let trees = runtime.block_on(open_snapshot(&client, name))?;
         let thread = start_snapshot_session(trees, &args.config, mount_point, options)?;

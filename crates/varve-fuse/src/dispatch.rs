@@ -20,6 +20,7 @@ use varve_client::Error;
 use self::deferred_task::start_task;
 use crate::caller::{Caller, PendingSignal};
 use crate::errno::RequestKind;
+use crate::metrics::RequestTimer;
 use crate::reader_pool::ReaderPool;
 use crate::reply::Reply;
 
@@ -112,15 +113,16 @@ impl Dispatcher {
         operation: impl Future<Output = Result<R::Value, Error>> + Send + 'static,
     ) {
         self.readers.begin_request(request.pid());
+        let timer = RequestTimer::start(request.pid());
         let mut operation = Box::pin(operation);
         if let Poll::Ready(result) = self.poll_once(operation.as_mut()) {
-            reply.send_result(kind, result);
+            timer.send_result(reply, kind, result);
             return self.readers.end_request(true);
         }
         // fuser delivers an early interrupt only when this handler has returned.
         self.readers.end_request(false);
         let (caller, honors_handled_signals) = (Caller::from(request), self.honors_handled_signals);
-        self.run_interruptible(request, kind, reply, |interrupt| async move {
+        self.spawn_request(request, kind, (reply, timer), |interrupt| async move {
             let abandonment = interrupt.wait_for_abandonment(caller, honors_handled_signals);
             tokio::select! {
                 biased;
@@ -140,6 +142,19 @@ impl Dispatcher {
     ) where
         F: Future<Output = Result<R::Value, Error>> + Send + 'static,
     {
+        let timer = RequestTimer::start(request.pid());
+        self.spawn_request(request, kind, (reply, timer), create_operation);
+    }
+
+    fn spawn_request<R: Reply, F>(
+        &self,
+        request: &fuser::Request,
+        kind: RequestKind,
+        (reply, timer): (R, RequestTimer),
+        create_operation: impl FnOnce(Interrupt) -> F,
+    ) where
+        F: Future<Output = Result<R::Value, Error>> + Send + 'static,
+    {
         let request_id = request.request_id().0;
         let (sender, receiver) = oneshot::channel();
         let interrupt_senders = self.interrupt_senders.clone();
@@ -148,7 +163,7 @@ impl Dispatcher {
         let task = async move {
             let result = operation.await;
             interrupt_senders.lock().remove(&request_id);
-            reply.send_result(kind, result);
+            timer.send_result(reply, kind, result);
         };
         start_task(&self.runtime, Box::pin(task));
     }

@@ -1,16 +1,19 @@
-//! The `SLURM_JOB_ID` of callers, for `varve top`.
+//! The `SLURM_JOB_ID` of callers, for `varve top` and the metrics.
 //!
 //! Reading a process's environment takes locks that the process can hold while it waits for the
 //! mount, as in a page fault or an exec. A request therefore never waits for it: it uses the last
 //! known value, and a background thread refreshes that. A thread's first request has no job ID.
 
 use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Instant;
 
 use procfs::process::Process;
+
+use crate::metrics::record_job_name;
 
 const SLOT_COUNT: usize = 4096;
 
@@ -73,5 +76,9 @@ pub(crate) fn get_job_id(thread_id: u32) -> u32 {
 
 fn read_job_id(thread_id: u32) -> Option<u32> {
     let environment = Process::new(thread_id.cast_signed()).ok()?.environ().ok()?;
-    environment.get(OsStr::new("SLURM_JOB_ID"))?.to_str()?.parse().ok()
+    let job_id = environment.get(OsStr::new("SLURM_JOB_ID"))?.to_str()?.parse().ok()?;
+    if let Some(name) = environment.get(OsStr::new("SLURM_JOB_NAME")) {
+        record_job_name(job_id, name.as_bytes());
+    }
+    Some(job_id)
 }

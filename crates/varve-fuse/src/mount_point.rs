@@ -4,7 +4,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, makedev};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags, makedev};
 use rustix::io::Errno;
 use rustix::mount::OpenTreeFlags;
 use varve_proto::Name;
@@ -52,6 +52,13 @@ fn read_device(directory: impl AsFd, path: &Path) -> Result<(u32, u32), Errno> {
     let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
     let status = rustix::fs::statx(directory, path, flags, StatxFlags::empty())?;
     Ok((status.stx_dev_major, status.stx_dev_minor))
+}
+
+/// Returns whether `path` is the root of a FUSE mount whose process has ended.
+pub(crate) fn is_disconnected_mount(path: &Path) -> bool {
+    let status = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
+    status.is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        && rustix::fs::stat(path).is_err_and(|errno| errno == Errno::NOTCONN)
 }
 
 impl MountPoint {

@@ -31,6 +31,11 @@ pub(crate) trait Reply: Send + Sized + 'static {
 
     fn send_errno(self, errno: Errno);
 
+    /// Returns the bytes that a READ or WRITE has transferred.
+    fn count_bytes(_: &Self::Value) -> u64 {
+        0
+    }
+
     fn send_result(self, kind: RequestKind, result: Result<Self::Value, Error>) {
         let error = match result {
             Ok(value) => return self.send_value(value),
@@ -57,7 +62,7 @@ fn convert_errno(errno: Errno) -> fuser::Errno {
 }
 
 macro_rules! implement_replies {
-    ($($reply_type:ty: |$reply:ident, $value:tt: $value_type:ty| $send:expr;)*) => {$(
+    ($($reply_type:ty: |$reply:ident, $value:tt: $value_type:ty| $send:expr $(, bytes = $bytes:expr)?;)*) => {$(
         impl Reply for $reply_type {
             type Value = $value_type;
 
@@ -69,14 +74,19 @@ macro_rules! implement_replies {
             fn send_errno(self, errno: Errno) {
                 self.error(convert_errno(errno));
             }
+
+            $(fn count_bytes($value: &$value_type) -> u64 {
+                $bytes
+            })?
         }
     )*};
 }
 
 implement_replies! {
     ReplyEmpty: |reply, (): ()| reply.ok();
-    ReplyData: |reply, data: Bytes| reply.data(&data);
-    ReplyWrite: |reply, written: crate::page_cache::WrittenBytes| reply.written(written.count);
+    ReplyData: |reply, data: Bytes| reply.data(&data), bytes = data.len() as u64;
+    ReplyWrite: |reply, written: crate::page_cache::WrittenBytes| reply.written(written.count),
+        bytes = written.count.into();
     ReplyAttr: |reply, attributes: FileAttr| reply.attr(&CACHE_TIMEOUT, &attributes);
     ReplyEntry: |reply, attributes: FileAttr| reply.entry(&CACHE_TIMEOUT, &attributes, GENERATION);
     ReplyOpen: |reply, opened: Opened| reply.opened(opened.handle, opened.flags);

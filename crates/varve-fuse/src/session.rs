@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use fuser::{MountOption, SessionACL};
 use rustix::mount::{MountAttrFlags, UnmountFlags};
 use tokio::runtime::Handle;
@@ -15,7 +15,7 @@ use varve_client::{Client, Connector};
 use varve_proxy::{ProxyServer, WriteListener};
 
 use crate::adapter::Adapter;
-use crate::block_mount::BlockMount;
+use crate::block_mount::{BlockMount, DetachedMount};
 use crate::call_stack::{StackClassifier, verify_symbols};
 use crate::caller::verify_procfs;
 use crate::command::TRANSITION_TIMEOUT;
@@ -26,13 +26,14 @@ use crate::durability::{Buffering, Durability};
 use crate::exit_watchdog::ExitWatchdog;
 use crate::file::OpenFiles;
 use crate::file_system::FileSystem;
-use crate::mount_point::MountPoint;
+use crate::mount_point::{MountPoint, is_disconnected_mount};
 use crate::namespace::Namespace;
 use crate::outage::OutageMonitor;
 use crate::own_thread::run_on_own_thread;
 use crate::page_cache::MappingMode;
 use crate::reader_pool::{ReaderPool, SESSION_THREAD_COUNT};
 use crate::snapshots::{Router, SnapshotAdapter, SnapshotTrees};
+use crate::supervisor::is_replacement_process;
 
 type Unmounter = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
@@ -62,7 +63,7 @@ impl Session {
         mount_point: &Path,
         options: SessionOptions,
     ) -> anyhow::Result<Self> {
-        let SessionOptions { is_shared, has_explicit_timeout, buffering, mapping_mode, flags } =
+        let SessionOptions { is_shared, has_explicit_timeout, buffering, mapping_mode, ref flags } =
             options;
         let root_client = client.with_timeout(TRANSITION_TIMEOUT);
         let has_catalog =
@@ -74,7 +75,7 @@ impl Session {
         mapping_mode.check_privileges(is_shared)?;
         let classifier = Arc::new(StackClassifier);
         let source = config_path.canonicalize()?;
-        let block_mount = create_block_mount(&source, &flags);
+        let block_mount = create_block_mount(&source, flags);
         let durability = Durability::new(block_mount.as_ref(), buffering);
         let files = OpenFiles::new(client.clone(), durability, mapping_mode);
         let page_cache = files.page_cache.clone();
@@ -116,10 +117,9 @@ impl Session {
             ),
             has_catalog,
         };
-        let mut config = create_config(source, "varve", is_shared)?;
-        config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-        let (session, unmounter) = open_session(adapter, block_mount, mount_point, config)?;
+        let (session, unmounter) =
+            open_session(adapter, block_mount, mount_point, (&source, "varve"), &options)?;
         readers.set_device(session.as_fd().try_clone_to_owned()?);
         let mount_point = MountPoint::new(mount_point)?;
         let page_cache = &file_system.files.page_cache;
@@ -175,11 +175,9 @@ pub(crate) fn start_snapshot_session(
     let (trees, readers) = (Box::leak(Box::new(trees)), Arc::default());
     let adapter = create_snapshot_adapter(trees, &readers, options.has_explicit_timeout, true);
     // With the type of a live mount, commands would take its paths for live ones.
-    let mut config =
-        create_config(config_path.canonicalize()?, "varve-snapshot", options.is_shared)?;
-    config.mount_options.extend(options.flags);
+    let source = (&*config_path.canonicalize()?, "varve-snapshot");
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let (session, unmounter) = open_session(adapter, None, mount_point, config)?;
+    let (session, unmounter) = open_session(adapter, None, mount_point, source, &options)?;
     readers.set_device(session.as_fd().try_clone_to_owned()?);
     let mount_point = MountPoint::new(mount_point)?;
     mount_point.raise_read_ahead();
@@ -192,16 +190,21 @@ fn create_block_mount(source: &Path, flags: &[MountOption]) -> Option<BlockMount
     if !rustix::process::geteuid().is_root() || flags.contains(&MountOption::RO) {
         return None;
     }
-    let mut attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
-        | MountAttrFlags::MOUNT_ATTR_NODEV
-        | MountAttrFlags::MOUNT_ATTR_NOATIME;
-    attributes.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, flags.contains(&MountOption::NoExec));
     let report_error = |error: &anyhow::Error| {
         tracing::warn!(
             "cannot mount as fuseblk, so each write may have to wait for its disks: {error:#}"
         );
     };
-    BlockMount::create(source, attributes).inspect_err(report_error).ok()
+    BlockMount::create(source, convert_flags(flags)).inspect_err(report_error).ok()
+}
+
+fn convert_flags(flags: &[MountOption]) -> MountAttrFlags {
+    let mut attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
+        | MountAttrFlags::MOUNT_ATTR_NODEV
+        | MountAttrFlags::MOUNT_ATTR_NOATIME;
+    attributes.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, flags.contains(&MountOption::NoExec));
+    attributes.set(MountAttrFlags::MOUNT_ATTR_RDONLY, flags.contains(&MountOption::RO));
+    attributes
 }
 
 /// Mounts on `path`, and answers the kernel's INIT. Also returns the function that unmounts.
@@ -209,20 +212,32 @@ fn open_session<F: fuser::Filesystem>(
     adapter: F,
     block_mount: Option<BlockMount>,
     path: &Path,
-    config: fuser::Config,
-) -> io::Result<(fuser::Session<F>, Unmounter)> {
-    let Some(block_mount) = block_mount else {
-        let mut session = fuser::Session::new(adapter, path, &config)?;
-        let mut unmounter = session.unmount_callable();
-        return Ok((session, Box::new(move || unmounter.unmount())));
+    (source, subtype): (&Path, &str),
+    options: &SessionOptions,
+) -> anyhow::Result<(fuser::Session<F>, Unmounter)> {
+    let mut config = create_config(source.into(), subtype, options.is_shared)?;
+    config.mount_options.extend(options.flags.iter().cloned());
+    let replaces_mount = is_disconnected_mount(path);
+    ensure!(replaces_mount || !is_replacement_process(), "it was unmounted after the crash");
+    let mount = match block_mount {
+        Some(block_mount) => block_mount.into_mount(),
+        // fuser needs the attributes of the mount point.
+        None if replaces_mount => {
+            DetachedMount::create_without_device(source, subtype, convert_flags(&options.flags))?
+        }
+        None => {
+            let mut session = fuser::Session::new(adapter, path, &config)?;
+            let mut unmounter = session.unmount_callable();
+            return Ok((session, Box::new(move || unmounter.unmount())));
+        }
     };
-    let connection = block_mount.attach(path)?;
+    let connection = mount.attach(path, replaces_mount)?;
     let path = path.to_owned();
     let unmount =
         move || Ok(run_on_own_thread(|_| rustix::mount::unmount(&path, UnmountFlags::DETACH))??);
     match fuser::Session::from_fd(adapter, connection, config.acl, config) {
         Ok(session) => Ok((session, Box::new(unmount))),
-        Err(error) => unmount().and(Err(error)),
+        Err(error) => Ok(unmount().and(Err(error))?),
     }
 }
 

@@ -13,6 +13,7 @@ mod command;
 #[cfg(target_arch = "x86_64")]
 mod compat_calls;
 mod containers;
+mod crashes;
 mod data;
 mod direct_io;
 mod durable_writes;
@@ -31,6 +32,7 @@ mod local_access;
 mod locks;
 mod mapped_buffers;
 mod mappings;
+mod monitoring;
 mod moved_directories;
 mod name_races;
 mod open_name_bugs;

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use rustix::fs::{CWD, Dev, FileType, Mode, OFlags};
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags};
 use rustix::thread::UnshareFlags;
 
 /// Returns the root of a new file system. An option without a value is a flag.
@@ -26,6 +26,14 @@ fn create_mount(
         rustix::mount::fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)
     };
     create_root().with_context(|| format!("cannot mount {file_system_type} with {options:?}"))
+}
+
+fn list_mount_options<'a>(
+    source: &'a Path,
+    subtype: &'a str,
+) -> anyhow::Result<[(&'static str, &'a str); 4]> {
+    let source = source.to_str().context("the source is not UTF-8")?;
+    Ok([("source", source), ("subtype", subtype), ("allow_other", ""), ("default_permissions", "")])
 }
 
 /// Gives this thread a root directory of its own, in which `path` is the block device `device`.
@@ -55,7 +63,7 @@ pub(crate) fn remount_device(device: Dev) -> anyhow::Result<OwnedFd> {
     std::thread::scope(|scope| scope.spawn(create_root).join().expect("it does not panic"))
 }
 
-pub(super) struct DetachedMount {
+pub(crate) struct DetachedMount {
     /// The `/dev/fuse` of the file system.
     pub(super) connection: OwnedFd,
     pub(super) root: OwnedFd,
@@ -86,6 +94,36 @@ impl DetachedMount {
         })
     }
 
+    /// Creates a `fuse` file system for all users.
+    pub(crate) fn create_without_device(
+        source: &Path,
+        subtype: &str,
+        attributes: MountAttrFlags,
+    ) -> anyhow::Result<Self> {
+        let mut mount_options = list_mount_options(source, subtype)?.to_vec();
+        let is_read_only = attributes.contains(MountAttrFlags::MOUNT_ATTR_RDONLY);
+        mount_options.extend(is_read_only.then_some(("ro", "")));
+        Self::create(FileType::Directory, |options| {
+            create_mount("fuse", &[options, &mount_options].concat(), attributes)
+        })
+    }
+
+    /// Mounts the file system on `path`, and returns its `/dev/fuse`. With `replaces_mount`, it takes
+    /// the position of a disconnected mount, so that no call reaches the directory below both.
+    pub(crate) fn attach(self, path: &Path, replaces_mount: bool) -> std::io::Result<OwnedFd> {
+        let move_mount = |flags: MoveMountFlags| {
+            let flags = flags | MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH;
+            rustix::mount::move_mount(&self.root, "", CWD, path, flags)
+        };
+        if replaces_mount && move_mount(MoveMountFlags::MOVE_MOUNT_BENEATH).is_ok() {
+            rustix::mount::unmount(path, UnmountFlags::DETACH)?;
+        } else {
+            // Before Linux 6.5, the disconnected mount stays below this one.
+            move_mount(MoveMountFlags::empty())?;
+        }
+        Ok(self.connection)
+    }
+
     /// Creates a `fuseblk` file system on `device`, for all users.
     ///
     /// The kernel finds the device by the mount's source. `mount --all` and Varve's commands recognize
@@ -96,13 +134,8 @@ impl DetachedMount {
         attributes: MountAttrFlags,
     ) -> anyhow::Result<Self> {
         let block_bytes = rustix::param::page_size().to_string();
-        let block_options = [
-            ("source", source.to_str().context("the source is not UTF-8")?),
-            ("subtype", "varve"),
-            ("blksize", &block_bytes),
-            ("allow_other", ""),
-            ("default_permissions", ""),
-        ];
+        let mut block_options = list_mount_options(source, "varve")?.to_vec();
+        block_options.push(("blksize", &block_bytes));
         Self::create(FileType::Directory, |options| {
             let create_root = || {
                 enter_device_root(device, source)?;

@@ -1,0 +1,129 @@
+//! The mount point after the end of its process.
+
+use varve_cluster::testing::require_root;
+
+use crate::fixture::MountedCluster;
+
+const PRELUDE: &str = r#"
+import select, subprocess
+LOCAL = os.environ["LOCAL"]
+PATH = f"{LOCAL}/mount"
+os.mkdir(PATH), os.chdir(LOCAL)
+MOUNT_COMMAND = [VARVE, "--config", os.path.relpath(f"{os.environ['CLUSTER']}/cluster.toml"), "mount", "--log-file", "log"]
+
+def list_mounts() -> list[str]:
+    return [line for line in open("/proc/self/mountinfo") if f" {PATH} " in line]
+
+def wait_for_exit(process: int) -> None:
+    assert select.select([process], [], [], 30)[0]
+
+def kill_mount() -> None:
+    process = os.pidfd_open(find_mount_process("./mount"))
+    signal.pidfd_send_signal(process, signal.SIGKILL)
+    wait_for_exit(process)
+
+def find_supervisor() -> int:
+    return int(read_file(f"/proc/{find_mount_process('./mount')}/stat").rpartition(b")")[2].split()[1])
+
+def is_served() -> bool:
+    """The directory below the mount has no marker, and must never be visible."""
+    result = get_errno_name(os.stat, f"{PATH}/marker")
+    assert result in ("ok", "ENOTCONN", "ECONNABORTED"), result
+    return result == "ok"
+
+write_file(f"{SECOND}/marker", b"marker")
+"#;
+
+fn run_script(script: &str) {
+    let Some(mounts) = require_root().then(MountedCluster::start).flatten() else { return };
+    let program = env!("CARGO_BIN_EXE_varve");
+    mounts.run_contents_script(&format!("\nVARVE = {program:?}{PRELUDE}{script}"));
+}
+
+#[test]
+fn crashed_mount_serves_new_calls_and_fails_old_descriptors() {
+    run_script(
+        r#"
+subprocess.run([*MOUNT_COMMAND, "--noexec", "./mount"], check=True)
+supervisor = os.pidfd_open(find_supervisor())
+for index in range(2):
+    write_file(f"{SECOND}/{index}", b"contents")
+    reader, writer = os.open(f"{PATH}/{index}", os.O_RDONLY), os.open(f"{PATH}/new-{index}", os.O_RDWR | os.O_CREAT)
+    assert os.pread(reader, 8, 0) == b"contents" and os.write(writer, b"buffered") == 8
+    kill_mount()
+    while not is_served():
+        pass
+    calls = [(os.pread, reader, 8, 0), (os.pread, writer, 8, 0), (os.write, writer, b"x"), (os.fsync, writer), (os.close, writer)]
+    assert [get_errno_name(*call) for call in calls] == ["ENOTCONN"] * 5
+    write_file(f"{PATH}/later-{index}", b"later")
+    assert read_file(f"{SECOND}/later-{index}") == b"later" and read_file(f"{PATH}/{index}") == b"contents"
+    assert "noexec" in list_mounts()[-1] and "fuseblk.varve" in list_mounts()[-1]
+assert read_file("log").count(b"mounting again, because the process has ended with signal: 9") == 2
+if tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 5):
+    assert len(list_mounts()) == 1
+subprocess.run(["umount", "--lazy", PATH], check=True)
+wait_for_exit(supervisor)
+"#,
+    );
+}
+
+#[test]
+fn read_only_and_snapshot_mounts_are_replaced_with_their_types() {
+    run_script(
+        r#"
+subprocess.run([VARVE, "snapshot", "create", *MOUNT_COMMAND[1:3], "first"], check=True)
+for options in ["--ro"], ["--snapshot", "first"]:
+    subprocess.run([*MOUNT_COMMAND, *options, "./mount"], check=True)
+    supervisor, old_fields = os.pidfd_open(find_supervisor()), list_mounts()[-1].split()
+    kill_mount()
+    wait_until(is_served)
+    assert list_mounts()[-1].split()[-3:] == old_fields[-3:] and list_mounts()[-1].split()[5] == old_fields[5], list_mounts()
+    assert get_errno_name(os.mkdir, f"{PATH}/new") == "EROFS" and read_file(f"{PATH}/marker") == b"marker"
+    while list_mounts():
+        subprocess.run(["umount", "--lazy", "--no-canonicalize", PATH], check=True)
+    wait_for_exit(supervisor)
+"#,
+    );
+}
+
+#[test]
+fn unmount_after_a_crash_ends_the_replacement() {
+    run_script(
+        r#"
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+supervisor = os.pidfd_open(find_supervisor())
+with pause_servers(*(f"mds-{index}" for index in range(4))):
+    kill_mount()
+    wait_until(lambda: b"mounting again" in read_file("log"))
+    assert not is_served() and LIBC.umount2(PATH.encode(), 2) == 0
+wait_for_exit(supervisor)
+assert not list_mounts()
+"#,
+    );
+}
+
+#[test]
+fn mount_command_replaces_a_crashed_foreground_mount() {
+    run_script(
+        r#"
+process = subprocess.Popen([*MOUNT_COMMAND[:4], "--foreground", "./mount"])
+wait_until(lambda: os.path.exists(f"{PATH}/marker"))
+process.kill(), process.wait()
+assert not is_served()
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+assert is_served()
+"#,
+    );
+}
+
+#[test]
+fn mount_and_its_supervisor_are_exempt_from_the_oom_killer() {
+    run_script(
+        r#"
+is_permitted = subprocess.run(["sh", "-c", "echo -1000 > /proc/self/oom_score_adj"]).returncode == 0
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+scores = [read_file(f"/proc/{process_id}/oom_score_adj") for process_id in (find_mount_process("./mount"), find_supervisor())]
+wait_until(lambda: scores == [b"-1000\n"] * 2 if is_permitted else b"OOM killer" in read_file("log"))
+"#,
+    );
+}

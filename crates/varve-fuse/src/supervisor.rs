@@ -1,0 +1,72 @@
+//! The parent of root's background mount, which mounts again after a crash.
+//!
+//! The new process gets a new connection and file system from the kernel. So it never sees a descriptor
+//! whose buffered writes or locks the crash has lost: those give `ENOTCONN`.
+
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use crate::background::{
+    create_command, detach_process, open_log, start_process, try_start_process,
+};
+use crate::mount_point::{MountPoint, is_disconnected_mount};
+
+/// Marks a process that may mount only over a disconnected mount.
+const REPLACEMENT_VARIABLE: &str = "VARVE_MOUNT_REPLACEMENT";
+/// Bounds the rate of starts, while each fails or crashes.
+const MIN_START_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) fn is_replacement_process() -> bool {
+    std::env::var_os(REPLACEMENT_VARIABLE).is_some()
+}
+
+/// Exempts this process and its children from the OOM killer. That needs `CAP_SYS_RESOURCE`.
+pub(crate) fn disable_oom_kill() -> std::io::Result<()> {
+    std::fs::write("/proc/self/oom_score_adj", "-1000")
+}
+
+/// Runs `varve mount` with this process's options, until `mount_point` has been unmounted.
+pub(crate) fn supervise_mount(mount_point: &Path, log_path: Option<&Path>) -> anyhow::Result<()> {
+    // The mount's process reports a failure.
+    _ = disable_oom_kill();
+    let mut command = create_command("mount")?;
+    let mut process = start_process(&mut command)?;
+    let mut mount_point = MountPoint::new(&mount_point.canonicalize()?)?;
+    detach_process(&open_log(log_path)?)?;
+    command.env(REPLACEMENT_VARIABLE, "1");
+    let mut earliest_start_time = Instant::now();
+    loop {
+        let status = process.wait()?;
+        if !mount_point.is_attached() {
+            return Ok(());
+        }
+        let path = &mount_point.path;
+        tracing::error!(?path, "mounting again, because the process has ended with {status}");
+        match start_replacement(&mut command, path, &mut earliest_start_time) {
+            Some(replacement) => (process, mount_point) = (replacement, MountPoint::new(path)?),
+            None => return Ok(()),
+        }
+    }
+}
+
+/// Repeats `command` until it has mounted. Returns `None` once `path` has no disconnected mount.
+fn start_replacement(
+    command: &mut Command,
+    path: &Path,
+    earliest_start_time: &mut Instant,
+) -> Option<Child> {
+    loop {
+        std::thread::sleep(earliest_start_time.saturating_duration_since(Instant::now()));
+        *earliest_start_time = Instant::now() + MIN_START_INTERVAL;
+        if !is_disconnected_mount(path) {
+            return None;
+        }
+        match try_start_process(command) {
+            Ok((process, true)) => return Some(process),
+            // It has logged its error.
+            Ok((mut process, false)) => _ = process.wait(),
+            Err(error) => tracing::error!("{error:#}"),
+        }
+    }
+}
