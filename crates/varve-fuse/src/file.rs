@@ -204,7 +204,12 @@ impl OpenFiles {
         thread_id: u32,
         link_time: Option<MonotonicTime>,
     ) -> Result<Opened, Error> {
-        let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
+        // A new subscription waits for the shard's log, so it starts at once. `register_file` checks it.
+        let (result, _subscription) = tokio::join!(
+            biased;
+            client.open_linked_file(file, convert_open_flags(flags), link_time),
+            client.subscribe_to_file(file.inode),
+        );
         let file = result.map_err(report_stale_inode)?.into();
         self.register_file(&client, file, flags, false, thread_id).await
     }

@@ -3,16 +3,18 @@
 //! The kernel waits uninterruptibly for a request that the mount has read. If the process is killed,
 //! that wait ends only when `/dev/fuse` is closed, so the waiting thread must not keep it open.
 
+mod pool;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::sync::{Arc, Barrier, OnceLock, mpsc};
+use std::sync::{Arc, Barrier, OnceLock};
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 
-const MAX_IDLE_THREAD_COUNT: usize = 8;
+pub(crate) use self::pool::OwnThreadPool;
 
 static THREAD_IDS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
@@ -27,13 +29,15 @@ pub(crate) fn hold_mount_namespace() -> io::Result<()> {
 }
 
 /// Gives this thread a descriptor table with only the standard streams, the mount namespace and
-/// `descriptor`.
-fn unshare_descriptors(descriptor: Option<RawFd>) -> io::Result<()> {
+/// `descriptors`.
+fn unshare_descriptors(descriptors: &[RawFd]) -> io::Result<()> {
     let namespace = MOUNT_NAMESPACE.get().map(AsRawFd::as_raw_fd);
-    let mut kept = [descriptor, namespace].map(|it| it.map_or(2, RawFd::cast_unsigned));
-    kept.sort_unstable();
-    let ranges = [(kept[1] + 1, u32::MAX), (kept[0] + 1, kept[1] - 1), (3, kept[0] - 1)];
-    for (first, last) in ranges.into_iter().filter(|(first, last)| first <= last) {
+    let kept = descriptors.iter().copied().chain(namespace).chain([libc::STDERR_FILENO]);
+    let kept = BTreeSet::from_iter(kept.map(RawFd::cast_unsigned));
+    let ends = kept.iter().skip(1).map(|next| next - 1).chain([u32::MAX]);
+    let ranges = Vec::from_iter(kept.iter().map(|number| number + 1).zip(ends));
+    // The last range comes first, so that the kernel copies none of its descriptors.
+    for (first, last) in ranges.into_iter().rev().filter(|(first, last)| first <= last) {
         let flags = libc::CLOSE_RANGE_UNSHARE;
         // SAFETY: this closes descriptors only in the thread's own copy of the table.
         if unsafe { libc::syscall(libc::SYS_close_range, first, last, flags) } != 0 {
@@ -52,7 +56,7 @@ pub(crate) fn move_to_own_thread<T: Send + 'static>(
     let (number, rendezvous) = (descriptor.as_raw_fd(), Arc::new(Barrier::new(2)));
     let thread_rendezvous = rendezvous.clone();
     let thread = std::thread::Builder::new().spawn(move || {
-        let result = unshare_descriptors(Some(number));
+        let result = unshare_descriptors(&[number]);
         // The caller closes its descriptor between these two.
         thread_rendezvous.wait();
         thread_rendezvous.wait();
@@ -81,7 +85,7 @@ pub(crate) fn run_with_descriptor<T: Send>(
     call: impl FnOnce(u32) -> T + Send,
 ) -> io::Result<T> {
     let run_call = || {
-        unshare_descriptors(descriptor)?;
+        unshare_descriptors(descriptor.as_slice())?;
         let thread_id = get_thread_id();
         THREAD_IDS.lock().insert(thread_id);
         let output = call(thread_id);
@@ -92,61 +96,6 @@ pub(crate) fn run_with_descriptor<T: Send>(
         let thread = std::thread::Builder::new().spawn_scoped(scope, run_call)?;
         thread.join().expect("`call` does not panic")
     })
-}
-
-type PoolCall = Box<dyn FnOnce(u32, &dyn Fn()) + Send>;
-
-/// Reuses threads whose descriptor tables have only one descriptor. Each call starts at once.
-pub(crate) struct OwnThreadPool {
-    descriptor: RawFd,
-    idle_threads: Arc<Mutex<Vec<mpsc::Sender<PoolCall>>>>,
-}
-
-impl OwnThreadPool {
-    pub(crate) fn new(descriptor: RawFd) -> Self {
-        Self { descriptor, idle_threads: Arc::default() }
-    }
-
-    /// Returns the ID of the thread from the start of `call` on, and its result. That is missing if no thread
-    /// can be started. `call` must wake no task: the runtime's descriptors are not in its table.
-    pub(crate) fn start_call<T: Send + 'static>(
-        &self,
-        call: impl FnOnce() -> T + Send + 'static,
-    ) -> (Arc<OnceLock<u32>>, mpsc::Receiver<T>) {
-        let ((sender, receiver), thread_id) = (mpsc::channel(), Arc::<OnceLock<u32>>::default());
-        let shared_thread_id = thread_id.clone();
-        let call: PoolCall = Box::new(move |thread_id, become_idle| {
-            shared_thread_id.get_or_init(|| thread_id);
-            let output = call();
-            become_idle();
-            _ = sender.send(output);
-        });
-        let idle_thread = self.idle_threads.lock().pop();
-        match idle_thread {
-            Some(thread) => _ = thread.send(call),
-            None => self.start_thread(call),
-        }
-        (thread_id, receiver)
-    }
-
-    fn start_thread(&self, first_call: PoolCall) {
-        let (descriptor, idle_threads) = (self.descriptor, self.idle_threads.clone());
-        _ = std::thread::Builder::new().spawn(move || {
-            let thread_id = get_thread_id();
-            let mut next_call = unshare_descriptors(Some(descriptor)).is_ok().then_some(first_call);
-            while let Some(call) = next_call {
-                let (sender, receiver) = mpsc::channel();
-                call(thread_id, &|| {
-                    let mut idle_threads = idle_threads.lock();
-                    if idle_threads.len() < MAX_IDLE_THREAD_COUNT {
-                        idle_threads.push(sender.clone());
-                    }
-                });
-                drop(sender);
-                next_call = receiver.recv().ok();
-            }
-        });
-    }
 }
 
 /// Returns whether this process's `thread_id` sleeps in the system call `number`.

@@ -1,10 +1,10 @@
 //! Notifications about one mount's pages and attributes.
 
+use std::future::pending;
 use std::io;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
-use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
@@ -72,9 +72,7 @@ impl KernelNotifier {
     ) -> Result<(), Errno> {
         let Connection { notifier, threads, .. } = self.get_connection();
         let notifier = notifier.clone();
-        let (_, result) = threads.start_call(move || send(&notifier));
-        let task = tokio::task::spawn_blocking(move || result.recv().ok()?.ok());
-        task.await.ok().flatten().ok_or(Errno::EIO)
+        threads.run_call(move || send(&notifier), |_| pending()).await.map_err(|_| Errno::EIO)
     }
 
     /// Makes the kernel discard the attributes in the replies to its pending GETATTR and LOOKUP
@@ -91,20 +89,17 @@ impl KernelNotifier {
     pub(super) async fn raise_size(&self, number: INodeNo, size: u64) -> Result<(), Errno> {
         let Connection { device, threads, .. } = self.get_connection();
         let device = *device;
-        let (thread_id, result) =
-            threads.start_call(move || announce_store(device, number, size - 1));
-        let wait_for_raise = move || loop {
-            match result.recv_timeout(BLOCKED_RAISE_POLL_INTERVAL) {
-                Err(RecvTimeoutError::Timeout)
-                    if !thread_id.get().is_some_and(|id| is_blocked_in(*id, libc::SYS_writev)) => {}
-                result => return result != Err(RecvTimeoutError::Disconnected),
+        let announce = move || {
+            announce_store(device, number, size - 1);
+            Ok(())
+        };
+        let wait_until_blocked = async |thread_id| loop {
+            tokio::time::sleep(BLOCKED_RAISE_POLL_INTERVAL).await;
+            if is_blocked_in(thread_id, libc::SYS_writev) {
+                return;
             }
         };
-        tokio::task::spawn_blocking(wait_for_raise)
-            .await
-            .unwrap_or(false)
-            .then_some(())
-            .ok_or(Errno::EIO)
+        threads.run_call(announce, wait_until_blocked).await.map_err(|_| Errno::EIO)
     }
 
     /// Returns when the call that holds the lock of the file `number` has released it. The kernel takes

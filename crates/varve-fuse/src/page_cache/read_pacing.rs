@@ -9,6 +9,10 @@ use super::cached_file::CachedFile;
 
 /// A writer that causes no notice for this long has paused.
 const MAX_NOTICE_INTERVAL: Duration = Duration::from_millis(3);
+/// The same after `MIN_STREAM_NOTICE_COUNT` notices without a READ, which show that the writer does not wait
+/// for this reader. It exceeds the stall that a READ causes, which would otherwise admit the next one.
+const MAX_STREAM_NOTICE_INTERVAL: Duration = Duration::from_millis(30);
+const MIN_STREAM_NOTICE_COUNT: u32 = 8;
 const MAX_READ_DELAY: Duration = Duration::from_millis(100);
 /// A reader that is further from the end is catching up, and does not wait.
 const MAX_DISTANCE_BYTES: usize = 16 << 10;
@@ -16,6 +20,9 @@ const MAX_DISTANCE_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub(super) struct ReadPacing {
     has_running_notice: bool,
+    /// The notices since the latest READ or pause.
+    notice_count: u32,
+    is_streaming: bool,
     /// From then on, the writer has paused.
     pause_time: Option<Instant>,
     /// That of the latest READ, if it began near the end of the file.
@@ -24,23 +31,34 @@ pub(super) struct ReadPacing {
 
 impl ReadPacing {
     pub(super) fn begin_notice(&mut self) {
+        if self.has_paused() {
+            (self.notice_count, self.is_streaming) = (0, false);
+        }
         self.has_running_notice = true;
+        self.notice_count = self.notice_count.saturating_add(1);
+        self.is_streaming |= self.notice_count >= MIN_STREAM_NOTICE_COUNT;
     }
 
     pub(super) fn end_notice(&mut self) {
         self.has_running_notice = false;
-        self.pause_time = Some(Instant::now() + MAX_NOTICE_INTERVAL);
+        let interval =
+            if self.is_streaming { MAX_STREAM_NOTICE_INTERVAL } else { MAX_NOTICE_INTERVAL };
+        self.pause_time = Some(Instant::now() + interval);
     }
 
     pub(super) fn record_read(&mut self, requested_bytes: usize, fetched_bytes: usize) {
         let is_near_end = fetched_bytes < requested_bytes.min(MAX_DISTANCE_BYTES);
         self.last_page_time = is_near_end.then(Instant::now);
+        self.notice_count = 0;
+    }
+
+    fn has_paused(&self) -> bool {
+        !self.has_running_notice && self.pause_time.is_none_or(|time| time <= Instant::now())
     }
 
     fn delays_read(&self) -> bool {
         self.last_page_time.is_some_and(|time| time.elapsed() < MAX_READ_DELAY)
-            && (self.has_running_notice
-                || self.pause_time.is_some_and(|time| Instant::now() < time))
+            && !self.has_paused()
     }
 }
 
