@@ -55,12 +55,25 @@ distributions backport such changes, so the mount tests it.
 | Option | Result |
 |---|---|
 | A surviving process keeps the barrier waiting | Rejected: `sync` and `umount` would hang for good, and a kill of the control group ends that process too |
-| The unanswered WRITE | Works, but was not built. On 7.3, `munmap` waits for it, so a second process would hold the superblock and prevent the unmount. By the source, `sync` waits for it on 6.16 and 6.17, and a request timeout aborts the connection. Each discard uses one up. It is the way to buffer by default on 6.6 to 6.15, where `munmap` does not wait. Its tests would need such a kernel |
+| The unanswered WRITE | [Built later](#buffering-on-linux-66-to-614). On 7.3, `munmap` waits for it, so a second process would hold the superblock and prevent the unmount. By the source, `sync` waits for it on 6.16 and 6.17, and a request timeout aborts the connection. Each discard uses one up. It is the way to buffer by default on 6.6 to 6.15, where `munmap` does not wait. Its tests would need such a kernel |
 | The start-up test fails one barrier write. Unless two open files report that, each write is durable | Kept. That is the default of the last release on those kernels, and `--buffer-writes` again overrides it. The kernel logs the failed write |
 
 The mount then buffered its writes on 6.1.196, and fell back on 6.12.124.
 
+## Buffering on Linux 6.6 to 6.14
+
+`durability/loss_reporter.rs` keeps the WRITE of one mapped page unanswered while the mount has buffered writes. The probe above had chosen its own order of the two aborts. A real kill does not.
+
+| Question | Choice, and why |
+|---|---|
+| The barrier's connection can end first, and release the waiting calls before the superblock has the error | One thread's table has the page's file and, at a higher number, a copy of the barrier's `/dev/fuse`. A killed thread closes them in that order, and the first close waits in `fuse_sync_writes` until the WRITE has failed. The order of the last closes in several tables proves nothing |
+| The open file keeps the file system alive | It is opened at the first write, through the mount's own clone, and closed after a second without writes and a flush. Writes are durable until it is ready, which takes five requests |
+| A discard would use the WRITE up | A second file's write-back fails instead, before the barrier replies. Both run under one lock, or the barrier could reply while the periodic check has consumed the loss |
+| A vendor's kernel may lack the temporary pages | `munmap` then waits for the WRITE. After 30 s the mount answers it, and stays with durable writes |
+| A start-up test of the error's scope | Not built: it would give an error to programs that have already opened the mount |
+| Linux 6.15 | Excluded, because its request timeout would abort the connection |
+
 **Changed tests.** Three tests of `durable_writes` need buffered writes behind the barrier, and so pass `--buffer-writes`. Their scripts are the same.
 `syncfs_after_a_kill_confirms_no_lost_write` covers the default.
 
-**Tests.** `durable_writes`. None covers the report of discarded writes.
+**Tests.** `durable_writes`. The two `default_mount_*` tests reach the unanswered WRITE only through `scripts/run-on-kernel`.

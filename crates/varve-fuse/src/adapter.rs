@@ -28,15 +28,14 @@ use crate::call_stack::{KernelLock, observe_request};
 use crate::caller::Caller;
 use crate::convert::{convert_changes, convert_name, convert_new_file};
 use crate::dispatch::{Dispatcher, wait_until_killed};
+use crate::durability::LossReporter;
 use crate::errno::RequestKind::{DataChange, DataRead, Lock, MetadataChange, MetadataRead};
 use crate::file::WriteMode;
 use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
 use crate::own_thread::is_own_thread;
-use crate::page_cache::{
-    AttributeRequest, InodeDirectory, OWN_HANDLE, OwnEntry, RequestLimit, RequestType,
-};
+use crate::page_cache::{AttributeRequest, InodeDirectory, OWN_HANDLE, OwnEntry, RequestType};
 use crate::reply::{Opened, PermanentEntryReply, Reply, XattrReply};
 use crate::socket::connect_caller;
 use crate::usage::{read_usage, wait_for_usage};
@@ -176,6 +175,7 @@ impl Filesystem for Adapter {
         if capabilities.contains(InitFlags::FUSE_HAS_SYNCFS) {
             self.file_system.files.durability.record_syncfs_capability();
         }
+        self.file_system.files.durability.record_kernel_abi(config.kernel_abi());
         mapping_mode.check_durability(self.file_system.files.durability.receives_sync())?;
         if config.kernel_abi() < FIRST_ABI_THAT_KEEPS_DENTRIES {
             self.file_system.namespace.protect_dentries();
@@ -223,10 +223,8 @@ impl Filesystem for Adapter {
         // The kernel names a handle before a seek or a cached read.
         if let Some(handle) = handle {
             return self.dispatcher.run_operation(request, DataRead, reply, files.prepare_cached_call(number, handle, thread_id));
-        } else if number == InodeDirectory::NUMBER {
-            return reply.send_value(InodeDirectory::get_attributes());
-        } else if number == RequestLimit::PROBE_NUMBER {
-            return reply.send_value(RequestLimit::get_probe_attributes());
+        } else if let Some(attributes) = InodeDirectory::find_internal_attributes(number) {
+            return reply.send_value(attributes);
         } else if is_own_thread(thread_id) && files.page_cache.find_open_file(number).is_some() {
             let operation = async move { Ok(files.page_cache.answer_own_request(number, Some(thread_id))?) };
             return self.dispatcher.run_operation(request, MetadataRead, reply, operation);
@@ -453,7 +451,9 @@ impl Filesystem for Adapter {
 
     fn open(&self, request: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let FileSystem { client, namespace, files, .. } = self.file_system;
-        if is_own_thread(request.pid()) {
+        if LossReporter::has_file(number) {
+            return reply.send_value(Opened { handle: OWN_HANDLE, flags: FopenFlags::empty() });
+        } else if is_own_thread(request.pid()) {
             let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
             return reply.send_value(Opened { handle: OWN_HANDLE, flags });
         }
@@ -506,9 +506,12 @@ impl Filesystem for Adapter {
     }
 
     fn read(
-        &self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, length: u32,
+        &self, request: &Request, number: INodeNo, handle: HandleNumber, offset: u64, length: u32,
         _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
+        if LossReporter::has_file(number) {
+            return reply.data(&[0]);
+        }
         self.dispatcher.record_transfer(length);
         // Only a direct read names a lock owner.
         let operation = self.file_system.files.read_file(handle, offset, length, owner.is_none(), request.pid());
@@ -516,10 +519,15 @@ impl Filesystem for Adapter {
     }
 
     fn write(
-        &self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, data: &[u8],
+        &self, request: &Request, number: INodeNo, handle: HandleNumber, offset: u64, data: &[u8],
         write_flags: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let files = &self.file_system.files;
+        if let Some(reporter) = files.durability.loss_reporter.get().filter(|_| LossReporter::has_file(number)) {
+            let byte_count = data.len() as u32;
+            let operation = async move { Ok(reporter.write_page(number).await.map(|()| byte_count.into())?) };
+            return self.dispatcher.run_operation(request, DataChange, reply, operation);
+        }
         let mode = WriteMode::new(request.into(), flags, write_flags);
         self.dispatcher.record_transfer(data.len() as u32);
         self.dispatcher.run_operation(request, DataChange, reply, files.write_file(handle, offset, data, mode));

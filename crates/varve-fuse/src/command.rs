@@ -48,7 +48,7 @@ pub struct MountArgs {
     /// buffered writes, or cannot report their loss]
     #[arg(long)]
     sync: bool,
-    /// Buffer writes also on Linux 6.6 to 6.17, where only one `syncfs` call fails after their loss
+    /// Buffer writes also on Linux 6.15 to 6.17, where only one `syncfs` call fails after their loss
     #[arg(long, conflicts_with = "sync")]
     buffer_writes: bool,
     /// Permit `MAP_SHARED` mappings of `O_RDWR` descriptors (needs Linux 6.16). A direct read from
@@ -177,7 +177,7 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         return result;
     }
     let session = Session::start(client, connector, &args.config, mount_point, options)?;
-    if args.buffer_writes && !session.file_system.files.durability.buffers_writes() {
+    if args.buffer_writes && !session.file_system.files.durability.receives_sync() {
         tracing::warn!("ignoring --buffer-writes, because `syncfs` does not reach this mount");
     }
     report_readiness()?;

@@ -1,13 +1,17 @@
 //! When writes become durable, and what `sync`, `syncfs` and the unmount wait for.
 
-use std::sync::Arc;
+mod loss_reporter;
+
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use fuser::Version;
 use futures::future::{BoxFuture, join_all};
 use varve_client::Error;
 use varve_proto::Errno;
 
+pub(crate) use self::loss_reporter::LossReporter;
 use crate::block_mount::{BlockMount, ErrorScope, SyncBarrier, SyncTarget};
 use crate::file_system::FileSystem;
 use crate::page_cache::WriteBackMode;
@@ -18,8 +22,11 @@ const FLUSH_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// `sync` on the node. The process keeps the writes afterwards.
 const UNMOUNT_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// That of Linux 6.15, whose request timeouts could end the WRITE of a `LossReporter`. From 6.16, `sync` waits for it.
+const FIRST_ABI_WITHOUT_LOSS_REPORTER: Version = Version(7, 43);
+
 /// The mount's option for the buffering of writes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Buffering {
     Never,
     /// Only if each open file's `syncfs` fails after their loss.
@@ -29,29 +36,46 @@ pub(crate) enum Buffering {
 
 /// Writes are buffered only while `sync` and `syncfs` wait for them.
 pub(crate) struct Durability {
-    allows_buffering: bool,
+    buffering: Buffering,
+    /// The barrier's error reaches only one caller.
+    loses_errors: bool,
+    pub(crate) loss_reporter: OnceLock<LossReporter>,
+    /// Held from the check that consumes a loss until the kernel has it.
+    loss_check: tokio::sync::Mutex<()>,
     receives_sync: AtomicBool,
     barrier: Option<Arc<SyncBarrier>>,
 }
 
 impl Durability {
     pub(crate) fn new(block_mount: Option<&BlockMount>, buffering: Buffering) -> Self {
-        let loses_errors = block_mount.is_some_and(|it| it.error_scope == ErrorScope::FirstCaller);
-        let allows_buffering = match buffering {
-            Buffering::Default if loses_errors => {
-                tracing::warn!(
-                    "this kernel would report lost writes to only one `syncfs` call, so each write \
-                     waits for its disks: see --buffer-writes"
-                );
-                false
-            }
-            Buffering::Default | Buffering::Requested => true,
-            Buffering::Never => false,
-        };
         Self {
-            allows_buffering,
+            buffering,
+            loses_errors: block_mount.is_some_and(|it| it.error_scope == ErrorScope::FirstCaller),
+            loss_reporter: OnceLock::new(),
+            loss_check: Default::default(),
             receives_sync: block_mount.is_some().into(),
             barrier: block_mount.and_then(|mount| mount.barrier.clone()),
+        }
+    }
+
+    /// Follows the INIT of a kernel with the protocol version `abi`.
+    pub(crate) fn record_kernel_abi(&self, abi: Version) {
+        if !self.loses_errors || self.buffering == Buffering::Never {
+            return;
+        }
+        if abi < FIRST_ABI_WITHOUT_LOSS_REPORTER {
+            self.loss_reporter.get_or_init(LossReporter::default);
+        } else {
+            self.warn_of_durable_writes();
+        }
+    }
+
+    fn warn_of_durable_writes(&self) {
+        if self.buffering == Buffering::Default {
+            tracing::warn!(
+                "this kernel would report lost writes to only one `syncfs` call, so each write \
+                 waits for its disks: see --buffer-writes"
+            );
         }
     }
 
@@ -65,9 +89,15 @@ impl Durability {
         self.receives_sync.load(Relaxed)
     }
 
-    /// If this is false, each write is durable before its reply.
-    pub(crate) fn buffers_writes(&self) -> bool {
-        self.receives_sync() && self.allows_buffering
+    /// Returns `None` if a write must be durable before its reply. It may be buffered until the result is dropped.
+    pub(crate) fn try_begin_buffering(&self) -> Option<impl Send + use<'_>> {
+        let guard = self.loss_reporter.get().and_then(LossReporter::try_begin_write);
+        let is_permitted = match self.buffering {
+            Buffering::Never => false,
+            Buffering::Default => !self.loses_errors || guard.is_some(),
+            Buffering::Requested => true,
+        };
+        (is_permitted && self.receives_sync()).then_some(guard)
     }
 
     /// Makes the next `sync` or `syncfs` reach the mount. Call this after a write has been buffered or
@@ -84,6 +114,18 @@ impl Durability {
 impl FileSystem {
     pub(crate) fn attach_barrier(&'static self) {
         self.files.durability.barrier.as_ref().inspect(|barrier| barrier.set_target(self));
+    }
+
+    /// Runs the `LossReporter`, if the kernel needs one.
+    pub(crate) async fn run_loss_reporter(&self) {
+        let durability = &self.files.durability;
+        if let (Some(reporter), Some(barrier)) =
+            (durability.loss_reporter.get(), &durability.barrier)
+        {
+            let directory = &self.files.page_cache.context.inode_directory;
+            reporter.run_reporter(directory, barrier.get_connection(), self).await;
+            durability.warn_of_durable_writes();
+        }
     }
 
     /// Commits all stores to mappings and all buffered writes. After an error, they stay buffered.
@@ -142,7 +184,16 @@ impl SyncTarget for FileSystem {
                 tracing::debug!(%error, "a sync waits for unsynced writes");
                 tokio::time::sleep(FLUSH_RETRY_DELAY).await;
             }
-            self.check_discarded_writes(true).is_ok()
+            let _check = self.files.durability.loss_check.lock().await;
+            let is_durable = self.check_discarded_writes(true).is_ok();
+            while let Some(reporter) =
+                self.files.durability.loss_reporter.get().filter(|_| !is_durable)
+                && let Err(error) = reporter.report_loss().await
+            {
+                tracing::warn!(%error, "cannot report discarded writes to the kernel");
+                tokio::time::sleep(FLUSH_RETRY_DELAY).await;
+            }
+            is_durable
         })
     }
 }

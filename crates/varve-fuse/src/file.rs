@@ -392,7 +392,8 @@ impl OpenFiles {
         data: &[u8],
         mut mode: WriteMode,
     ) -> impl Future<Output = Result<WrittenBytes, Error>> + use<> {
-        mode.is_synchronous |= !self.durability.buffers_writes();
+        let buffering = self.durability.try_begin_buffering();
+        mode.is_synchronous |= buffering.is_none();
         let byte_count = data.len() as u64;
         let start = self.handles.get_handle(handle).map(|open_file| {
             let WriteMode { thread_id, is_append: has_append_flag, is_direct, .. } = mode;
@@ -428,6 +429,7 @@ impl OpenFiles {
             if !mode.is_synchronous {
                 self.durability.require_sync()?;
             }
+            drop(buffering);
             call.finish(&open_file.file, byte_count, mode.is_append).await
         }
     }

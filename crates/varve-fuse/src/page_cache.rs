@@ -248,8 +248,8 @@ impl PageCache {
         number: INodeNo,
         thread_id: Option<u32>,
     ) -> Result<FileAttr, Errno> {
-        if number == RequestLimit::PROBE_NUMBER {
-            return Ok(RequestLimit::get_probe_attributes());
+        if let Some(attributes) = InodeDirectory::find_internal_attributes(number) {
+            return Ok(attributes);
         }
         let statx_id = thread_id.and_then(|it| self.context.inode_directory.find_statx_id(it));
         Ok(self.find_open_file(number).ok_or(Errno::ESTALE)?.answer_own_request(statx_id))

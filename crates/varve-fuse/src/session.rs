@@ -134,6 +134,7 @@ impl Session {
         let thread = std::thread::spawn(move || session.run());
         page_cache.context.inode_directory.cache_entry();
         futures::executor::block_on(page_cache.context.measure_request_limit());
+        tokio::spawn(file_system.run_loss_reporter());
         if !verify_symbols(&mount_point.path) {
             tracing::warn!(
                 "cannot recognize permission checks in /proc/TID/stack, which needs CAP_SYS_ADMIN: \

@@ -173,3 +173,46 @@ mount.kill()
         run_on_mount(&format!("unshare --mount {launcher}"), "", script);
     }
 }
+
+/// These tests need `scripts/run-on-kernel` to cover the `LossReporter` of Linux 6.6 to 6.14.
+const BUFFERING_KERNEL_SCRIPT: &str = r#"
+if (6, 15) <= tuple(map(int, os.uname().release.split(".")[:2])) < (6, 18):
+    os._exit(0)
+descriptor = open_buffering_file("file")
+descriptors = [os.open(".", os.O_RDONLY) for _ in range(16)]
+def buffer_write(stack):
+    """Returns with the data servers paused. The first writes after an idle time may be durable."""
+    for _ in range(10):
+        os.pwrite(descriptor, b"old", 0), time.sleep(0.1)
+    stack.enter_context(pause_servers("data-0", "data-1"))
+    assert ThreadPoolExecutor().submit(os.pwrite, descriptor, b"new", 0).result(30) == 3
+"#;
+
+#[test]
+fn default_mount_buffers_writes_and_fails_each_syncfs_after_a_kill() {
+    let script = r#"
+with ThreadPoolExecutor(8) as pool, contextlib.ExitStack() as stack:
+    buffer_write(stack)
+    calls = [pool.submit(call_syncfs, other) for other in descriptors[:8]]
+    assert not wait(calls, 3).done
+    mount.kill()
+    results = [call.result(30) for call in calls] + [call_syncfs(other) for other in descriptors[8:]]
+    assert "ok" not in results, results
+"#;
+    run_on_mount("", "", &[BUFFERING_KERNEL_SCRIPT, script].concat());
+}
+
+#[test]
+fn default_mount_fails_each_syncfs_after_it_has_discarded_writes() {
+    let script = r#"
+with contextlib.ExitStack() as mount_pause:
+    with contextlib.ExitStack() as stack:
+        buffer_write(stack)
+        mount_pause.enter_context(pause_processes([mount.process_id]))
+    # This takes the lease after the open lease term.
+    write_durably(f"{SECOND}/file", b"other", 0)
+results = list(map(call_syncfs, descriptors))
+assert "ok" not in results, results
+"#;
+    run_on_mount("", "", &[BUFFERING_KERNEL_SCRIPT, script].concat());
+}

@@ -4,7 +4,7 @@
 //! device is a loop device whose file this process serves. The barrier is *armed* while the device has
 //! a dirty page whose WRITE has not arrived, and the reply to that WRITE waits for the flush.
 
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
@@ -74,8 +74,9 @@ impl BarrierState {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct SyncBarrier {
+    /// The `/dev/fuse` of the loop device's file.
+    connection: OwnedFd,
     state: Mutex<BarrierState>,
     /// Absent during the start-up test.
     target: OnceLock<&'static dyn SyncTarget>,
@@ -107,8 +108,15 @@ fn write_pages(device: OwnedFd, page_indexes: Receiver<usize>, results: Sender<R
 impl SyncBarrier {
     /// Returns the barrier and its device number. Its flushes run on the current runtime.
     pub(super) fn start() -> anyhow::Result<(Arc<Self>, Dev)> {
-        let barrier = Arc::new(Self::default());
         let DetachedMount { connection, root } = DetachedMount::create_file()?;
+        let barrier = Arc::new(Self {
+            connection: connection.try_clone()?,
+            state: Mutex::default(),
+            target: OnceLock::new(),
+            has_passed_test: false.into(),
+            is_test_failing: false.into(),
+            is_shut_down: watch::Sender::default(),
+        });
         let file = BackingFile { barrier: barrier.clone(), runtime: Handle::current() };
         let session =
             fuser::Session::from_fd(file, connection, SessionACL::All, Default::default())?;
@@ -127,6 +135,11 @@ impl SyncBarrier {
         barrier.state.lock().device_thread =
             Some(DeviceThread { page_indexes, write_results, handle });
         Ok((barrier, device))
+    }
+
+    /// A killed mount's waiting `syncfs` calls return when the last copy of this descriptor is closed.
+    pub(crate) fn get_connection(&self) -> RawFd {
+        self.connection.as_raw_fd()
     }
 
     pub(crate) fn set_target(&self, target: &'static dyn SyncTarget) {

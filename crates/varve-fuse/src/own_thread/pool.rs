@@ -42,7 +42,9 @@ impl PoolThread {
             }
         })?;
         let id = id.recv().map_err(io::Error::other)??;
-        let completion = AsyncFd::with_interest(completion, Interest::READABLE)?;
+        // SAFETY: an `OwnedFd` keeps its descriptor until it is dropped.
+        let completion =
+            unsafe { AsyncFd::register_with_interest(completion, Interest::READABLE) }?;
         Ok(Self { id, calls, results, completion })
     }
 

@@ -4,7 +4,7 @@
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use fuser::{FileAttr, FileType, INodeNo};
@@ -14,9 +14,11 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno as SystemErrno;
 use varve_proto::Errno;
 
+use super::RequestLimit;
 use super::inode_state::{KernelStatus, Sequence};
 use crate::attributes::create_internal_attributes;
 use crate::block_mount::remount_device;
+use crate::durability::LossReporter;
 use crate::mount_point::MountPoint;
 use crate::own_thread::{
     get_thread_id, is_own_thread, move_to_own_thread, run_on_own_thread, run_with_descriptor,
@@ -98,6 +100,15 @@ impl InodeDirectory {
         create_internal_attributes(Self::NUMBER, FileType::Directory, 0o100)
     }
 
+    /// Returns `None` unless `number` is that of this directory, or of an entry that is no file of the cluster.
+    pub(crate) fn find_internal_attributes(number: INodeNo) -> Option<FileAttr> {
+        match number {
+            Self::NUMBER => Some(Self::get_attributes()),
+            RequestLimit::PROBE_NUMBER => Some(RequestLimit::get_probe_attributes()),
+            _ => LossReporter::find_attributes(number),
+        }
+    }
+
     /// Returns `None` unless a thread of the mount looks up this directory or one of its entries.
     pub(crate) fn find_entry(
         &self,
@@ -152,8 +163,27 @@ impl InodeDirectory {
         flags: OFlags,
         call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T> + Send + 'static,
     ) -> Result<Option<T>, Errno> {
+        self.use_path(Path::new(&self.name).join(number.0.to_string()), flags, call).await
+    }
+
+    /// Like [`Self::use_file`], for this directory. `call` may last, so it runs only if it delays no `umount`.
+    pub(crate) async fn use_directory<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>, Errno> {
+        if self.cloned_mount.lock().is_none() {
+            return Ok(None);
+        }
+        self.use_path(self.name.clone().into(), OFlags::PATH, call).await
+    }
+
+    async fn use_path<T: Send + 'static>(
+        &self,
+        path: PathBuf,
+        flags: OFlags,
+        call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>, Errno> {
         let mount_point = self.get_mount_point().clone();
-        let path = Path::new(&self.name).join(number.0.to_string());
         let cloned_mount = self.cloned_mount.lock().clone();
         let open_and_call = move |cloned_mount: Option<&OwnedFd>| {
             let (root, path) = match cloned_mount {
