@@ -54,4 +54,5 @@ At 180,000 operations per second, each of 64 shards logs 1.8 MB/s, or 1.08 GB in
 Real processes with 64 MiB of memory for the log: a follower missed 3 million creates, and each member archived 816 MiB. It was in sync 11.8 s after its start, without a copy, at a peak
 of 1,079 MiB of memory. It joined while its store was still 256 MiB behind, left once for that reason, and joined again.
 
-**Remains.** A leader that has restarted has no archive, and does not hand over to a member that has one. A copy does not adapt its rate to the bandwidth that clients leave.
+**Remains.** A leader that has restarted has no archive, and does not hand over to a member that has one. For that it would have to ask the members whether they continue the follower's log, and the
+successor would have to keep the shard from its preferred leader until the follower has caught up. That costs two handovers to save one copy after a second failure, and was not built. A copy does not adapt its rate to the bandwidth that clients leave.

@@ -31,6 +31,9 @@ A reader takes each unit from the oldest clone that covers it and its snapshot, 
 | A cut during a clone | It is dropped if ranges were thawed, because it may have their earlier bytes |
 | Two clients want different units | The second finishes the first's clone, and then asks again. Replacing it could starve both |
 
+Through a mount of a default cluster, with a test build at a load of 100, a small overwrite with `fsync` in a file of 256 MiB took 32 to 205 ms in 14 cases, and 964 ms when it needed the ninth clone.
+`varve status` counted a clone of 1 MiB only after 140 s, because its queue entry is that of a truncation until the reclaim worker has confirmed it.
+
 ## Writers at the cut
 
 A write that has returned may still be buffered, so the snapshot takes the file as of the end of that exclusive lease. A write-shared file has committed its returned writes,
