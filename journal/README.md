@@ -15,6 +15,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [large-failures](large-failures.md) | How many servers vote, and when is a server slow or flapping? |
 | | [client-caching](client-caching.md) | Which reads can a client answer itself? |
 | | [link-counts](link-counts.md) | How do many links to one file commit at once? |
+| | [purge](purge.md) | What proves that no node has read a file? |
 | Metadata server | [server-runtime](server-runtime.md) | Which threads and connections does a server have? |
 | | [update-log](update-log.md) | How is a torn tail told from damage in recycled segments? |
 | | [write-back-cache](write-back-cache.md) | How do short-lived keys stay out of RocksDB? |

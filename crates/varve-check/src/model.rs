@@ -115,7 +115,8 @@ impl Model {
             Change::Remove { parent, name, is_directory, .. } => {
                 self.plan_removal(caller, (parent, name), *is_directory)
             }
-            Change::RemoveFiles { parent, names, path } => {
+            Change::RemoveFiles { parent, names, path, unused_since } => {
+                assert_eq!(*unused_since, None, "the model lacks the times that shards choose");
                 self.plan_file_removals(caller, parent, names, path)
             }
             Change::Rename {

@@ -1,5 +1,7 @@
 //! What all client commands share: their options, the client's life cycle and the exit status.
 
+use std::collections::HashSet;
+use std::hash::BuildHasher;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -243,13 +245,31 @@ pub(crate) fn report_error(error: &anyhow::Error) -> u8 {
 pub(crate) struct Failures {
     /// The highest status so far, so a retryable failure outranks a final one.
     exit_status: AtomicU8,
+    /// The hashes of the printed messages, if none is to be printed twice.
+    message_hashes: Option<parking_lot::Mutex<HashSet<u64>>>,
 }
 
 impl Failures {
+    /// For a command that walks a tree several times.
+    pub(crate) fn without_repetitions() -> Self {
+        Self { message_hashes: Some(Default::default()), ..Self::default() }
+    }
+
+    fn is_repeated(&self, error: &anyhow::Error) -> bool {
+        self.message_hashes.as_ref().is_some_and(|hashes| {
+            let mut hashes = hashes.lock();
+            let hash = hashes.hasher().hash_one(format!("{error:#}"));
+            !hashes.insert(hash)
+        })
+    }
+
     /// Prints and records the error of `result`, if any.
     pub(crate) fn check_result<T>(&self, result: anyhow::Result<T>) -> Option<T> {
-        let record_error =
-            |error| self.exit_status.fetch_max(report_error(&error), Ordering::Relaxed);
+        let record_error = |error| {
+            if !self.is_repeated(&error) {
+                self.exit_status.fetch_max(report_error(&error), Ordering::Relaxed);
+            }
+        };
         result.map_err(record_error).ok()
     }
 

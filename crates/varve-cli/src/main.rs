@@ -24,6 +24,7 @@ mod status;
 mod text;
 mod top;
 mod tree;
+mod usage;
 mod users;
 mod watch;
 
@@ -83,6 +84,10 @@ enum Command {
     Find(tree::find::FindArgs),
     /// Sum the sizes and count the inodes of trees, in parallel
     Du(tree::du::DuArgs),
+    /// Remove the files of a tree that nobody has used for some time
+    Purge(tree::purge::PurgeArgs),
+    /// Sum all files by user, group or project, and by the time since their last use
+    Usage(usage::UsageArgs),
     /// Take, list, compare and delete snapshots of the file system
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
@@ -133,6 +138,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Mds(args) => return metadata_server::run_metadata_server(args),
         Command::Fsck(args) => return fsck::run_fsck(args),
         Command::Du(args) => return tree::du::run_du(args),
+        Command::Purge(args) => return tree::purge::run_purge(args),
         Command::Project(command) => return quota::run_project(command),
 
         Command::Cluster(command) => cluster::run_cluster(command),
@@ -146,6 +152,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Snapshot(command) => snapshot::run_snapshot(command),
         Command::Status(args) => status::run_status(args),
         Command::Quota(command) => quota::run_quota(command),
+        Command::Usage(args) => usage::run_usage(args),
         Command::Top(args) => top::run_top(args),
         Command::Log(command) => log_dump::run_log(command),
         Command::Bench(args) => varve_bench::run_bench(args),

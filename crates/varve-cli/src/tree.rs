@@ -8,9 +8,12 @@ mod directory;
 pub(crate) mod du;
 pub(crate) mod find;
 mod output;
+mod pattern;
+pub(crate) mod purge;
 mod removal;
 mod visitor;
 
+use std::collections::BTreeSet;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -22,7 +25,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 use varve_client::{Client, Error, ListingSpool, Symlinks};
-use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Name, Node};
+use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, InodeId, Name, Node};
 
 pub(crate) use self::directory::Directory;
 pub(crate) use self::removal::{RemovalOutcome, acquire_removal_permit, remove_in_batches};
@@ -197,7 +200,7 @@ impl<V: Visitor> TreeWalker<V> {
             }
         }
         outcome?;
-        if self.visitor.is_changing() && !V::REPORTS_MOVES && top.depth == 0 {
+        if self.visitor.is_changing() && !V::REPORTS_MOVES && !V::IGNORES_MOVES && top.depth == 0 {
             self.report_skipped_entries(&top).await?;
         }
         Ok(())
@@ -268,7 +271,7 @@ impl<V: Visitor> TreeWalker<V> {
                 let describe_call =
                     || format!("cannot read directory '{}'", directory.create_path());
                 let is_skipped = self.check_call(Err(error), describe_call)?;
-                directory.has_failure.fetch_or(!is_skipped, Ordering::Relaxed);
+                directory.is_kept.fetch_or(!is_skipped, Ordering::Relaxed);
             }
         }
         directory.pending_count.fetch_add(subdirectories.count_items(), Ordering::Relaxed);
@@ -391,7 +394,7 @@ impl<V: Visitor> TreeWalker<V> {
                     "cannot {} '{path}': it is a mount point",
                     V::VERB
                 )));
-                directory.has_failure.store(true, Ordering::Relaxed);
+                directory.is_kept.store(true, Ordering::Relaxed);
             }
         }
         let batch: Vec<_> = (entries.iter())
@@ -400,12 +403,17 @@ impl<V: Visitor> TreeWalker<V> {
                 origin: Origin::Listing(directory, &entry.name),
             })
             .collect();
-        if !self.visit_batch(client, batch).await? {
-            directory.has_failure.store(true, Ordering::Relaxed);
+        let (is_complete, pruned_directories) = self.visit_batch(client, batch).await?;
+        if !is_complete {
+            directory.is_kept.store(true, Ordering::Relaxed);
         }
         let is_descending = directory.depth + 1 < self.visitor.get_max_depth();
         let select_subdirectory = |entry: DirectoryEntry| match entry.node {
-            Node::Directory(handle) if is_descending => Some((entry.name, handle)),
+            Node::Directory(handle)
+                if is_descending && !pruned_directories.contains(&handle.inode) =>
+            {
+                Some((entry.name, handle))
+            }
             _ => None,
         };
         Ok(entries.into_iter().filter_map(select_subdirectory).collect())
@@ -419,7 +427,7 @@ impl<V: Visitor> TreeWalker<V> {
     ) -> anyhow::Result<bool> {
         if directory.tree.is_stopped.load(Ordering::Relaxed) {
             return Ok(false);
-        } else if !self.visitor.is_changing() {
+        } else if !self.visitor.is_changing() || V::IGNORES_MOVES {
             return Ok(true);
         }
         let Err(error) = directory.check_location(client).await else { return Ok(true) };
@@ -430,7 +438,7 @@ impl<V: Visitor> TreeWalker<V> {
         }
         let describe_call = || format!("cannot {} '{}'", V::VERB, directory.create_path());
         let is_skipped = self.check_call(Err(error), describe_call)?;
-        directory.has_failure.fetch_or(!is_skipped, Ordering::Relaxed);
+        directory.is_kept.fetch_or(!is_skipped, Ordering::Relaxed);
         Ok(false)
     }
 
@@ -445,8 +453,12 @@ impl<V: Visitor> TreeWalker<V> {
         }
     }
 
-    /// Returns whether no visit failed.
-    async fn visit_batch(&self, client: &Client, entries: Vec<Entry<'_>>) -> anyhow::Result<bool> {
+    /// Returns whether no visit failed, and the directories that the walk omits.
+    async fn visit_batch(
+        &self,
+        client: &Client,
+        entries: Vec<Entry<'_>>,
+    ) -> anyhow::Result<(bool, BTreeSet<InodeId>)> {
         let results = self.visitor.visit_entries(client, &entries).await;
         self.progress.inc(entries.len() as u64);
         let (mut outputs, mut is_complete) = (Vec::with_capacity(entries.len()), true);
@@ -462,8 +474,11 @@ impl<V: Visitor> TreeWalker<V> {
                 }
             }
         }
+        let pruned =
+            outputs.iter().filter(|(it, output)| it.node.is_directory() && V::is_pruned(output));
+        let pruned_directories = pruned.map(|(entry, _)| entry.node.get_inode()).collect();
         self.visitor.finish_batch(outputs)?;
-        Ok(is_complete)
+        Ok((is_complete, pruned_directories))
     }
 
     /// Leaves `directory` if nothing in it is pending, and likewise its ancestors below `top_depth`.
@@ -473,20 +488,22 @@ impl<V: Visitor> TreeWalker<V> {
         mut directory: Arc<Directory>,
         top_depth: usize,
     ) -> anyhow::Result<()> {
-        while V::REMOVES_DIRECTORIES
+        while V::LEAVES_DIRECTORIES
             && directory.pending_count.fetch_sub(1, Ordering::AcqRel) == 1
             && directory.depth > top_depth
             && let Some((parent, name)) = directory.parent.clone()
         {
-            if directory.has_failure.load(Ordering::Relaxed) {
-                parent.has_failure.store(true, Ordering::Relaxed);
+            if directory.is_kept.load(Ordering::Relaxed) {
+                parent.is_kept.store(true, Ordering::Relaxed);
             } else if self.is_still_walked(client, &parent).await? {
                 let node = Node::Directory(directory.handle);
-                let result = parent.remove_entry(client, &name, node, Some(node), None).await;
-                let is_complete = self.check_call(result, || {
+                let entry = Entry { node, origin: Origin::Listing(&parent, &name) };
+                let result = self.visitor.leave_directory(client, entry, &directory).await;
+                parent.is_kept.fetch_or(result == Ok(false), Ordering::Relaxed);
+                let is_complete = self.check_call(result.map(drop), || {
                     format!("cannot {} '{}'", V::VERB, directory.create_path())
                 })?;
-                parent.has_failure.fetch_or(!is_complete, Ordering::Relaxed);
+                parent.is_kept.fetch_or(!is_complete, Ordering::Relaxed);
             }
             directory = parent;
         }

@@ -27,7 +27,7 @@ impl Client {
     }
 
     /// Includes the shards that were added after this client started.
-    async fn fetch_all_shards(&self) -> Result<ShardSet, Error> {
+    pub(crate) async fn fetch_all_shards(&self) -> Result<ShardSet, Error> {
         let status = self.get_server_status(ShardId(0)).await?;
         self.get_engine().raise_shard_count(status.shard_count);
         Ok(ShardSet::from_count(self.get_shard_count()))

@@ -23,6 +23,8 @@ use crate::{LogRecord, Replacement, StartError, StoreRequest, StoreResult, migra
 
 /// `ShardState` has had its present form since this version, which format 4 also writes.
 pub(crate) const FIRST_STATE_VERSION: u32 = 3;
+/// A new store has no file with an unrecorded use.
+const COMPLETE_RECORDING: LogRecord = LogRecord::RecordingStart(Timestamp(i64::MIN));
 
 /// The part of a checkpoint other than the namespace and the sessions.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -84,7 +86,7 @@ pub fn create_initial_writes(
     let usage = UsageRecord::from_root(shard, has_root.then_some(&root));
     let state = ShardState {
         counts: InodeCounts { file_count: 0, directory_count },
-        records: encode_value(&LogRecord::Usage(usage)),
+        records: encode_value(&(LogRecord::Usage(usage), COMPLETE_RECORDING)),
         ..ShardState::create_empty()
     };
     batch.push_write(&StoreKey::ShardState, Some(&state));
@@ -108,7 +110,7 @@ pub fn create_replacement_writes(
         append_encoded(&LogRecord::Engine(record), &mut state.records);
     }
     let usage = UsageRecord::from_root(shard, root.map(|root| &root.stripe));
-    append_encoded(&LogRecord::Usage(usage), &mut state.records);
+    append_encoded(&(LogRecord::Usage(usage), COMPLETE_RECORDING), &mut state.records);
     let mut batch = WriteBatch::default();
     if let Some(RootCopy { stripe, entries }) = root {
         for (name, node) in entries {
@@ -152,6 +154,9 @@ impl Checkpoint {
             append_encoded(&record, &mut records);
         }
         append_encoded(&LogRecord::Usage(namespace.usage.export_record()), &mut records);
+        if let Some(time) = namespace.recording_start {
+            append_encoded(&LogRecord::RecordingStart(time), &mut records);
+        }
         context.quotas.limits.export_record(&mut records);
         let files = namespace.file_writers.export_files();
         if !files.is_empty() {

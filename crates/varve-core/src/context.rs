@@ -48,6 +48,7 @@ pub(crate) struct Context {
     pub(crate) counters: ShardCounters,
     pub(crate) latencies: Latencies,
     pub(crate) quotas: crate::quota::Quotas,
+    pub(crate) purges: crate::purge::Purges,
 }
 
 impl Context {

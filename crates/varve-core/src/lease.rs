@@ -218,6 +218,12 @@ impl Leases {
         Some(self.holders.get_holder(self.find_holder(connection)?)?.client)
     }
 
+    /// Like [`Self::find_client`], if the client may have leases on files.
+    pub(crate) fn find_file_lease_holder(&self, connection: ConnectionId) -> Option<ClientId> {
+        let holder = self.holders.get_holder(self.find_holder(connection)?)?;
+        (holder.has_file_leases && !holder.has_released).then_some(holder.client)
+    }
+
     fn allocate_sequence(&mut self) -> u64 {
         self.last_sequence += 1;
         self.last_sequence
@@ -335,7 +341,7 @@ impl Leases {
     }
 
     #[inline]
-    fn revoke_key(&mut self, key: LeaseKey, now: MonotonicTime, outbox: &mut Outbox) {
+    pub(crate) fn revoke_key(&mut self, key: LeaseKey, now: MonotonicTime, outbox: &mut Outbox) {
         let Some(granted) = self.table.remove_key(key) else { return };
         let sequence = self.allocate_sequence();
         let mut pending = Vec::new();

@@ -33,6 +33,7 @@ mod outbox;
 mod participant;
 mod permission_fetch;
 mod placement;
+mod purge;
 mod query;
 mod query_queue;
 mod quota;
@@ -50,6 +51,7 @@ mod subscription;
 mod target_queue;
 mod task;
 mod time_fold;
+mod usage_scan;
 mod watch;
 
 pub use admission::AdmissionSettings;
@@ -75,6 +77,7 @@ pub use snapshot::{
 };
 pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
 pub use varve_namespace::{
-    CacheLimits, ScanVisitor, StoreKey, StoreReader, WriteBatch, scan_files, scan_queue,
+    CacheLimits, ScanVisitor, StoreKey, StoreReader, ValueVisitor, WriteBatch, scan_files,
+    scan_queue,
 };
 pub use varve_txn::EngineSettings;

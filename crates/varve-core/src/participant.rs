@@ -15,7 +15,7 @@ use crate::task::Task;
 use crate::{PeerMessage, ProtocolError, TransactionRecord};
 
 /// Above the step count of every operation.
-const MAX_STEP_COUNT: usize = 4 * varve_proto::limits::MAX_REMOVED_FILE_COUNT;
+const MAX_STEP_COUNT: usize = 5 * varve_proto::limits::MAX_REMOVED_FILE_COUNT;
 /// Prepares are refused when the changes that await a checkpoint reach this multiple of the limit.
 const OVERLOAD_BACKLOG_FACTOR: u64 = 4;
 

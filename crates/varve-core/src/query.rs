@@ -286,6 +286,21 @@ impl Reads {
                 let query = query.clone();
                 return crate::quota::run_quota_query(context, task, &query);
             }
+            Ok(_) if let Query::Purge { .. } = task.query => {
+                return crate::purge::answer_purge_query(context, &mut self.listings, task);
+            }
+            Ok(_) if let Query::ReportUses { .. } = task.query => {
+                return crate::purge::answer_report(context, task);
+            }
+            Ok(_) if let Query::ScanUsage { .. } = task.query => {
+                return crate::usage_scan::start_page_scan(context, &mut self.listings, task);
+            }
+            Ok(QueryStep::Done(output))
+                if let Query::GetFileState { inode, access: 1.. } = task.query =>
+            {
+                crate::purge::record_open(context, inode);
+                Ok(output)
+            }
             Ok(_) if let Query::AtSnapshot { .. } = task.query => {
                 return start_snapshot_read(context, &mut self.listings, task);
             }
@@ -390,7 +405,9 @@ impl Reads {
                 return Ok(QueryStep::Delegated);
             }
             Query::RenewOpenLeases { holder, inodes, .. } => {
-                context.database.namespace.holds.renew_open_leases(*holder, inodes);
+                let namespace = &mut context.database.namespace;
+                namespace.holds.renew_open_leases(*holder, inodes);
+                inodes.iter().for_each(|inode| namespace.purge_marks.remove_mark(*inode));
                 self.recalls.resend_notices(context, *holder);
                 QueryOutput::Done
             }
@@ -440,7 +457,12 @@ impl Reads {
                 read_inode(&mut context.database.namespace, caller, &task.query)?
             }
             Query::Diff(_) => return Err(Errno::EINVAL.into()),
-            Query::Catalog(_) | Query::AtSnapshot { .. } | Query::Quota { .. } => QueryOutput::Done,
+            Query::Catalog(_)
+            | Query::AtSnapshot { .. }
+            | Query::Quota { .. }
+            | Query::Purge { .. }
+            | Query::ReportUses { .. }
+            | Query::ScanUsage { .. } => QueryOutput::Done,
             Query::GetStatus { .. }
             | Query::GetActivity { .. }
             | Query::GetPreferredLeaders { .. } => {

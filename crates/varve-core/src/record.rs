@@ -153,4 +153,6 @@ pub enum LogRecord {
     QuotaLimits(crate::quota::LimitList),
     /// Only in a checkpoint: the files that have writers, each with the first epoch that they delay.
     FileWriters(Vec<(varve_proto::InodeId, SnapshotEpoch)>),
+    /// The shard records the uses of files and the renames of directories from this time on.
+    RecordingStart(Timestamp),
 }

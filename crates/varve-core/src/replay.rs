@@ -47,6 +47,7 @@ impl Replay {
             snapshots: Default::default(),
             awaited_clients: Default::default(),
             quotas: Default::default(),
+            purges: Default::default(),
             tasks: Default::default(),
             outbox: Outbox::new(config.shard, position, &config.settings),
             store_requests: Default::default(),
@@ -219,6 +220,7 @@ impl Replay {
             LogRecord::Subscriptions { client, inodes, is_added } => {
                 self.context.subscription_log.apply_record(client, &inodes, is_added)
             }
+            LogRecord::RecordingStart(time) => database.namespace.recording_start = Some(time),
             LogRecord::Usage(record) => database.namespace.usage.load_record(record),
             LogRecord::QuotaLimits(limits) => _ = self.context.quotas.limits.merge_entries(limits),
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
@@ -316,6 +318,12 @@ impl Replay {
             context.active_version = MIN_ACTIVE_VERSION;
             context.outbox.append_record(&LogRecord::ActiveVersion(MIN_ACTIVE_VERSION));
         }
+        let namespace = &mut context.database.namespace;
+        if namespace.recording_start.is_none() {
+            namespace.recording_start = Some(now.wall);
+            context.outbox.append_record(&LogRecord::RecordingStart(now.wall));
+        }
+        context.purges.had_files_at_start = namespace.get_counts().file_count > 0;
         let checkpointer = Checkpointer::new(self.checkpoint_position, now.monotonic);
         Ok(ShardStateMachine::start_incarnation(context, coordinator, checkpointer, incarnation))
     }

@@ -213,6 +213,7 @@ impl ShardStateMachine {
             self.executor.reads.recalls.remove_expired(now);
             self.executor.reads.subscriptions.remove_expired(&mut self.context);
             crate::quota::run_sweep(&mut self.context);
+            crate::purge::run_sweep(&mut self.context);
             self.context.remove_expired_clients();
             self.executor.reads.listings.expire_listings(&mut self.context);
         }
@@ -268,6 +269,7 @@ impl ShardStateMachine {
 
     pub fn disconnect_client(&mut self, connection: ConnectionId) {
         self.context.outbox.set_connected(Destination::Client(connection), false);
+        crate::purge::record_disconnection(&mut self.context, connection);
         self.context.leases.mark_disconnected(connection);
         self.clients.callers.remove_connection(connection);
     }

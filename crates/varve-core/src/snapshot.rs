@@ -80,6 +80,8 @@ pub(crate) struct Snapshots {
     sealed_epochs: BTreeMap<SnapshotEpoch, LogPosition>,
     /// That of the store's checkpoint.
     stored_position: LogPosition,
+    /// The position that a scan waits for the store to have.
+    required_position: LogPosition,
     cut: cut::Cut,
     driver: driver::Driver,
     cleanup: cleanup::Cleanup,
@@ -137,10 +139,17 @@ impl Snapshots {
         self.stored_position = position;
     }
 
-    /// Returns whether the store lacks a sealed snapshot, or what the cleanup must read.
+    /// Returns whether the store has the records before `position`, and otherwise starts a checkpoint.
+    pub(crate) fn require_checkpoint(&mut self, position: LogPosition) -> bool {
+        self.required_position = self.required_position.max(position);
+        position <= self.stored_position
+    }
+
+    /// Returns whether the store lacks a sealed snapshot, or what the cleanup or a scan must read.
     pub(crate) fn needs_checkpoint(&self) -> bool {
         let seal_position = self.sealed_epochs.last_key_value().map(|(_, position)| *position);
         seal_position.max(self.cleanup.get_required_position()) > Some(self.stored_position)
+            || self.required_position > self.stored_position
     }
 
     pub(crate) fn get_next_deadline(&self) -> MonotonicTime {

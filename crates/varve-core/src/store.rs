@@ -3,9 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use varve_namespace::{FilterScan, LoadedValue, NameFilter, StoreKey, StoreReader, StripeSnapshot};
+use varve_namespace::{
+    FilterScan, LoadedValue, NameFilter, StoreKey, StoreReader, StripeSnapshot, UnusedSelection,
+    scan_usage,
+};
 use varve_proto::codec::encode_value;
-use varve_proto::{Errno, ListingCursor, QueryOutput, ShardMessage};
+use varve_proto::{Errno, ListingCursor, PurgeOutput, QueryOutput, ShardMessage, UsageScanRequest};
 
 use crate::latency::RequestTimer;
 use crate::snapshot::{CleanupBatch, CleanupScan, SnapshotRead};
@@ -108,11 +111,26 @@ pub(crate) enum Scan {
 pub(crate) enum StoreQuery {
     Page { stripe: Arc<StripeSnapshot>, cursor: ListingCursor, entry_count: usize },
     Snapshot(SnapshotRead),
+    Unused(UnusedSelection),
+    Usage(Box<UsageScanRequest>),
 }
 
 impl PageRead {
     pub fn get_snapshot(&self) -> SnapshotId {
         self.snapshot
+    }
+
+    /// Returns whether it is a step of a scan for which no job waits.
+    pub fn is_background_work(&self) -> bool {
+        matches!(
+            *self.scan,
+            Scan::Query { query: StoreQuery::Unused(_) | StoreQuery::Usage(_), .. }
+        )
+    }
+
+    /// Returns whether the scan reads each block once. It may then read a later state than its snapshot.
+    pub fn is_sequential(&self) -> bool {
+        matches!(*self.scan, Scan::Query { query: StoreQuery::Usage(_), .. })
     }
 
     /// Returns the result that fails the read.
@@ -146,6 +164,13 @@ impl StoreQuery {
                 Ok(Ok(QueryOutput::Page { entries, is_last }))
             }
             Self::Snapshot(read) => read.execute(snapshot),
+            Self::Unused(selection) => {
+                let flags = selection.finish_selection(snapshot)?;
+                Ok(Ok(QueryOutput::Purge(PurgeOutput::Selection(flags).into())))
+            }
+            Self::Usage(request) => {
+                Ok(Ok(QueryOutput::UsagePage(scan_usage(snapshot, &request)?.into())))
+            }
         }
     }
 }

@@ -48,7 +48,7 @@ impl Cluster {
                     entries.extend(page.entries)
                 }
                 ScanResponse::Root(page) => {
-                    return Ok(page.map(|page| RootCopy { entries, ..page }));
+                    return Ok(page.map(|page| RootCopy { entries, ..*page }));
                 }
                 _ => return Err(create_response_error()),
             }

@@ -140,6 +140,22 @@ pub enum Action {
         mode: u16,
         fields: Box<ReservedFields>,
     },
+    /// Raises the time of a file's last use. It takes no lock, and ignores an absent inode.
+    RecordUse {
+        id: InodeId,
+        time: Timestamp,
+    },
+    /// Requires a regular file without a use from `since` on, and with a confirmed mark. It precedes
+    /// the file's `DropLink`.
+    RequireUnused {
+        file: FileHandle,
+        since: Timestamp,
+    },
+    /// Requires that none of `directories` was renamed from `since` on. Each shard checks its own.
+    RequireUnmoved {
+        directories: Vec<InodeId>,
+        since: Timestamp,
+    },
 }
 
 /// An action, and the shards that each perform it on their own state.
@@ -218,15 +234,20 @@ impl Action {
                     locks.insert(get_entry_lock(directory.inode, name), Commute);
                 }
             }
-            Self::RequireEpoch(_) | Self::CorrectUsage(_) => {}
+            Self::RequireUnmoved { directories, .. } => {
+                directories.iter().for_each(|it| locks.insert(get_position_lock(*it), Commute))
+            }
+            Self::RequireEpoch(_) | Self::CorrectUsage(_) | Self::RecordUse { .. } => {}
             Self::Repair(repair) => locks.insert(get_inode_lock(repair.get_inode()), Exclusive),
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
             Self::RaiseChangeTime { inode, is_directory: true } => {
-                locks.insert(get_inode_lock(*inode), Commute)
+                locks.insert(get_inode_lock(*inode), Commute);
+                locks.insert(get_position_lock(*inode), Exclusive);
             }
             Self::PutInode { id: inode, .. }
             | Self::RaiseChangeTime { inode, is_directory: false }
             | Self::RequireAttributes { file: FileHandle { inode, .. }, .. }
+            | Self::RequireUnused { file: FileHandle { inode, .. }, .. }
             | Self::ChangeFileLocks { id: inode, .. }
             | Self::SetQueueEntry { id: inode, .. }
             | Self::RemoveInode { id: inode }
@@ -263,6 +284,7 @@ impl Action {
                 | Self::SetQueueEntry { .. }
                 | Self::RemoveInode { .. }
                 | Self::CorrectUsage(_)
+                | Self::RecordUse { .. }
                 | Self::Repair(_)
         )
     }
@@ -274,8 +296,14 @@ impl Action {
             match action {
                 Self::RequireOwner { .. }
                 | Self::RequirePath { .. }
+                | Self::RequireUnused { .. }
+                | Self::RequireUnmoved { .. }
                 | Self::RequireAttributes { .. } => {}
                 Self::SetEntry { old, new, .. } if old == new => {}
+                // Its lock on the position excludes only a `RequireUnmoved`.
+                Self::RaiseChangeTime { inode, is_directory: true } => {
+                    locks.insert(get_inode_lock(*inode), LockMode::Commute)
+                }
                 _ => action.add_locks(&mut locks),
             }
             locks
@@ -304,7 +332,9 @@ impl Action {
     /// Returns the inode or the stripe whose old value must be cached when the action is applied.
     pub fn get_modified_key(&self) -> Option<StoreKey> {
         match self {
-            Self::AddLink { file } | Self::DropLink { file } => Some(StoreKey::Inode(file.inode)),
+            Self::AddLink { file } | Self::DropLink { file } | Self::RequireUnused { file, .. } => {
+                Some(StoreKey::Inode(file.inode))
+            }
             Self::SetEntry { directory, .. } | Self::MoveDirectory { directory, .. } => {
                 Some(StoreKey::Stripe(directory.inode))
             }
@@ -317,9 +347,9 @@ impl Action {
             Self::RaiseChangeTime { inode, is_directory: false } => Some(StoreKey::Inode(*inode)),
             Self::RaiseChangeTime { inode, is_directory: true } => Some(StoreKey::Stripe(*inode)),
             Self::Repair(repair) => Some(repair.get_modified_key()),
-            Self::PutInode { id, is_new: false, .. } | Self::RemoveInode { id } => {
-                Some(StoreKey::Inode(*id))
-            }
+            Self::PutInode { id, is_new: false, .. }
+            | Self::RecordUse { id, .. }
+            | Self::RemoveInode { id } => Some(StoreKey::Inode(*id)),
             Self::RemoveDirectory { directory } => Some(StoreKey::Stripe(directory.inode)),
             Self::PutInode { is_new: true, .. }
             | Self::ChangeFileLocks { .. }
@@ -331,6 +361,7 @@ impl Action {
             | Self::RequireOwner { .. }
             | Self::RequireAttributes { .. }
             | Self::RequireEpoch(_)
+            | Self::RequireUnmoved { .. }
             | Self::RequirePath { .. } => None,
         }
     }

@@ -172,12 +172,18 @@ impl Namespace {
             }
             Action::RaiseChangeTime { inode, is_directory } => {
                 match self.has_inode(*inode, *is_directory).expect("the modified key is cached") {
-                    true if *is_directory => _ = self.change_stripe(*inode, id, time),
+                    true if *is_directory => {
+                        let stripe = self.change_stripe(*inode, id, time);
+                        stripe.move_time = stripe.move_time.max(time);
+                    }
                     true => self.cache.get_value_mut(InodeKey(*inode)).raise_change_time(time),
                     false => {}
                 }
             }
+            Action::RecordUse { id, time } => self.record_use(*id, *time),
+            Action::RequireUnused { file, .. } => self.record_purged_link(file.inode, time),
             Action::RequireOwner { .. }
+            | Action::RequireUnmoved { .. }
             | Action::RequireEpoch(_)
             | Action::RequirePath { .. }
             | Action::RequireAttributes { .. } => {}

@@ -425,6 +425,23 @@ impl Cache {
         slot.value.as_mut().unwrap_or_else(|| panic!("{:?} is absent", key.to_store_key()))
     }
 
+    /// Like [`Self::get_value_mut`], for a field that snapshots do not show. The key may be absent.
+    pub(crate) fn get_unversioned_mut<K: CacheKey>(&mut self, key: K) -> Option<&mut K::Value> {
+        let index =
+            self.get_active_index(key).unwrap_or_else(|key| panic!("{key:?} is not cached"));
+        let slot = &mut K::get_table_mut(&mut self.active)[index];
+        slot.is_dirty |= slot.value.is_some();
+        slot.value.as_mut()
+    }
+
+    /// Returns `None` if the store has the current value of `key`. It caches nothing.
+    #[inline]
+    pub(crate) fn find_unwritten_value<K: CacheKey>(&self, key: K) -> Option<Option<&K::Value>> {
+        let unwritten = self.frozen.front().filter(|_| self.has_unwritten_generation);
+        let slot = key.get_slot(&self.active).or_else(|| key.get_slot(unwritten?));
+        slot.map(|slot| slot.value.as_ref())
+    }
+
     /// Sets or removes a key. `is_present` says whether it exists now. A key that exists and that
     /// snapshots hold must be in the active generation.
     #[inline]

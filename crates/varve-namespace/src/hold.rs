@@ -185,10 +185,37 @@ impl OpenFileLeases {
         });
     }
 
+    /// Returns the serving time at which a lease that is renewed now expires.
+    pub fn compute_expiry(&self) -> MonotonicTime {
+        self.get_time() + self.term
+    }
+
+    /// Returns whether all running clients were able to renew after `expiry`.
+    pub fn has_expired(&self, expiry: MonotonicTime) -> bool {
+        self.clock.get_confirmed_time() >= expiry
+    }
+
+    /// Returns whether the shard may not know all clients that have files open.
+    pub fn may_lack_holders(&self) -> bool {
+        !self.has_expired(self.grace_end)
+    }
+
+    /// Returns whether a running node may be unable to name its open files.
+    pub fn is_reclaim_paused(&self) -> bool {
+        self.get_time() < self.reclaim_pause_end
+    }
+
+    /// Returns the clients that have renewed and not closed, each with its expiry.
+    pub fn list_holders(&self) -> impl Iterator<Item = (ClientId, MonotonicTime)> {
+        let holders = self.holder_expiries.iter().map(|(holder, expiry)| (*holder, *expiry));
+        holders.filter(|(holder, _)| !self.closed_holders.contains_key(holder))
+    }
+
     pub(crate) fn is_file_held(&self, inode: InodeId) -> bool {
         // A shard that has had no client since its start must still free space.
         let time = self.clock.get_confirmed_time();
-        self.get_time() < self.grace_end.max(self.reclaim_pause_end)
+        self.get_time() < self.grace_end
+            || self.is_reclaim_paused()
             || self.file_expiries.get(&inode).is_some_and(|it| time < *it)
     }
 

@@ -30,6 +30,8 @@ impl Action {
             | Self::RemoveInode { .. }
             | Self::RaiseChangeTime { .. }
             | Self::RequireAttributes { .. }
+            | Self::RequireUnused { .. }
+            | Self::RequireUnmoved { .. }
             | Self::AddLink { .. }
             | Self::FoldTimeOffsets { .. }
             | Self::DropLink { .. } => false,
@@ -86,6 +88,9 @@ impl Action {
             | Self::RequireOwner { .. }
             | Self::RequirePath { .. }
             | Self::RequireAttributes { .. }
+            | Self::RequireUnused { .. }
+            | Self::RequireUnmoved { .. }
+            | Self::RecordUse { .. }
             | Self::ChangeFileLocks { .. }
             | Self::SetQueueEntry { .. } => [None, None],
         }

@@ -13,6 +13,7 @@ mod frozen_contents;
 mod history;
 mod hold;
 mod key;
+mod last_use;
 mod lease;
 mod listing;
 mod lost_locks;
@@ -23,6 +24,7 @@ mod overlay;
 mod planner;
 mod precondition;
 mod prefetch;
+mod purge_marks;
 mod rank;
 mod reclaim;
 mod repair;
@@ -32,6 +34,7 @@ mod store;
 mod time_fold;
 mod truncation_deferral;
 mod usage;
+mod usage_scan;
 mod validate;
 
 pub use action::{
@@ -46,12 +49,14 @@ pub use history::{
 };
 pub use hold::OpenFileLeases;
 pub use key::StoreKey;
+pub use last_use::{PurgedLink, UnusedSelection};
 pub use listing::StripeSnapshot;
 pub use name_filter::{FilterScan, NameFilter};
 pub use namespace::{InodeCounts, Namespace, ReadError};
 pub use overlay::{Overlay, Writes};
 pub use planner::{Placement, Plan, PlanContext, PlanError, RemoteStateHints, plan_change};
 pub use prefetch::{PrefetchKey, PrefetchKeys};
+pub use purge_marks::PurgeMarks;
 pub use rank::{RankProgress, RankRepair, RankRequest, RankResponse};
 pub use reclaim::ReclaimPlan;
 pub use repair::{Repair, StripeCounts};
@@ -61,8 +66,9 @@ pub use schema::{
 };
 pub use serving_clock::ServingState;
 pub use store::{
-    ScanVisitor, StoreReader, WriteBatch, create_decode_error, scan_files, scan_queue,
+    ScanVisitor, StoreReader, ValueVisitor, WriteBatch, create_decode_error, scan_files, scan_queue,
 };
 pub use usage::{Growth, UsageRecord, UsageSums, UsageTable};
+pub use usage_scan::scan_usage;
 pub use validate::{PreconditionFailure, ValidationContext};
 pub use varve_proto::Xattrs;

@@ -73,6 +73,9 @@ pub struct Namespace {
     pub down_data_servers: Vec<DataServerId>,
     pub(crate) lock_waits: LockWaits,
     pub time_folds: TimeFolds,
+    pub purge_marks: crate::PurgeMarks,
+    /// See [`Self::get_recording_start`].
+    pub recording_start: Option<varve_proto::Timestamp>,
 }
 
 impl Namespace {
@@ -95,6 +98,8 @@ impl Namespace {
             down_data_servers: Vec::new(),
             lock_waits: LockWaits::default(),
             time_folds: TimeFolds::default(),
+            purge_marks: Default::default(),
+            recording_start: None,
         }
     }
 

@@ -61,8 +61,8 @@ impl<'a> Planner<'a> {
             Change::Remove { parent, name, is_directory, .. } => {
                 self.plan_remove(parent, name, *is_directory)
             }
-            Change::RemoveFiles { parent, names, path } => {
-                self.plan_file_removals(parent, names, path)
+            Change::RemoveFiles { parent, names, path, unused_since } => {
+                self.plan_file_removals(parent, names, path, *unused_since)
             }
             Change::Rename {
                 source_parent, source_name, target_parent, target_name, mode, ..

@@ -73,18 +73,21 @@ impl Namespace {
     ) -> Result<(), ReadError> {
         let inode = self.get_inode(file)?;
         let is_match = filter.matches_attributes(&inode.get_attributes(file.inode));
-        // A shared write is committed before it returns, so only an exclusive lease hides writes.
-        let has_writer = match inode.get_data().map(|data| data.lease.sharing) {
-            Some(Sharing::Exclusive(holder)) => self.holds.is_holder_alive(holder),
-            _ => false,
-        };
-        if has_writer && (!is_match || filter.has_upper_bound()) {
+        if self.has_live_writer(file)? && (!is_match || filter.has_upper_bound()) {
             Err(Errno::EBUSY.into())
         } else if is_match {
             Ok(())
         } else {
             Err(Errno::ESTALE.into())
         }
+    }
+
+    /// A shared write is committed before it returns, so only an exclusive lease hides writes.
+    pub(crate) fn has_live_writer(&mut self, file: FileHandle) -> Result<bool, ReadError> {
+        Ok(match self.get_inode(file)?.get_data().map(|data| data.lease.sharing) {
+            Some(Sharing::Exclusive(holder)) => self.holds.is_holder_alive(holder),
+            _ => false,
+        })
     }
 
     /// Gives `ENOENT` unless this shard's entries of `path` lead toward `directory`.

@@ -72,6 +72,9 @@ pub struct InodeExtension {
     /// Present in a regular file that has ever been opened.
     pub data: Option<DataState>,
     pub reserved: Option<Box<ReservedFields>>,
+    /// An upper bound on the time of the last reported open, or 0. See [`Inode::get_last_use`].
+    pub use_time: Timestamp,
+    pub purged_link: Option<crate::PurgedLink>,
 }
 
 /// Optional fields that a file's inode has, or every stripe of a directory. Those with the default
@@ -180,6 +183,8 @@ pub struct Stripe {
     pub is_modify_time_explicit: bool,
     /// On the owner shard only, and not for the root.
     pub position: Option<ParentLink>,
+    /// On the owner shard only: the time of the last rename, or 0.
+    pub move_time: Timestamp,
     /// On the owner shard only; for the root, on each replica.
     pub xattrs: Xattrs,
     pub reserved: Option<Box<ReservedFields>>,
@@ -201,6 +206,7 @@ impl Stripe {
             time_offsets: TimeOffsets::default(),
             is_modify_time_explicit: false,
             position: None,
+            move_time: Timestamp(0),
             xattrs: Xattrs::default(),
             reserved: None,
             inline_entries: Some(Vec::new()),

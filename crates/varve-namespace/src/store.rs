@@ -11,6 +11,8 @@ use crate::{Inode, StoreKey, decode_stored_value};
 
 /// Receives a key and its value.
 pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+/// Receives the index of a key, and its value.
+pub type ValueVisitor<'a> = dyn FnMut(usize, &[u8]) -> io::Result<()> + 'a;
 
 /// An ordered byte store, or a snapshot of one.
 pub trait StoreReader {
@@ -18,6 +20,13 @@ pub trait StoreReader {
 
     /// Visits the keys in `start..end` in order, with their values.
     fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> io::Result<()>;
+
+    /// Visits those of the sorted `keys` that are present.
+    fn visit_values(&self, keys: &[&[u8]], visit: &mut ValueVisitor<'_>) -> io::Result<()> {
+        keys.iter().enumerate().try_for_each(|(index, key)| {
+            self.get_value(key)?.map_or(Ok(()), |value| visit(index, &value))
+        })
+    }
 }
 
 /// Writes to apply atomically, with sorted and unique keys.

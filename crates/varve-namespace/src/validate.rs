@@ -168,6 +168,10 @@ impl Namespace {
             Action::RequireAttributes { file, filter } => {
                 self.validate_attributes(*file, filter)?
             }
+            Action::RequireUnused { file, since } => self.validate_unused(*file, *since)?,
+            Action::RequireUnmoved { directories, since } => {
+                self.validate_unmoved(directories, *since)?
+            }
             // Every rename has this step for each inode that it moves.
             Action::RaiseChangeTime { inode, is_directory: true } => {
                 self.cache.get_value(StripeKey(*inode))?.map_or(Ok(()), |it| it.check_mutable())?
@@ -195,6 +199,7 @@ impl Namespace {
             }
             Action::PutInode { .. }
             | Action::RequireEpoch(_)
+            | Action::RecordUse { .. }
             | Action::ChangeFileLocks { .. }
             | Action::SetQueueEntry { .. }
             | Action::RemoveInode { .. } => {}

@@ -167,6 +167,9 @@ pub enum Change {
         parent: DirectoryHandle,
         names: Vec<Name>,
         path: Vec<PathEntry>,
+        /// Gives `ESTALE` unless [`crate::PurgeQuery::SelectUnused`] would select each file and each
+        /// directory of its path, and `EBUSY` unless [`crate::PurgeQuery::MarkFiles`] would allow the removal.
+        unused_since: Option<Timestamp>,
     },
 }
 

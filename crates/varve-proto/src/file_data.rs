@@ -308,6 +308,8 @@ pub enum Notice {
     FileChanged { inode: InodeId, tag: u64, min_size: Option<MinSize> },
     /// A byte limit exists, so the client extends a file only after a `QuotaQuery::ReserveSize`.
     ByteLimits,
+    /// The client sends its open files and unreported uses in `Query::ReportUses`, the last with `tag`.
+    ReportUses { tag: u64 },
 }
 
 /// A size that a file has reached. Only a later epoch can lower it.

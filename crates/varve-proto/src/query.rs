@@ -195,6 +195,23 @@ pub enum Query {
         node: Node,
         access: u16,
     },
+    Purge {
+        shard: ShardId,
+        query: Box<crate::PurgeQuery>,
+    },
+    /// Records that `holder` had each inode open this many milliseconds ago. Returns `Done` once
+    /// that is durable. With `tag`, it completes the answer to that `Notice::ReportUses`.
+    ReportUses {
+        shard: ShardId,
+        holder: ClientId,
+        uses: Vec<(InodeId, u32)>,
+        tag: Option<u64>,
+    },
+    /// Returns `UsagePage`.
+    ScanUsage {
+        shard: ShardId,
+        request: Box<crate::UsageScanRequest>,
+    },
 }
 
 impl Query {
@@ -240,6 +257,9 @@ impl Query {
             Self::Catalog(_) => CATALOG_SHARD.into(),
             Self::GetStatus { shard }
             | Self::Quota { shard, .. }
+            | Self::Purge { shard, .. }
+            | Self::ReportUses { shard, .. }
+            | Self::ScanUsage { shard, .. }
             | Self::GetActivity { shard }
             | Self::ProbeHolder { shard, .. }
             | Self::ReportWrites { shard, .. }
@@ -300,4 +320,6 @@ pub enum QueryOutput {
     DiffPage(Box<crate::DiffPage>),
     Quotas(Vec<(crate::QuotaId, crate::Quota)>),
     AllowedSize(u64),
+    Purge(Box<crate::PurgeOutput>),
+    UsagePage(Box<crate::UsagePage>),
 }

@@ -73,7 +73,10 @@ enum SavedChange<'a> {
         target_parent: DirectoryHandle, target_name: Cow<'a, Name>,
         mode: RenameMode, preconditions: SavedPreconditions<'a>,
     },
-    RemoveFiles { parent: DirectoryHandle, names: Cow<'a, [Name]>, path: Cow<'a, [PathEntry]> },
+    RemoveFiles {
+        parent: DirectoryHandle, names: Cow<'a, [Name]>, path: Cow<'a, [PathEntry]>,
+        unused_since: Option<crate::Timestamp>,
+    },
 }
 
 type SavedPreconditions<'a> = Cow<'a, Option<Box<Preconditions>>>;
@@ -120,8 +123,13 @@ impl<'a> SavedChange<'a> {
                 mode,
                 preconditions,
             ),
-            Change::RemoveFiles { parent, ref names, ref path } => {
-                Self::RemoveFiles { parent, names: Borrowed(names), path: Borrowed(path) }
+            Change::RemoveFiles { parent, ref names, ref path, unused_since } => {
+                Self::RemoveFiles {
+                    parent,
+                    names: Borrowed(names),
+                    path: Borrowed(path),
+                    unused_since,
+                }
             }
             Change::SetAttributes { node, changes } => Self::SetAttributes { node, changes },
             Change::ChangeXattr { node, ref name, ref change } => Self::ChangeXattr {
@@ -295,8 +303,8 @@ impl<'a> SavedChange<'a> {
                 }
             }
             Self::Unlink { parent, name } => Change::create_unlink(parent, name.into_owned()),
-            Self::RemoveFiles { parent, names, path } => {
-                Change::RemoveFiles { parent, names: names.into(), path: path.into() }
+            Self::RemoveFiles { parent, names, path, unused_since } => {
+                Change::RemoveFiles { parent, names: names.into(), path: path.into(), unused_since }
             }
             Self::Rmdir { parent, name } => Change::create_rmdir(parent, name.into_owned()),
             Self::RemoveEntry { parent, name, expected_node, expected_path } => {

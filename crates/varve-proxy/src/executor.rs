@@ -100,9 +100,12 @@ impl<'a> Executor<'a> {
                 changed.into()
             }
             ProxyCall::Probe(shard)
-            | ProxyCall::Query(Query::GetStatus { shard } | Query::Quota { shard, .. })
-                if shard.to_index() >= client.get_shard_count() =>
-            {
+            | ProxyCall::Query(
+                Query::GetStatus { shard }
+                | Query::Quota { shard, .. }
+                | Query::Purge { shard, .. }
+                | Query::ScanUsage { shard, .. },
+            ) if shard.to_index() >= client.get_shard_count() => {
                 return Err(Errno::EINVAL.into());
             }
             ProxyCall::Query(mut query) => {

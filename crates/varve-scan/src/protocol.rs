@@ -48,7 +48,7 @@ pub enum ScanResponse {
     Stripes(Vec<StoredStripe>),
     Entries(Vec<StoredEntry>),
     Files(FilePage),
-    Root(Option<RootCopy>),
+    Root(Option<Box<RootCopy>>),
     Catalog { snapshots: Vec<Snapshot>, sealed_epochs: Vec<SnapshotEpoch> },
     History(HistoryDigests),
 }

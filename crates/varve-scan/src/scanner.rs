@@ -78,7 +78,9 @@ impl Scanner {
             ScanRequest::ReadFiles(start) => {
                 ScanResponse::Files(scan_files(store, start, PAGE_INODE_COUNT)?)
             }
-            ScanRequest::ReadRoot { after } => ScanResponse::Root(read_root_page(store, after)?),
+            ScanRequest::ReadRoot { after } => {
+                ScanResponse::Root(read_root_page(store, after)?.map(Box::new))
+            }
             ScanRequest::ReadStripes(directories) => {
                 let mut stripes = Vec::new();
                 for directory in directories {

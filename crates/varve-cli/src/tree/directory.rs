@@ -49,7 +49,10 @@ pub(crate) struct Directory {
     pub(super) tree: Arc<Tree>,
     /// Unfinished subdirectories, plus one until this directory's own entries are visited.
     pub(super) pending_count: AtomicUsize,
-    pub(super) has_failure: AtomicBool,
+    /// An entry remains, so a walk that removes directories skips this one.
+    pub(super) is_kept: AtomicBool,
+    /// A purge has removed an entry.
+    pub(super) has_removal: AtomicBool,
     /// Without that permission, the handles in its listing must not be used.
     pub(super) is_searchable: AtomicBool,
 }
@@ -84,7 +87,7 @@ impl Directory {
     }
 
     fn new(handle: DirectoryHandle, tree: Arc<Tree>) -> Self {
-        let (pending_count, has_failure) = (AtomicUsize::new(1), AtomicBool::new(false));
+        let (pending_count, is_kept) = (AtomicUsize::new(1), AtomicBool::new(false));
         Self {
             handle,
             depth: 0,
@@ -92,7 +95,8 @@ impl Directory {
             top_ancestor: None,
             tree,
             pending_count,
-            has_failure,
+            is_kept,
+            has_removal: false.into(),
             is_searchable: true.into(),
         }
     }
@@ -148,11 +152,17 @@ impl Directory {
         path
     }
 
-    /// Paths are not stored, because their total size is quadratic in the depth.
-    pub(crate) fn create_path(&self) -> VarvePath {
+    /// Returns the components of the path below the operand.
+    pub(super) fn list_names(&self) -> Vec<&[u8]> {
         let entries = self.iterate_ancestors().filter_map(|directory| directory.parent.as_ref());
         let mut names: Vec<_> = entries.map(|(_, name)| name.as_bytes()).collect();
         names.reverse();
+        names
+    }
+
+    /// Paths are not stored, because their total size is quadratic in the depth.
+    pub(crate) fn create_path(&self) -> VarvePath {
+        let names = self.list_names();
         let Operand(path) = &self.tree.operand;
         if names.is_empty() { path.clone() } else { path.join_name(&names.join(&b'/')) }
     }

@@ -11,6 +11,7 @@ use varve_client::{Client, Error, Symlinks};
 use varve_proto::{AttributeFilter, Errno, MetadataServerId, Node, Timestamp};
 
 use super::output::OutputQueue;
+use super::pattern::{load_locale, matches_pattern};
 use super::{Entry, Visitor, acquire_removal_permit, walk_paths};
 use crate::client::ClientArgs;
 use crate::operand::{Access, Operand};
@@ -114,12 +115,6 @@ impl Filters {
         };
         (filter != AttributeFilter::default()).then_some(filter)
     }
-}
-
-fn matches_pattern(pattern: &CString, name: &[u8]) -> bool {
-    // SAFETY: both strings end in NUL and outlive the call.
-    CString::new(name)
-        .is_ok_and(|name| unsafe { libc::fnmatch(pattern.as_ptr(), name.as_ptr(), 0) == 0 })
 }
 
 struct Finder {
@@ -254,9 +249,7 @@ impl Visitor for Finder {
 }
 
 pub(crate) fn run_find(args: FindArgs) -> anyhow::Result<ExitCode> {
-    // `fnmatch` would otherwise take each byte of a multibyte character for a character.
-    // SAFETY: the string ends in NUL, and no other thread uses the locale yet.
-    unsafe { libc::setlocale(libc::LC_CTYPE, c"".as_ptr()) };
+    load_locale();
     let (output, writer) = OutputQueue::start_writer();
     let access = if args.options.delete { Access::Change } else { Access::Read };
     let finder = Finder {

@@ -8,7 +8,9 @@ use futures::future::join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use varve_client::{Client, Error};
 use varve_proto::limits::{MAX_PATH_ENTRY_COUNT, MAX_REMOVED_FILE_COUNT};
-use varve_proto::{AttributeFilter, Change, Errno, Name, Node, Preconditions, RenameMode};
+use varve_proto::{
+    AttributeFilter, Change, Errno, Name, Node, Preconditions, RenameMode, Timestamp,
+};
 
 use super::visitor::Origin;
 use super::{Directory, Entry};
@@ -36,6 +38,25 @@ pub(crate) enum RemovalOutcome {
     PathChanged,
 }
 
+/// Names that one transaction can remove, each with the index of its entry.
+pub(super) type RemovalBatch<'a> = Vec<(usize, &'a Name)>;
+
+/// Groups the files among `entries`, which have one parent. It omits further names of an inode.
+pub(super) fn group_into_batches<'a, 'b: 'a>(
+    entries: impl Iterator<Item = (usize, &'a Entry<'b>)>,
+) -> Vec<RemovalBatch<'b>> {
+    let (mut groups, mut inodes) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+    for (index, entry) in entries {
+        if let (Origin::Listing(parent, name), Node::File(file)) = (entry.origin, entry.node)
+            && inodes.insert(file.inode)
+        {
+            let shards = (parent.handle.get_entry_shard(name), file.inode.get_owner_shard());
+            groups.entry(shards).or_default().push((index, name));
+        }
+    }
+    groups.values().flat_map(|group| group.chunks(MAX_REMOVED_FILE_COUNT)).map(Vec::from).collect()
+}
+
 /// Removes the files among `entries`, which have one parent, in as few transactions as their shards
 /// allow. Returns `None` for each entry that needs a removal of its own, which finds its error.
 pub(crate) async fn remove_in_batches(
@@ -46,24 +67,8 @@ pub(crate) async fn remove_in_batches(
     let Some(Entry { origin: Origin::Listing(parent, _), .. }) = entries.first() else {
         return results;
     };
-    let (mut groups, mut inodes) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-    for (index, entry) in entries.iter().enumerate() {
-        if let (Origin::Listing(_, name), Node::File(file)) = (entry.origin, entry.node)
-            && inodes.insert(file.inode)
-        {
-            let shards = (parent.handle.get_entry_shard(name), file.inode.get_owner_shard());
-            groups.entry(shards).or_default().push((index, name));
-        }
-    }
-    let batches =
-        Vec::from_iter(groups.values().flat_map(|group| group.chunks(MAX_REMOVED_FILE_COUNT)));
-    let removals = Vec::from_iter(batches.iter().map(|batch| async move {
-        let _permit = acquire_removal_permit().await;
-        let names = batch.iter().map(|&(_, name)| name.clone()).collect();
-        let change =
-            Change::RemoveFiles { parent: parent.handle, names, path: parent.list_path_entries() };
-        parent.run_removal(client.change(change)).await.map(drop)
-    }));
+    let batches = group_into_batches(entries.iter().enumerate());
+    let removals = Vec::from_iter(batches.iter().map(|it| parent.remove_files(client, it, None)));
     for (batch, result) in batches.iter().zip(join_all(removals).await) {
         if !matches!(result, Err(Error::Errno(_))) {
             batch.iter().for_each(|&(index, _)| results[index] = Some(result.clone()));
@@ -73,6 +78,20 @@ pub(crate) async fn remove_in_batches(
 }
 
 impl Directory {
+    /// See [`Change::RemoveFiles`]. Gives `ENOENT` if the walk has ended.
+    pub(super) async fn remove_files(
+        &self,
+        client: &Client,
+        batch: &[(usize, &Name)],
+        unused_since: Option<Timestamp>,
+    ) -> Result<(), Error> {
+        let _permit = acquire_removal_permit().await;
+        let names = batch.iter().map(|&(_, name)| name.clone()).collect();
+        let (parent, path) = (self.handle, self.list_path_entries());
+        let change = Change::RemoveFiles { parent, names, path, unused_since };
+        self.run_removal(client.change(change)).await.map(drop)
+    }
+
     /// Removes `name`, which named `listed_node`, unless this directory has left the tree. It must
     /// name `expected_node`, or with `None` any file, and match `filter`.
     pub(crate) async fn apply_removal(

@@ -121,6 +121,11 @@ pub(crate) trait Visitor: Send + Sync + 'static {
     /// Whether each directory below the operand is removed after its subtree, unless that had a
     /// failure.
     const REMOVES_DIRECTORIES: bool = false;
+    /// Whether [`Self::leave_directory`] is called.
+    const LEAVES_DIRECTORIES: bool = Self::REMOVES_DIRECTORIES;
+    /// Whether a visitor that changes entries relies on the preconditions of its changes alone, and
+    /// silently skips what is moved.
+    const IGNORES_MOVES: bool = false;
     type Output: Send;
 
     /// Returns whether visits change entries. Then each batch first checks that its directory is
@@ -157,6 +162,22 @@ pub(crate) trait Visitor: Send + Sync + 'static {
             }
             results
         }
+    }
+
+    /// Returns whether the walk omits the directory whose visit has returned `output`.
+    fn is_pruned(_output: &Self::Output) -> bool {
+        false
+    }
+
+    /// Called after the subtree of `directory`, the `entry`, unless that has kept an entry. Returns
+    /// whether the directory is gone.
+    fn leave_directory(
+        &self,
+        client: &Client,
+        entry: Entry<'_>,
+        _directory: &Directory,
+    ) -> impl Future<Output = Result<bool, Error>> + Send {
+        async move { entry.remove_name(client, Some(entry.node), None).await.map(|()| true) }
     }
 
     /// Receives the successful results of one batch of visits. An error ends the walk.

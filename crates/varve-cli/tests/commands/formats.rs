@@ -306,6 +306,20 @@ fn the_image_of_every_released_version_opens() {
 }
 
 #[test]
+fn purge_refuses_an_age_that_starts_before_the_upgrade() {
+    let cluster = unpack_image(&get_fixture_path(LAST_RELEASED_DISK_VERSION, ""), 3);
+    let mut messages = Vec::new();
+    for _ in 0..2 {
+        cluster.start_all().unwrap();
+        let output = run_line(&cluster, "purge varve:/ --older-than 1h");
+        output.expect_failure(1, &["reads are recorded only since the upgrade"]);
+        messages.push(output.stderr);
+        cluster.stop_all().unwrap();
+    }
+    assert_eq!(messages[0], messages[1]);
+}
+
+#[test]
 fn replicated_image_with_an_outdated_server_opens() {
     for disk_version in 2..=LAST_RELEASED_DISK_VERSION {
         check_replicated_image(&get_fixture_path(disk_version, "-replicated"));

@@ -20,3 +20,4 @@ mod snapshots;
 mod support;
 mod tree_races;
 mod trees;
+mod unused_files;

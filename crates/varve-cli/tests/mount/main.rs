@@ -41,6 +41,7 @@ mod parallel_io;
 mod paused_mounts;
 mod permissions;
 mod prefetch;
+mod purge;
 mod quotas;
 mod raw_io;
 mod real_clients;

@@ -28,6 +28,7 @@ pub(crate) mod snapshot_reader;
 mod state;
 mod subscription;
 mod truncate;
+mod use_report;
 mod write;
 
 use std::future::poll_fn;
@@ -76,12 +77,18 @@ pub(crate) struct InProcessFile {
     /// The losses that a sync has reported: through this `File`, or before its open.
     reported_loss_count: AtomicU64,
     read_pattern: Mutex<ReadPattern>,
+    open_time: varve_proto::MonotonicTime,
 }
 
 impl Drop for InProcessFile {
     fn drop(&mut self) {
         self.stop_writing();
         let shared = &self.shared;
+        if (self.options.read || self.options.execute)
+            && shared.get_time() - self.open_time >= use_report::REPORT_PERIOD
+        {
+            shared.service.record_use(shared.inode);
+        }
         shared.state.lock().read_ahead.clear();
         drop(self.get_file_locks().release_file_locks());
     }
@@ -99,6 +106,7 @@ impl InProcessFile {
         Self {
             client,
             number: shared.service.allocate_sequence(),
+            open_time: shared.get_time(),
             shared,
             options,
             is_writer: options.write,

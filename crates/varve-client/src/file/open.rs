@@ -86,6 +86,10 @@ async fn open_inode(
     }
     let service = client.get_data_service()?;
     let inode = file.inode;
+    if client.get_config().options.cache_capacity > 0 {
+        // It precedes the read of the cache, so a purge that revokes the lease learns of this open.
+        service.record_use(inode);
+    }
     let mut known_file = service.find_file(inode);
     if let Some(file) = &known_file {
         match file.ensure_open_lease(client).await {

@@ -108,6 +108,11 @@ impl DataService {
                 self.handle_file_change(client, (inode, tag), min_size).await
             }
             Some(Notice::ByteLimits) => {}
+            Some(Notice::ReportUses { tag }) => {
+                self.record_open_files(|owner_shard| owner_shard == shard);
+                self.report_uses(&client.with_timeout(self.get_open_lease_term()), shard, Some(tag))
+                    .await
+            }
             Some(Notice::DeclaredUnresponsive) => self.end_exemptions(shard),
             Some(Notice::RequestReport { inode, tag, may_have_subscribers }) => {
                 if may_have_subscribers {

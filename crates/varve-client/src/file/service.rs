@@ -20,6 +20,7 @@ use super::state::block_cache::{BlockCache, FileBlocks};
 use super::state::buffer::BufferUsage;
 use super::state::{QueryStart, State};
 use super::subscription::Subscriptions;
+use super::use_report::{OPEN_FILE_REPORT_PERIOD, REPORT_PERIOD, UnreportedUses};
 use crate::data_engine::DataEngine;
 use crate::{Client, Error};
 
@@ -47,6 +48,7 @@ pub struct DataService {
     pub(crate) unreported_loss: Arc<Mutex<Option<Error>>>,
     /// A shard has sent `Notice::ByteLimits`.
     pub(super) has_byte_limits: Arc<AtomicBool>,
+    pub(super) unreported_uses: UnreportedUses,
     block_cache: Arc<Mutex<BlockCache>>,
     last_sequence: AtomicU64,
     files: Mutex<FxHashMap<InodeId, Weak<OpenFile>>>,
@@ -75,6 +77,7 @@ impl DataService {
             reconnections: Mutex::default(),
             unreported_loss: Arc::default(),
             has_byte_limits: has_byte_limits.clone(),
+            unreported_uses: UnreportedUses::default(),
             last_sequence: AtomicU64::new(0),
             files: Mutex::default(),
             maintenance_start: Once::new(),
@@ -148,6 +151,7 @@ impl DataService {
         self.maintenance_start.call_once(|| {
             self.engine.spawn_task(run_maintenance(
                 Arc::downgrade(self),
+                Arc::downgrade(&client.shared),
                 self.engine.clone(),
                 self.lease_term,
             ));
@@ -200,6 +204,10 @@ impl DataService {
         self.files.lock().values().filter_map(Weak::upgrade).collect()
     }
 
+    pub(super) fn list_open_inodes(&self) -> Vec<InodeId> {
+        self.files.lock().keys().copied().collect()
+    }
+
     /// Flushes the writes and releases the leases and locks of all files, within `client`'s timeout.
     pub(crate) async fn flush_files(&self, client: &Client) {
         let flush_file = |file: Arc<OpenFile>| async move {
@@ -214,7 +222,8 @@ impl DataService {
                 file.abort_lease(&client.with_timeout(self.lease_term / 2)).await;
             }
         };
-        join_all(self.list_files().into_iter().map(flush_file)).await;
+        let flushes = join_all(self.list_files().into_iter().map(flush_file));
+        futures::future::join(flushes, self.report_last_uses(client)).await;
         self.remove_all_subscriptions(client).await;
     }
 
@@ -253,11 +262,14 @@ impl DataService {
 
 async fn run_maintenance(
     service: Weak<DataService>,
+    client: Weak<crate::client::Shared>,
     engine: Arc<DataEngine>,
     lease_term: Duration,
 ) {
     // One task per shard, so that a dead one delays no other's renewals.
     let mut renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
+    let mut reports = BTreeMap::<ShardId, RemoteHandle<()>>::new();
+    let (mut report_time, mut open_file_report_time) = (engine.get_time(), engine.get_time());
     loop {
         let check_period = get_renewal_check_period(engine.get_driver().get_open_lease_term());
         engine.sleep(check_period.min(WRITEBACK_DELAY.min(lease_term) / 2)).await;
@@ -269,6 +281,27 @@ async fn run_maintenance(
                 engine.spawn_task(task);
                 handle
             });
+        }
+        let now = engine.get_time();
+        if now - open_file_report_time >= OPEN_FILE_REPORT_PERIOD {
+            open_file_report_time = now;
+            service.record_open_files(|_| true);
+        }
+        if now - report_time >= REPORT_PERIOD
+            && let Some(client) = client.upgrade().map(Client::from_shared)
+        {
+            report_time = now;
+            reports.retain(|_, report| report.now_or_never().is_none());
+            for shard in service.unreported_uses.list_shards() {
+                let (service, client) =
+                    (service.clone(), client.with_timeout(service.get_open_lease_term() / 3));
+                reports.entry(shard).or_insert_with(|| {
+                    let report = async move { service.report_uses(&client, shard, None).await };
+                    let (task, handle) = report.remote_handle();
+                    engine.spawn_task(task);
+                    handle
+                });
+            }
         }
     }
 }

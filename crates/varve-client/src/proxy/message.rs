@@ -10,7 +10,7 @@ use varve_proto::codec::append_encoded;
 use varve_proto::{
     Attributes, CatalogRequest, Change, ChangeOutput, Credentials, DataChange, DataServerStatus,
     DirectoryHandle, FileHandle, FileKind, InodeId, LinkSource, ListingId, Name, NewFile, Node,
-    Query, QueryOutput, QuotaQuery, ShardId, SnapshotEpoch,
+    PurgeQuery, Query, QueryOutput, QuotaQuery, ShardId, SnapshotEpoch,
 };
 
 use crate::{Changed, Error, OpenOptions, Request};
@@ -214,6 +214,7 @@ impl ProxyCall {
             Self::Query(Query::Quota { query, .. }) => {
                 matches!(**query, QuotaQuery::SetLimits { .. })
             }
+            Self::Query(Query::Purge { query, .. }) => matches!(**query, PurgeQuery::MarkFiles(_)),
             Self::Open { options, .. } => options.write || options.truncate,
             Self::File { call, .. } => {
                 matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_))
@@ -252,11 +253,19 @@ impl ProxyCall {
         let mut nodes = self.list_operand_nodes()?;
         if let Self::Change(change) | Self::Prepare(change) = self {
             nodes.extend(change.get_expected_path().iter().map(|entry| Node::Directory(entry.0)));
+        } else if let Self::Query(Query::Purge { query, .. }) = self {
+            match &**query {
+                PurgeQuery::SelectUnused { nodes: selected, .. } => {
+                    nodes.extend_from_slice(selected)
+                }
+                PurgeQuery::MarkFiles(files) => nodes.extend(files.iter().copied().map(Node::File)),
+                PurgeQuery::GetClock | PurgeQuery::CollectUses { .. } => {}
+            }
         }
         Some(nodes)
     }
 
-    /// Like [`Self::list_nodes`], without the directories of an expected path.
+    /// Like [`Self::list_nodes`], without the directories of an expected path and the nodes of a purge.
     pub fn list_operand_nodes(&self) -> Option<NodeList> {
         match self {
             Self::Change(change) | Self::Prepare(change) => list_change_nodes(change),
@@ -327,6 +336,8 @@ fn list_query_nodes(query: &Query) -> Option<NodeList> {
             Node::Directory(listing.directory)
         }
         Query::GetStatus { .. }
+        | Query::Purge { .. }
+        | Query::ScanUsage { .. }
         | Query::GetPreferredLeaders { .. }
         | Query::Catalog(CatalogRequest::List) => return Some(NodeList::new()),
         _ => return None,

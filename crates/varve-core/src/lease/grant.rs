@@ -324,6 +324,7 @@ impl<'a> GrantBuilder<'a> {
 
     fn admit_file(&mut self, id: InodeId) -> bool {
         self.scope == LeaseScope::All
+            && !self.context.database.namespace.purge_marks.is_marked(id)
             && self.admit_key(LeaseKey::Inode(id), get_inode_lock(id), LockMode::Shared)
     }
 

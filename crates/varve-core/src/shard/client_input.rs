@@ -127,7 +127,13 @@ impl ClientInput {
                     context.outbox.send_to_client(connection, &message, SendPolicy::Immediate);
                 }
                 crate::quota::announce_byte_limits(context, connection);
-                context.leases.attach_client(connection, client, generation, &mut context.outbox)?
+                context.leases.attach_client(
+                    connection,
+                    client,
+                    generation,
+                    &mut context.outbox,
+                )?;
+                crate::purge::request_report(context, connection)
             }
             ClientMessage::RestoreLeases { targets } => {
                 let task = RestoreTask::new(context, connection, targets)?;
@@ -141,6 +147,7 @@ impl ClientInput {
             ClientMessage::ReleaseLeases => {
                 if let Some(client) = context.leases.find_client(connection) {
                     context.database.namespace.holds.record_close(client);
+                    crate::purge::record_close(context, client);
                 }
                 context.leases.release_all(connection, &mut context.tasks.woken);
                 let reply = ShardMessage::LeasesReleased;

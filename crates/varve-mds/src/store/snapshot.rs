@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rocksdb::{AsColumnFamilyRef, ReadOptions, SnapshotWithThreadMode};
-use varve_core::{ScanVisitor, StoreReader};
+use varve_core::{ScanVisitor, StoreReader, ValueVisitor};
 
 use super::database::RocksDb;
 use super::{Store, convert_error};
@@ -103,5 +103,15 @@ impl StoreReader for Snapshot {
 
     fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor) -> io::Result<()> {
         self.get_store().get_lost_ranges()?.scan_range(&self.get_raw_reader(), start, end, visit)
+    }
+
+    fn visit_values(&self, keys: &[&[u8]], visit: &mut ValueVisitor) -> io::Result<()> {
+        let (store, options) = (self.get_store(), self.get_raw_reader().create_read_options());
+        let family = store.get_family()?;
+        let values = store.database.rocksdb.batched_multi_get_cf_opt(&family, keys, true, &options);
+        values.into_iter().enumerate().try_for_each(|(index, value)| {
+            let value = store.check_value(keys[index], value.map_err(convert_error)?)?;
+            value.map_or(Ok(()), |value| visit(index, &value))
+        })
     }
 }

@@ -15,6 +15,9 @@ use crate::system::{ThreadGroup, request_short_time_slice};
 /// Enough to keep a flash disk's queue filled when reads miss the page cache.
 const READ_THREAD_COUNT: usize = 8;
 const PAGE_THREAD_COUNT: usize = 4;
+/// It bounds the cores that purges and scans of the usage take.
+const SCAN_THREAD_COUNT: usize = 4;
+const SCAN_NICE_INCREMENT: i32 = 10;
 const CHECKPOINT_THREAD_COUNT: usize = 3;
 const COPY_THREAD_COUNT: usize = 2;
 /// A dead server's shards are spread over the others, so few start on one server at once.
@@ -40,7 +43,7 @@ impl ThreadPool {
         pending_jobs: &PendingJobs,
         name: &str,
         thread_count: usize,
-        prepare_thread: fn(),
+        prepare_thread: impl Fn() + Copy + Send + 'static,
     ) -> io::Result<Self> {
         let mut threads = ThreadGroup::default();
         let (tasks, receiver) = unbounded::<Task>();
@@ -75,6 +78,7 @@ pub(crate) struct StoreWorkers {
     pending_reads: Option<(Leadership, StoreId, Vec<KeyRead>)>,
     reads: ThreadPool,
     pages: ThreadPool,
+    scans: ThreadPool,
     starts: ThreadPool,
     checkpoints: ThreadPool,
     /// Leaders' checkpoints must not wait behind those of followers.
@@ -98,7 +102,7 @@ impl StoreWorkers {
         prepare_background_thread: fn(),
     ) -> io::Result<Self> {
         let worker = Arc::new(worker);
-        let start_pool = |name, thread_count, prepare_thread| {
+        let start_pool = |name, thread_count, prepare_thread: fn()| {
             ThreadPool::start(&worker, pending_jobs, name, thread_count, prepare_thread)
         };
         let start_background_pool =
@@ -111,6 +115,17 @@ impl StoreWorkers {
             pending_reads: None,
             reads: start_pool("read", READ_THREAD_COUNT, request_short_time_slice)?,
             pages: start_pool("page", PAGE_THREAD_COUNT, || ())?,
+            scans: ThreadPool::start(
+                &worker,
+                pending_jobs,
+                "scan",
+                SCAN_THREAD_COUNT,
+                move || {
+                    prepare_background_thread();
+                    // A failure costs only the latency of jobs on a saturated machine.
+                    _ = rustix::process::nice(SCAN_NICE_INCREMENT);
+                },
+            )?,
             starts: start_pool("start", START_THREAD_COUNT, || ())?,
             checkpoints: start_background_pool("checkpoint", CHECKPOINT_THREAD_COUNT)?,
             follower_checkpoints: start_background_pool("follow", CHECKPOINT_THREAD_COUNT)?,
@@ -228,8 +243,12 @@ impl StoreWorkers {
                 self.snapshots.insert((leadership, id), Arc::new(snapshot));
             }
             StoreRequest::ReadPage(page) => {
-                let snapshot = self.snapshots[&(leadership, page.get_snapshot())].clone();
-                self.pages.submit_task(move |worker| worker.read_page(leadership, page, &snapshot));
+                let snapshot = match page.is_sequential() {
+                    true => Snapshot::new(self.open_store(store)).without_caching().into(),
+                    false => self.snapshots[&(leadership, page.get_snapshot())].clone(),
+                };
+                let pool = if page.is_background_work() { &self.scans } else { &self.pages };
+                pool.submit_task(move |worker| worker.read_page(leadership, page, &snapshot));
             }
             StoreRequest::CloseSnapshot(id) => {
                 self.snapshots.remove(&(leadership, id));

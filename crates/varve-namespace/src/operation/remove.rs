@@ -1,9 +1,12 @@
 //! unlink and rmdir.
 
 use varve_proto::limits::MAX_REMOVED_FILE_COUNT;
-use varve_proto::{ChangeOutput, DirectoryHandle, Errno, Name, Node, PathEntry};
+use varve_proto::{
+    ChangeOutput, DirectoryHandle, Errno, InodeId, Name, Node, PathEntry, Timestamp,
+};
 
 use super::PlanResult;
+use crate::Action;
 use crate::planner::Planner;
 
 impl Planner<'_> {
@@ -26,6 +29,7 @@ impl Planner<'_> {
         parent: &DirectoryHandle,
         names: &[Name],
         path: &[PathEntry],
+        unused_since: Option<Timestamp>,
     ) -> PlanResult {
         let shard = self.get_shard();
         if !(1..=MAX_REMOVED_FILE_COUNT).contains(&names.len())
@@ -47,7 +51,31 @@ impl Planner<'_> {
             // A damaged count must not make a committed record inapplicable.
             return Err(Errno::EIO.into());
         }
+        if let Some(since) = unused_since {
+            self.require_unused(parent, &nodes, path, since)?;
+        }
         names.iter().try_fold(ChangeOutput::Done, |_, name| self.plan_remove(parent, name, false))
+    }
+
+    fn require_unused(
+        &mut self,
+        parent: &DirectoryHandle,
+        nodes: &[Node],
+        path: &[PathEntry],
+        since: Timestamp,
+    ) -> PlanResult<()> {
+        let ancestors = path.iter().map(|(directory, _)| directory.inode).chain([parent.inode]);
+        let directories = Vec::from_iter(ancestors.filter(|inode| *inode != InodeId::ROOT));
+        if !directories.is_empty() {
+            let shards = directories.iter().map(|inode| inode.get_owner_shard()).collect();
+            self.add_step(shards, Action::RequireUnmoved { directories, since })?;
+        }
+        nodes.iter().try_for_each(|node| match *node {
+            Node::File(file) => {
+                self.add_step(node.get_owner_shards(), Action::RequireUnused { file, since })
+            }
+            Node::Directory(_) => Err(Errno::EISDIR.into()),
+        })
     }
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
 use varve_proto::{
     Acl, DirectoryEntry, DirectoryHandle, EntryPosition, EntryPositions, FileKind, Permissions,
-    TimeOffsets,
+    TimeOffsets, Timestamp,
 };
 
 use super::data_encoding::{DataField, build_data_state, list_data_fields};
@@ -38,6 +38,8 @@ enum InodeField<'a> {
     Format2Data(Box<Format2DataState>),
     Data(Vec<DataField<'a>>),
     Reserved(ReservedField<'a>),
+    UseTime(Timestamp),
+    PurgedLink(crate::PurgedLink),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,7 +146,8 @@ impl<'de> Deserialize<'de> for Inode {
 }
 
 fn list_inode_fields(extension: &InodeExtension) -> Vec<InodeField<'_>> {
-    let InodeExtension { device, symlink_target, xattrs, data, reserved } = extension;
+    let InodeExtension { device, symlink_target, xattrs, data, reserved, use_time, purged_link } =
+        extension;
     let mut fields = Vec::new();
     if *device != 0 {
         fields.push(InodeField::Device(*device));
@@ -161,6 +164,10 @@ fn list_inode_fields(extension: &InodeExtension) -> Vec<InodeField<'_>> {
     if let Some(reserved) = reserved {
         fields.extend(reserved.list_fields().map(InodeField::Reserved));
     }
+    if *use_time != Timestamp(0) {
+        fields.push(InodeField::UseTime(*use_time));
+    }
+    fields.extend(purged_link.map(InodeField::PurgedLink));
     fields
 }
 
@@ -178,6 +185,8 @@ fn build_extension<E: serde::de::Error>(
             InodeField::Reserved(field) => {
                 extension.reserved.get_or_insert_default().set_field(field)
             }
+            InodeField::UseTime(time) => extension.use_time = time,
+            InodeField::PurgedLink(link) => extension.purged_link = Some(link),
             InodeField::Format2Data(data) => extension.data = Some((*data).into()),
             InodeField::Data(fields) => {
                 let create_error = || serde::de::Error::custom("a stripe has no primary");
@@ -195,6 +204,7 @@ pub(super) enum StripeField<'a> {
     Xattrs(Cow<'a, Xattrs>),
     TimeOffsets(TimeOffsets),
     Reserved(ReservedField<'a>),
+    MoveTime(Timestamp),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -227,6 +237,9 @@ impl Serialize for Stripe {
         if let Some(reserved) = &self.reserved {
             fields.extend(reserved.list_fields().map(StripeField::Reserved));
         }
+        if self.move_time != Timestamp(0) {
+            fields.push(StripeField::MoveTime(self.move_time));
+        }
         let encoded = EncodedStripe {
             handle: self.handle,
             permissions: self.permissions,
@@ -256,6 +269,7 @@ impl<'de> Deserialize<'de> for Stripe {
             time_offsets: TimeOffsets::default(),
             is_modify_time_explicit: false,
             position: None,
+            move_time: Timestamp(0),
             xattrs: Xattrs::default(),
             reserved: None,
             inline_entries: encoded.inline_entries.map(Cow::into_owned),
@@ -268,6 +282,7 @@ impl<'de> Deserialize<'de> for Stripe {
                 StripeField::ExplicitModifyTime => stripe.is_modify_time_explicit = true,
                 StripeField::TimeOffsets(offsets) => stripe.time_offsets = unwrap_offsets(offsets),
                 StripeField::ParentLink(position) => stripe.position = Some(position),
+                StripeField::MoveTime(time) => stripe.move_time = time,
                 StripeField::Xattrs(xattrs) => stripe.xattrs = xattrs.into_owned(),
             }
         }

@@ -86,7 +86,7 @@ impl From<Format1Extension> for InodeExtension {
             symlink_target: stored.symlink_target.into_vec(),
             xattrs: stored.xattrs,
             data: stored.data.map(|data| Format2DataState::from(data).into()),
-            reserved: None,
+            ..Self::default()
         }
     }
 }

@@ -32,6 +32,7 @@ mod open_lease_terms;
 mod overload;
 mod partial_partitions;
 mod progress;
+mod purge;
 mod quotas;
 mod races;
 mod regressions;

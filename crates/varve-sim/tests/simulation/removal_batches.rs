@@ -28,6 +28,7 @@ fn batch_removes_all_its_names_or_none() {
         parent,
         names: names.into(),
         path: vec![(root, create_name(path_name))],
+        unused_since: None,
     };
 
     let tree = cluster.read_tree();

@@ -48,7 +48,12 @@ impl Generator {
             return None;
         }
         names.push(name.clone());
-        Some(Change::RemoveFiles { parent, names, path: self.choose_expected_path(parent) })
+        Some(Change::RemoveFiles {
+            parent,
+            names,
+            path: self.choose_expected_path(parent),
+            unused_since: None,
+        })
     }
 
     /// Returns `change` itself if it has no conditional form.

@@ -1,0 +1,337 @@
+//! `varve purge`.
+//!
+//! A first walk marks the files without a recorded use. The shards then collect the uses that clients
+//! have not reported, and a second walk removes the files that have kept their marks.
+
+mod exclusions;
+mod selector;
+
+use std::ffi::OsString;
+use std::hash::{BuildHasher, RandomState};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use futures::future::{join_all, try_join_all};
+use varve_client::{Client, Error, Symlinks};
+use varve_proto::{Errno, FileKind, InodeId, Name, Node, Timestamp};
+
+use self::exclusions::Exclusions;
+use self::selector::{Criteria, Selector, Verdict};
+use super::output::OutputQueue;
+use super::pattern::load_locale;
+use super::removal::group_into_batches;
+use super::visitor::Origin;
+use super::{Directory, Entry, TreeWalker, Visitor, get_worker_count};
+use crate::client::{ClientArgs, Failures, Worker};
+use crate::operand::{Access, Operand, OperandResolver, list_entries_from_root};
+use crate::text::{append_record, format_time, print_diagnostic};
+
+const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A collection that takes longer is reported on stderr.
+const COLLECTION_NOTICE_DELAY: Duration = Duration::from_secs(3);
+/// Walks in a row that may end with unconfirmed files and no removal. A failover drops a shard's marks.
+const MAX_IDLE_WALK_COUNT: u32 = 6;
+
+#[derive(clap::Args)]
+pub(crate) struct PurgeArgs {
+    /// The directory to purge. It is never removed itself
+    path: Operand,
+    /// Remove the regular files that were neither opened, changed nor moved for this long, such as 30d
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    older_than: Duration,
+    /// Spare the files and trees whose name matches this shell pattern, or with a slash their path
+    #[arg(long, value_name = "GLOB")]
+    exclude: Vec<OsString>,
+    /// Print what would be removed, and remove nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// End each path with NUL, and escape nothing
+    #[arg(short = '0', long)]
+    print0: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+struct Purger {
+    is_dry_run: bool,
+    is_nul_terminated: bool,
+    exclusions: Exclusions,
+    selector: Selector,
+    output: Arc<OutputQueue>,
+    /// Both count the files of the present walk.
+    removed_count: AtomicU64,
+    unconfirmed_count: AtomicU64,
+}
+
+impl Purger {
+    fn is_candidate(&self, parent: &Directory, entry: &Entry<'_>) -> bool {
+        // Following a symbolic link or opening a FIFO reaches no server, so neither is known to be unused.
+        !matches!(entry.node, Node::File(file) if file.kind != FileKind::Regular)
+            && !self.exclusions.excludes_entry(entry.get_name(), || {
+                let mut names = parent.list_names();
+                names.push(entry.get_name());
+                names.join(&b'/')
+            })
+    }
+
+    /// Prints at once, because an error or a signal may end the walk.
+    fn record_removals<'a>(&self, parent: &Directory, names: impl Iterator<Item = &'a [u8]>) {
+        let (parent_path, mut lines) = (parent.create_path(), Vec::new());
+        for name in names {
+            append_record(&parent_path.join_name(name).0, self.is_nul_terminated, &mut lines);
+            self.removed_count.fetch_add(1, Relaxed);
+        }
+        parent.has_removal.store(true, Relaxed);
+        // `finish_batch` reports a closed stdout.
+        _ = self.output.push_lines(lines);
+    }
+
+    async fn remove_batch(
+        &self,
+        client: &Client,
+        parent: &Directory,
+        batch: &[(usize, &Name)],
+    ) -> Result<(), Error> {
+        if !self.is_dry_run {
+            parent.remove_files(client, batch, Some(self.selector.criteria.since)).await?;
+        }
+        self.record_removals(parent, batch.iter().map(|(_, name)| name.as_bytes()));
+        Ok(())
+    }
+
+    /// Removes the files among `entries` whose verdict is `Unused`, and corrects those verdicts.
+    async fn remove_files(
+        &self,
+        client: &Client,
+        parent: &Directory,
+        entries: &[Entry<'_>],
+        verdicts: &mut [Result<Verdict, Error>],
+    ) {
+        let select_file = |(index, entry): (usize, &Entry<'_>)| {
+            (!entry.node.is_directory() && verdicts[index] == Ok(Verdict::Unused)).then_some(index)
+        };
+        let mut indexes = std::collections::BTreeSet::from_iter(
+            entries.iter().enumerate().filter_map(select_file),
+        );
+        let batches = group_into_batches(indexes.iter().map(|&index| (index, &entries[index])));
+        let removals =
+            Vec::from_iter(batches.iter().map(|it| self.remove_batch(client, parent, it)));
+        for (batch, result) in batches.iter().zip(join_all(removals).await) {
+            if !matches!(result, Err(Error::Errno(_))) {
+                for (index, _) in batch {
+                    verdicts[*index] = result.clone().map(|()| Verdict::Unused);
+                    indexes.remove(index);
+                }
+            }
+        }
+        let batches = Vec::from_iter(
+            indexes.iter().flat_map(|&it| group_into_batches([(it, &entries[it])].into_iter())),
+        );
+        let removals =
+            Vec::from_iter(batches.iter().map(|it| self.remove_batch(client, parent, it)));
+        for (index, result) in indexes.into_iter().zip(join_all(removals).await) {
+            verdicts[index] = match result {
+                Err(Error::Errno(Errno::EBUSY)) => Ok(Verdict::Unconfirmed),
+                // The file was used, moved or replaced since its selection.
+                Err(Error::Errno(Errno::ESTALE | Errno::EISDIR)) => Ok(Verdict::Used),
+                result => result.map(|()| Verdict::Unused),
+            };
+        }
+    }
+}
+
+impl Visitor for Purger {
+    const VERB: &str = "purge";
+    const IS_PRINTING: bool = true;
+    const LEAVES_DIRECTORIES: bool = true;
+    const IGNORES_MOVES: bool = true;
+    type Output = Verdict;
+
+    fn is_changing(&self) -> bool {
+        !self.is_dry_run
+    }
+
+    async fn wait_for_capacity(&self) {
+        self.output.wait_for_capacity().await;
+    }
+
+    async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<Verdict, Error> {
+        self.visit_entries(client, &[entry]).await.remove(0)
+    }
+
+    async fn visit_entries(
+        &self,
+        client: &Client,
+        entries: &[Entry<'_>],
+    ) -> Vec<Result<Verdict, Error>> {
+        let Some(&Entry { origin: Origin::Listing(parent, _), .. }) = entries.first() else {
+            return vec![Ok(Verdict::Unused); entries.len()];
+        };
+        if !parent.is_searchable.load(Relaxed) {
+            return vec![Err(Errno::EACCES.into()); entries.len()];
+        }
+        let mut verdicts = vec![Ok(Verdict::Used); entries.len()];
+        let candidates = entries.iter().enumerate().filter(|(_, it)| self.is_candidate(parent, it));
+        let nodes = Vec::from_iter(candidates.map(|(index, entry)| (index, entry.node)));
+        for (index, verdict) in self.selector.judge_nodes(client, nodes.into_iter()).await {
+            verdicts[index] = verdict;
+        }
+        Box::pin(self.remove_files(client, parent, entries, &mut verdicts)).await;
+        let count_verdicts = |verdict| verdicts.iter().filter(|it| **it == Ok(verdict)).count();
+        let unconfirmed_count = count_verdicts(Verdict::Unconfirmed);
+        self.unconfirmed_count.fetch_add(unconfirmed_count as u64, Relaxed);
+        parent.is_kept.fetch_or(unconfirmed_count + count_verdicts(Verdict::Used) > 0, Relaxed);
+        verdicts
+    }
+
+    fn is_pruned(verdict: &Verdict) -> bool {
+        *verdict != Verdict::Unused
+    }
+
+    async fn leave_directory(
+        &self,
+        client: &Client,
+        entry: Entry<'_>,
+        directory: &Directory,
+    ) -> Result<bool, Error> {
+        let Origin::Listing(parent, name) = entry.origin else { return Ok(false) };
+        if !directory.has_removal.load(Relaxed) {
+            return Ok(false);
+        } else if !self.is_dry_run {
+            match entry.remove_name(client, Some(entry.node), None).await {
+                Err(Error::Errno(Errno::ENOTEMPTY)) => return Ok(false),
+                result => result?,
+            }
+        }
+        self.record_removals(parent, [&[name.as_bytes(), b"/"].concat()[..]].into_iter());
+        Ok(true)
+    }
+
+    fn finish_batch(&self, _: Vec<(Entry<'_>, Verdict)>) -> anyhow::Result<()> {
+        Ok(self.output.push_lines(Vec::new())?)
+    }
+}
+
+/// Returns once all shards have the open files and the unreported uses of all clients.
+async fn collect_uses(client: &Client) -> anyhow::Result<()> {
+    let (id, mut notice_time) =
+        (RandomState::new().hash_one(()), Some(Instant::now() + COLLECTION_NOTICE_DELAY));
+    while !client
+        .poll_use_collection(id)
+        .await
+        .context("cannot ask the nodes for their open files")?
+    {
+        if notice_time.take_if(|time| Instant::now() >= *time).is_some() {
+            print_diagnostic(format_args!(
+                "varve: waiting for the nodes to report their open files. After a failover, or \
+                 while a node is unresponsive, that takes the open lease term"
+            ));
+        }
+        tokio::time::sleep(COLLECTION_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Returns the time from which a use spares a file.
+async fn compute_cutoff(client: &Client, age: Duration) -> anyhow::Result<Timestamp> {
+    let clock = client.read_use_clock().await.context("cannot read the servers' clocks")?;
+    let cutoff = clock.subtract_age(age);
+    ensure!(
+        cutoff > clock.recording_start,
+        "reads are recorded only since the upgrade at {}, so no file is known to be unused for {}. Until then, `varve find --older-than AGE --delete` removes files regardless of reads",
+        format_time(clock.recording_start),
+        humantime::format_duration(age),
+    );
+    Ok(cutoff)
+}
+
+/// Returns the ways to write `operand`, and the directories of its path in the cluster, with itself.
+async fn resolve_top(
+    client: &Client,
+    resolver: &OperandResolver,
+    operand: &Operand,
+) -> anyhow::Result<(Vec<Vec<u8>>, Vec<Node>)> {
+    let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
+    let node @ Node::Directory(handle) = client.resolve_path(&path, Symlinks::Follow).await? else {
+        return Err(Error::from(Errno::ENOTDIR).into());
+    };
+    let local_path = std::path::Path::new(std::ffi::OsStr::from_bytes(&operand.0.0));
+    let local_paths = [std::path::absolute(local_path), local_path.canonicalize()];
+    let mut paths = vec![operand.0.0.clone(), path.0.clone()];
+    paths.extend(local_paths.into_iter().flatten().map(|path| path.into_os_string().into_vec()));
+    let ancestors = list_entries_from_root(client, &path, handle).await?.into_iter();
+    let nodes = ancestors.map(|(parent, _)| Node::Directory(parent)).chain([node]);
+    Ok((paths, nodes.filter(|node| node.get_inode() != InodeId::ROOT).collect()))
+}
+
+async fn purge_tree(
+    args: &PurgeArgs,
+    workers: &[Worker],
+    resolver: &OperandResolver,
+    output: Arc<OutputQueue>,
+) -> anyhow::Result<ExitCode> {
+    let (client, path) = (&workers[0].client, &args.path);
+    let (top_paths, directories) = resolve_top(client, resolver, path)
+        .await
+        .with_context(|| format!("cannot access '{path}'"))?;
+    let exclusions = Exclusions::new(&args.exclude, &top_paths)?;
+    let since = compute_cutoff(client, args.older_than).await?;
+    let selections = directories
+        .iter()
+        .map(|&node| client.select_unused(node.get_inode().get_owner_shard(), vec![node], since));
+    let flags =
+        try_join_all(selections).await.with_context(|| format!("cannot access '{path}'"))?;
+    if exclusions.excludes_top() || flags.concat().contains(&false) {
+        let cause = if exclusions.excludes_top() { "is excluded" } else { "was moved within AGE" };
+        print_diagnostic(format_args!(
+            "varve: '{path}' or an ancestor {cause}, so all files remain"
+        ));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let purger = Arc::new(Purger {
+        is_dry_run: args.dry_run,
+        is_nul_terminated: args.print0,
+        exclusions,
+        selector: Selector::new(Criteria { since, marks_files: !args.dry_run }),
+        output,
+        removed_count: 0.into(),
+        unconfirmed_count: 0.into(),
+    });
+    let failures = Arc::new(Failures::without_repetitions());
+    let mut idle_walk_count = 0;
+    if args.dry_run {
+        collect_uses(client).await?;
+    }
+    loop {
+        let walker = TreeWalker::new(workers, purger.clone(), failures.clone());
+        walker.walk_path(resolver, path, Symlinks::Follow).await?;
+        walker.progress.finish_and_clear();
+        let unconfirmed_count = purger.unconfirmed_count.swap(0, Relaxed);
+        if unconfirmed_count == 0 {
+            return Ok(failures.get_exit_code());
+        }
+        idle_walk_count =
+            if purger.removed_count.swap(0, Relaxed) > 0 { 0 } else { idle_walk_count + 1 };
+        ensure!(
+            idle_walk_count < MAX_IDLE_WALK_COUNT,
+            "{unconfirmed_count} files remain, because their servers cannot confirm that they are unused"
+        );
+        collect_uses(client).await?;
+    }
+}
+
+pub(crate) fn run_purge(args: PurgeArgs) -> anyhow::Result<ExitCode> {
+    load_locale();
+    let access = if args.dry_run { Access::Read } else { Access::Change };
+    let resolver = OperandResolver::new(&args.client.config, access)?;
+    let (output, writer) = OutputQueue::start_writer();
+    let result = args.client.run_with_workers(get_worker_count(), async |workers| {
+        purge_tree(&args, workers, &resolver, output.into()).await
+    });
+    writer.join().expect("the writer does not panic")?;
+    result
+}

@@ -1,0 +1,46 @@
+# Purge, access times and scans
+
+**Problem.** `find --older-than --delete` removed inputs that were read daily, and old files in a tree that had just been moved in. A node opens a file from its cache without a request:
+a lookup's grant includes the data state of every file that is not inline. So no server knows of an open until the first renewal of its open lease, 3 s later, and of a short one never.
+
+## Where the time of a use is stored
+
+| Option | Verdict |
+|---|---|
+| `times.access` | `stat` would differ between nodes until a revocation, and each first read after a snapshot would copy the inode, with its inline contents, into the history |
+| Keys `a|inode`, as first planned | A blind write, but each unlink needs a tombstone for a key that rarely exists, a late report leaves an orphan, and scans must merge two ranges |
+| A hidden field of the inode, updated without a new snapshot epoch | Chosen. It revokes nothing, has no history row, and ends with the inode. The follower's replay must load the inode |
+
+The plan recorded a file once per day. With that, `--older-than 1h` either removes a file that was just read or spares it for a day. The stored value is an upper bound instead, rounded up by a sixteenth of the file's age and at most an hour.
+Creating and writing a file record nothing, because its ctime covers them, so `climate` sends no report.
+
+## Proof that no open is unreported
+
+| Option | Verdict |
+|---|---|
+| Refuse if the file has an open lease | It misses the first 3 s of each open |
+| Let a cached open rely only on a recent record | The first read of an old file would wait for a further round trip |
+| Send pending reports with each confirmation of a revocation | An idle node's timer has lapsed, so the shard awaits no confirmation. Grants also end by release, eviction and reconnection, each on the path of every change |
+| Hold each file for one term after its last grant has ended | A hook in each end of a grant, and a file that a monitor `stat`s would never go |
+| Mark, wait one term, remove | Exact, as for the reclaim worker, but each purge takes 66 s |
+| Mark, ask all clients, remove | Chosen. The term remains as the bound for a client that does not answer. Without marks, a grant costs one lookup in an empty table |
+
+Marks are volatile, so a failover loses no proof that it would need: the removal gives `EBUSY`, and the command marks again. The second walk replaces a list of candidates, which would not fit in memory, and it finds the emptied directories.
+
+What remains unproven: a node that crashes, or stays silent for the term, loses its last second of cached opens. Counting all files that it had leased as used would cover that, but the shard forgets a dead holder's grants after 1 s.
+
+## Other traps
+
+- **A directory's ctime cannot show a move,** because each change of its entries raises it. The owner shard's stripe has a `move_time`. A path check alone would miss a move out and back, so the removal checks that time for each ancestor. I first let that check's lock count as interference between the two steps of a rename, which gave `EIO` for cross-server moves of directories.
+- **Removing one link raised the ctime,** which spared the other links for a further 30 days. Each result of `climate` has two. The inode now remembers the ctime and link count that a purge has left.
+- **The command's clock is not used.** A node whose clock is a month ahead would remove everything.
+- **Formats 1 to 4** have no reads and no moves. Each shard logs when it began to record, and a new store has the beginning of time.
+- **A mistyped exclusion removes files.** A pattern is tried against every way to write the path, and an absolute one that cannot match is refused.
+- **Symbolic links stay.** The kernel and the client follow them from their caches.
+
+## Why the purge walks
+
+The plan scanned all inodes, and joined the matches with all entries. But most matches are in the archive, which is old and outside PATH, so the set of matches is nearly all 2 billion inodes. A purge of one user's directory would cost as much as one of everything.
+The walk costs in proportion to PATH, prunes excluded and moved trees, and works for ordinary users. Only `varve usage` scans sequentially.
+
+The reference model has no times that shards choose, so it does not cover `unused_since`. The simulator's `purge::*` does, with random faults.
