@@ -61,7 +61,7 @@ pub enum FileOperation {
     /// A lock request that returned `EAGAIN`.
     LockConflict(LockRequest),
     /// Not a call: at the start of this interval, the node had been paused, cut off or dead for the whole
-    /// open lease term. It stayed so until the end.
+    /// open lease term. It stayed so until the end. For an evicted node it starts at the eviction, and never ends.
     UnresponsivePeriod,
 }
 

@@ -220,6 +220,11 @@ impl ClientArgs {
 #[error("interrupted by signal {0}")]
 struct Interrupted(i32);
 
+/// A temporary failure of a command that uses no client.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct RetryableError(pub(crate) String);
+
 /// Returns the client's error among the causes of `error`.
 pub(crate) fn find_client_error(error: &anyhow::Error) -> Option<&varve_client::Error> {
     error.chain().find_map(|cause| cause.downcast_ref())
@@ -236,6 +241,7 @@ pub(crate) fn report_error(error: &anyhow::Error) -> u8 {
     crate::text::print_diagnostic(format_args!("varve: {error:#}"));
     match find_client_error(error) {
         Some(error) if error.is_retryable() => EXIT_RETRYABLE,
+        _ if error.is::<RetryableError>() => EXIT_RETRYABLE,
         _ => EXIT_FAILURE,
     }
 }

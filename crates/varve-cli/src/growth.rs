@@ -41,7 +41,7 @@ pub(crate) struct ClosureArgs {
     server: u8,
 }
 
-fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+pub(crate) fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
 

@@ -1,5 +1,6 @@
 //! The `varve` binary: parses the command line and dispatches.
 
+mod access;
 mod allocator;
 mod client;
 mod cluster;
@@ -101,6 +102,13 @@ enum Command {
     Status(status::StatusArgs),
     /// Show the busiest jobs, users and directories
     Top(top::TopArgs),
+    /// List the nodes, with their locks and leases, and who waits for them
+    Clients(access::ClientsArgs),
+    /// Cut a node's clients off at once, and free their locks and leases
+    Evict(access::EvictArgs),
+    /// Issue, revoke and rotate credentials, without an outage
+    #[command(subcommand)]
+    Credentials(access::CredentialsCommand),
     /// Inspect update logs
     #[command(subcommand)]
     Log(log_dump::LogCommand),
@@ -154,6 +162,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Quota(command) => quota::run_quota(command),
         Command::Usage(args) => usage::run_usage(args),
         Command::Top(args) => top::run_top(args),
+        Command::Clients(args) => access::run_clients(args),
+        Command::Evict(args) => access::run_evict(args),
+        Command::Credentials(command) => access::run_credentials(command),
         Command::Log(command) => log_dump::run_log(command),
         Command::Bench(args) => varve_bench::run_bench(args),
         Command::Replay(args) => varve_bench::run_replay(args),

@@ -69,6 +69,8 @@ pub(crate) fn run_init(args: InitArgs) -> anyhow::Result<()> {
     eprintln!("  for every machine: {}", args.config.display());
     eprintln!("  for every machine: {}", config.get_credentials_path(Role::Client).display());
     eprintln!("  for servers only:  {}", config.get_credentials_path(Role::Server).display());
+    let authority_path = varve_net::Authority::get_path(&config.get_credentials_path(Role::Server));
+    eprintln!("  keep here:         {}", authority_path.display());
     Ok(())
 }
 

@@ -20,7 +20,7 @@ use varve_net::{
 use varve_proto::{ClientId, DataRequest, DataServerId, HEARTBEAT_TAG, MonotonicTime, Timestamp};
 
 use crate::data_engine::{DataConnectionId, DataDriver, DataEngine, DataEngineConfig};
-use crate::engine::{Clock, Disconnection};
+use crate::engine::{Clock, Disconnection, Engine};
 use crate::{BootClock, ClientOptions, Connector};
 
 /// Age at which the list of data servers is read again, so that new files use added servers.
@@ -38,11 +38,14 @@ const MAX_RETRANSMISSION_COUNT: u8 = 3;
 /// Starts no task and no connection, so a client that opens no file pays nothing.
 pub(crate) fn create_data_engine(
     connector: &Connector,
-    holder: ClientId,
+    metadata_engine: &Arc<Engine>,
     options: ClientOptions,
 ) -> Arc<DataEngine> {
+    let holder = metadata_engine.get_config().get_client_id();
     let driver = Arc::new(TokioDriver {
         engine: OnceLock::new(),
+        holder,
+        metadata_engine: Arc::downgrade(metadata_engine),
         servers: connector.get_server_table().clone(),
         response_timeout: options.silence_timeout,
         runtime: Handle::current(),
@@ -66,6 +69,8 @@ pub(crate) fn create_data_engine(
 
 struct TokioDriver {
     engine: OnceLock<Weak<DataEngine>>,
+    holder: ClientId,
+    metadata_engine: Weak<Engine>,
     servers: Arc<ServerTable>,
     response_timeout: Duration,
     runtime: Handle,
@@ -124,10 +129,11 @@ impl DataDriver for TokioDriver {
         let (frames, frame_receiver) = mpsc::unbounded_channel();
         let engine = self.get_engine();
         let servers = self.servers.clone();
-        let timeout = self.response_timeout;
+        let (holder, timeout) = (self.holder, self.response_timeout);
+        let metadata_engine = self.metadata_engine.clone();
         let task = spawn_owned_task(&self.connection_runtime, async move {
             let server = ServerAddress::from_data_index(id.server.0);
-            let error = match servers.connect_server(server, Purpose::Data, timeout).await {
+            let error = match servers.connect_server(server, Purpose::Data, holder, timeout).await {
                 Ok(connection) => {
                     servers.record_open_lease_term(connection.open_lease_term);
                     ConnectError::Io(
@@ -136,6 +142,9 @@ impl DataDriver for TokioDriver {
                 }
                 Err(error) => error,
             };
+            if let Some(engine) = metadata_engine.upgrade().filter(|_| error.is_eviction()) {
+                engine.handle_eviction();
+            }
             let config = servers.get_config();
             let address = config.get_server(server).map_or("unknown address", |it| &it.address);
             let reason = format!("{address}: {error}").into();

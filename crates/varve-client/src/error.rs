@@ -46,6 +46,8 @@ pub enum Cause {
     Closed,
     /// Another client has the file's exclusive lease, or has not finished an append or confirmed a change.
     FileInUse,
+    /// An administrator has evicted this client. All its calls fail from now on.
+    Evicted,
 }
 
 impl fmt::Display for Cause {
@@ -55,6 +57,7 @@ impl fmt::Display for Cause {
             Self::Timeout => formatter.write_str("did not reply in time"),
             Self::Unavailable => formatter.write_str("is down, slow or holds a contended key"),
             Self::FileInUse => formatter.write_str("waits for another client that uses the file"),
+            Self::Evicted => formatter.write_str("refuses this client, because it was evicted"),
             Self::Closed => formatter.write_str("had not replied when the client was closed"),
         }
     }
@@ -66,6 +69,15 @@ impl Error {
         matches!(
             self,
             Self::NotApplied { .. } | Self::OutcomeUnknown { .. } | Self::DataUnavailable { .. }
+        ) && !self.is_eviction()
+    }
+
+    /// Returns whether the call has failed because an administrator has evicted this client.
+    pub fn is_eviction(&self) -> bool {
+        matches!(
+            self,
+            Self::NotApplied { cause: Cause::Evicted, .. }
+                | Self::OutcomeUnknown { cause: Cause::Evicted, .. }
         )
     }
 
@@ -93,7 +105,7 @@ impl Error {
     pub fn to_errno(&self) -> Errno {
         match self {
             Self::Errno(errno) => *errno,
-            Self::NotApplied { .. } => Errno::EAGAIN,
+            Self::NotApplied { .. } if !self.is_eviction() => Errno::EAGAIN,
             _ => Errno::EIO,
         }
     }

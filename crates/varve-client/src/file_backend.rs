@@ -46,6 +46,10 @@ pub(crate) trait FileBackend: Send + Sync {
         Ok(None)
     }
 
+    fn try_append_without_offset(&self, _data: &[u8]) -> Result<bool, Error> {
+        Ok(false)
+    }
+
     fn record_unprivileged_write(&self, _writer: &Arc<Credentials>) {}
 
     fn check_discarded_writes(&self) -> Result<(), Error> {
@@ -215,6 +219,11 @@ impl File {
     /// Like [`Self::append`], but returns `None` and changes nothing if that would have to wait.
     pub fn try_append(&self, data: &[u8]) -> Result<Option<u64>, Error> {
         self.0.try_append(data)
+    }
+
+    /// Like [`Self::try_append`]. It also succeeds while the offset would need the shard's confirmation.
+    pub fn try_append_without_offset(&self, data: &[u8]) -> Result<bool, Error> {
+        self.0.try_append_without_offset(data)
     }
 
     /// Makes the next commit clear setuid and setgid as a write by `writer` would. It serves a

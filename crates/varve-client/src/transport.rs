@@ -6,20 +6,23 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::path::Path;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
+use tokio_util::task::AbortOnDropHandle;
 use varve_net::{ClusterConfig, ClusterFileError, ClusterId, Role, ServerTable};
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{Credentials, MetadataServerId, MonotonicTime, ShardSet};
 
 use self::socket::run_socket;
+use crate::data_engine::DataEngine;
 use crate::data_transport::create_data_engine;
 use crate::engine::{Clock, DriverEvent, Engine, EngineConfig};
 use crate::proxy::RequestAuthority;
 use crate::{Client, ClientOptions};
 
+const CREDENTIAL_CHANGE: &str = "the credentials have changed";
 const ADDRESS_SEARCH_COUNT: u32 = 40;
 const ADDRESS_SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -121,16 +124,27 @@ impl Connector {
             options: options.clone(),
         };
         let engine = Engine::new(config, BootClock);
-        tokio::spawn(self.clone().drive_engine(engine.clone()));
+        let data_engine = create_data_engine(self, &engine, options);
+        tokio::spawn(self.clone().drive_engine(engine.clone(), Arc::downgrade(&data_engine)));
         let client = Client::from_engine(engine).with_credentials(get_process_credentials());
         if let Some(authority) = &self.request_authority {
             client.shared.request_authority.get_or_init(|| authority.clone());
         }
-        client.attach_data_engine(create_data_engine(self, client.get_client_id(), options));
+        client.attach_data_engine(data_engine);
         client
     }
 
-    async fn drive_engine(self, engine: Arc<Engine>) {
+    async fn drive_engine(self, engine: Arc<Engine>, data_engine: Weak<DataEngine>) {
+        // Servers then see which credentials this client has, and it survives the revocation of the old ones.
+        let replace_connections = {
+            let engine = engine.clone();
+            move || {
+                engine.end_connections(CREDENTIAL_CHANGE);
+                data_engine.upgrade().inspect(|engine| engine.end_connections(CREDENTIAL_CHANGE));
+            }
+        };
+        let watch_file = self.servers.get_credentials().clone().watch_file(replace_connections);
+        let _watch_task = AbortOnDropHandle::new(tokio::spawn(watch_file));
         // By server: the task of its latest connection.
         let mut sockets = BTreeMap::new();
         let mut timer = pin!(tokio::time::sleep_until(tokio::time::Instant::now()));

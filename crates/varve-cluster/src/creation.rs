@@ -147,6 +147,9 @@ impl LocalCluster {
         for role in [Role::Server, Role::Client] {
             ignore_not_found(std::fs::remove_file(config.get_credentials_path(role)))?;
         }
+        let authority_path =
+            varve_net::Authority::get_path(&config.get_credentials_path(Role::Server));
+        ignore_not_found(std::fs::remove_file(authority_path))?;
         Ok(std::fs::remove_file(staging_path)?)
     }
 }

@@ -44,7 +44,7 @@ impl LocalCluster {
             return self.wait_for_replicas(&servers);
         }
         let config = self.load_config()?;
-        let credentials = config.load_credentials(Role::Client)?;
+        let credentials = config.load_credentials(Role::Server)?;
         let deadline = Instant::now() + CONNECTION_TIMEOUT;
         run_for_each_server(&servers, "start", |server| {
             let runtime = create_runtime()?;
@@ -65,7 +65,7 @@ impl LocalCluster {
     /// Returns `None` unless a running server replicates.
     pub fn fetch_redundancy(&self) -> anyhow::Result<Option<Redundancy>> {
         let config = self.load_config()?;
-        let credentials = config.load_credentials(Role::Client)?;
+        let credentials = config.load_credentials(Role::Server)?;
         block_on_thread(|| Redundancy::fetch_reports(&config, &credentials))
     }
 
@@ -119,7 +119,7 @@ impl LocalCluster {
     pub fn start_servers(&self, servers: &[ServerAddress]) -> anyhow::Result<()> {
         let _lock = self.lock_directory()?;
         let config = self.load_config()?;
-        let credentials = config.load_credentials(Role::Client)?;
+        let credentials = config.load_credentials(Role::Server)?;
         run_for_each_server(servers, "start", |server| {
             config.get_server(server).context("it is not in the cluster file")?;
             self.wait_until_serving(&config, &credentials, server)

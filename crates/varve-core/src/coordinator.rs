@@ -133,6 +133,8 @@ pub(crate) struct Coordinator {
     pub(crate) admission: Admission,
     running_requests: SlabMap<RequestId, RunningRequest>,
     target_queues: TargetQueues,
+    /// See [`Self::fence_connections`].
+    last_fenced_connection: ConnectionId,
     /// For placement and backoff.
     random: fastrand::Rng,
 }
@@ -153,8 +155,15 @@ impl Coordinator {
             admission: Admission::new(settings),
             running_requests: SlabMap::default(),
             target_queues: TargetQueues::default(),
+            last_fenced_connection: ConnectionId(0),
             random: fastrand::Rng::with_seed(seed),
         }
+    }
+
+    /// Refuses the waiting changes of each connection up to `last_connection`, once that has ended.
+    /// They include those of evicted clients. Other clients send theirs again.
+    pub(crate) fn fence_connections(&mut self, last_connection: ConnectionId) {
+        self.last_fenced_connection = last_connection;
     }
 
     #[inline]
@@ -462,7 +471,12 @@ impl Coordinator {
     }
 
     fn attempt_change(&mut self, context: &mut Context, mut task: Box<ChangeTask>) {
-        if let Some(deadline) = find_hold_deadline(context) {
+        if task.connection.0 <= self.last_fenced_connection.0
+            && !context.outbox.is_client_connected(task.connection)
+        {
+            record_mark("change_of_fenced_connection_refused");
+            return self.refuse_change(context, &task, context.id);
+        } else if let Some(deadline) = find_hold_deadline(context) {
             return wait_for_release(context, Task::Change(task), deadline);
         }
         if let Some(target) = self.target_queues.find_claimed_target(&task) {

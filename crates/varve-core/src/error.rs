@@ -18,6 +18,8 @@ pub enum ProtocolError {
     CoordinatorOnlyStep { id: TransactionId, step_index: usize },
     #[error("invalid message: {0}")]
     Invalid(&'static str),
+    #[error("the client is evicted")]
+    Evicted,
 }
 
 #[derive(Debug, thiserror::Error)]

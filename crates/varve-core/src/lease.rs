@@ -209,6 +209,16 @@ impl Leases {
         Some(self.holders.get_holder(self.holders.find_by_client(client)?)?.connection)
     }
 
+    /// Returns the open connections of the clients for which `is_selected` holds.
+    pub(crate) fn find_connections(
+        &mut self,
+        is_selected: impl Fn(ClientId) -> bool,
+    ) -> Vec<ConnectionId> {
+        let holders = self.holders.iterate_mut();
+        let holders = holders.filter(|holder| holder.is_connected && is_selected(holder.client));
+        holders.map(|holder| holder.connection).collect()
+    }
+
     pub(crate) fn list_clients(&self) -> impl Iterator<Item = ClientId> {
         self.holders.list_clients()
     }

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use varve_proto::limits::add_drift_margin;
 use varve_proto::{
-    ClientId, Errno, FileGeneration, FileIntent, FileUse, InodeId, MonotonicTime, Notice, Query,
-    QueryOutput, ShardMessage, Sharing, WriteReport,
+    ClientId, Errno, FileGeneration, FileIntent, FileUse, Holdings, InodeId, MonotonicTime, Notice,
+    Query, QueryOutput, ShardMessage, Sharing, WriteReport,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{SendPolicy, WaiterId};
@@ -137,6 +137,15 @@ impl Recalls {
             Sharing::Exclusive(holder) if holder != client || intent == FileIntent::Stat => holder,
             _ => return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy),
         };
+        if let Some(delay) = context.database.namespace.holds.find_release_delay(holder) {
+            return self.answer_for_evicted(
+                context,
+                (origin, policy),
+                (inode, holder),
+                (file_use, intent),
+                delay,
+            );
+        }
         // A writer waits here even for an unresponsive holder, which limits the rate of its queries.
         let is_unresponsive = !intent.is_write() && self.is_unresponsive(context, holder);
         let is_expired = is_unresponsive && !is_holder_alive(context, holder);
@@ -150,6 +159,49 @@ impl Recalls {
         }
         let subject = (inode, Some(file_use), recall, subscriptions.has_subscribers(inode, holder));
         self.start_wait(context, origin, holder, subject, policy);
+    }
+
+    /// The lease of the evicted `holder` can be taken after `delay`. A stat need not wait, because the
+    /// committed state is final.
+    #[cold]
+    fn answer_for_evicted(
+        &mut self,
+        context: &mut Context,
+        (origin, policy): (Origin, SendPolicy),
+        (inode, holder): (InodeId, ClientId),
+        (file_use, intent): (Box<FileUse>, FileIntent),
+        delay: Duration,
+    ) {
+        if intent == FileIntent::Stat || file_use.can_end_writing {
+            return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy);
+        }
+        // As after an acknowledgement, the timeout makes the sender ask again.
+        let query = WaitingQuery {
+            deadline: get_serving_time(context) + delay,
+            is_acknowledged: true,
+            has_holder_contact: true,
+            ..WaitingQuery::new(origin, inode, Some(file_use), policy)
+        };
+        let key = self.allocate_key(holder);
+        self.suspend_query(context, key, query);
+    }
+
+    /// Answers the queries that wait for the evicted `holder`. Their senders ask again.
+    pub(crate) fn end_waits(&mut self, context: &mut Context, holder: ClientId) {
+        let queries = self.queries.extract_if((holder, 0)..=(holder, u64::MAX), |_, _| true);
+        for (_, query) in Vec::from_iter(queries) {
+            self.answer_before_timeout(context, query);
+        }
+    }
+
+    pub(crate) fn add_waiters(&self, context: &Context, holdings: &mut Holdings) {
+        for (&(holder, _), query) in &self.queries {
+            if let Origin::Client { connection, .. } = query.origin
+                && let Some(waiter) = context.leases.find_client(connection)
+            {
+                holdings.get_or_insert_client(holder).waiters.insert((waiter, query.inode));
+            }
+        }
     }
 
     /// Answers `Query::ProbeHolder`.
@@ -181,24 +233,20 @@ impl Recalls {
         ),
         policy: SendPolicy,
     ) {
-        self.last_tag += 2 * RECALL_TAG_BIT;
-        let key = (holder, self.last_tag);
+        let key = self.allocate_key(holder);
         let mut query = WaitingQuery {
-            origin,
-            inode,
-            file_use,
             recall,
             may_have_subscribers,
-            policy,
-            connection: None,
             deadline: compute_report_deadline(context).max(RECONNECTION_TIME),
-            timer: None,
-            is_acknowledged: false,
-            has_holder_contact: false,
-            is_flushed: false,
+            ..WaitingQuery::new(origin, inode, file_use, policy)
         };
         query.send_notices(context, key);
         self.suspend_query(context, key, query);
+    }
+
+    fn allocate_key(&mut self, holder: ClientId) -> (ClientId, u64) {
+        self.last_tag += 2 * RECALL_TAG_BIT;
+        (holder, self.last_tag)
     }
 
     fn suspend_query(&mut self, context: &mut Context, key: (ClientId, u64), query: WaitingQuery) {
@@ -323,6 +371,28 @@ impl Recalls {
 }
 
 impl WaitingQuery {
+    fn new(
+        origin: Origin,
+        inode: InodeId,
+        file_use: Option<Box<FileUse>>,
+        policy: SendPolicy,
+    ) -> Self {
+        Self {
+            origin,
+            inode,
+            file_use,
+            recall: None,
+            may_have_subscribers: false,
+            policy,
+            connection: None,
+            deadline: Duration::ZERO,
+            timer: None,
+            is_acknowledged: false,
+            has_holder_contact: false,
+            is_flushed: false,
+        }
+    }
+
     /// Does nothing if the holder's current connection has carried the notices.
     fn send_notices(&mut self, context: &mut Context, (holder, tag): (ClientId, u64)) {
         let Some(connection) = context.leases.find_connection(holder) else { return };

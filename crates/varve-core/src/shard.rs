@@ -2,6 +2,7 @@
 
 mod administration;
 mod client_input;
+mod eviction;
 mod executor;
 mod frame_reader;
 mod peer_input;

@@ -13,8 +13,8 @@ use std::time::Duration;
 use varve_namespace::ReadError;
 use varve_proto::limits::add_drift_margin;
 use varve_proto::{
-    Change, ClientId, DataChange, FileGeneration, InodeId, MinSize, QueryOutput, SUBSCRIPTION_TERM,
-    Sharing,
+    Change, ClientId, DataChange, FileGeneration, Holdings, InodeId, MinSize, QueryOutput,
+    SUBSCRIPTION_TERM, Sharing,
 };
 use varve_txn::{SendPolicy, WaiterId};
 
@@ -159,6 +159,7 @@ impl Subscriptions {
             && let (Sharing::Exclusive(holder), FileGeneration(0)) =
                 (lease.sharing, lease.generation)
             && holder != publisher
+            && !context.database.namespace.holds.is_evicted(holder)
         {
             self.insert_subscribers(context, holder, 0, &[inode]);
         }
@@ -260,12 +261,40 @@ impl Subscriptions {
             return;
         }
         self.next_sweep_time = now + SUBSCRIPTION_TERM / 4;
-        let mut expired_inodes = BTreeMap::<_, Vec<_>>::new();
-        for (&(inode, holder), _) in self.subscribers.iter().filter(|(_, it)| now >= it.expiry) {
-            expired_inodes.entry(holder).or_default().push(inode);
+        self.remove_selected(context, |_, _, subscriber| now >= subscriber.expiry);
+    }
+
+    pub(crate) fn remove_evicted(&mut self, context: &mut Context) {
+        self.remove_selected(context, |context, holder, _| {
+            context.database.namespace.holds.is_evicted(holder)
+        });
+    }
+
+    fn remove_selected(
+        &mut self,
+        context: &mut Context,
+        is_selected: impl Fn(&Context, ClientId, &Subscriber) -> bool,
+    ) {
+        let mut selected_inodes = BTreeMap::<_, Vec<_>>::new();
+        for (&(inode, holder), subscriber) in &self.subscribers {
+            if is_selected(context, holder, subscriber) {
+                selected_inodes.entry(holder).or_default().push(inode);
+            }
         }
-        for (holder, inodes) in expired_inodes {
+        for (holder, inodes) in selected_inodes {
             self.remove_subscriptions(context, holder, u64::MAX, &inodes);
+        }
+    }
+
+    pub(crate) fn add_holdings(&self, holdings: &mut Holdings) {
+        for &(inode, holder) in self.subscribers.keys() {
+            holdings.get_or_insert_client(holder).subscriptions.add_file(inode);
+        }
+        for (&(inode, _), publication) in &self.publications {
+            for &holder in &publication.pending_holders {
+                let waiters = &mut holdings.get_or_insert_client(holder).waiters;
+                waiters.insert((publication.publisher, inode));
+            }
         }
     }
 }

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use varve_net::{
-    BulkFrame, Role, TlsStream, get_file_reserve, get_peer_role, read_bulk_frame, write_bulk_frames,
+    BulkFrame, ListFollower, Role, TlsStream, get_file_reserve, get_peer_role, read_bulk_frame,
+    write_bulk_frames,
 };
 use varve_objects::Store;
 use varve_proto::{
@@ -33,6 +34,9 @@ const MAX_UNSENT_STATUS_COUNT: usize = 64;
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Clients send a request at least every 20 s, so an unresponsive one is gone.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A server that reaches no metadata server for this long ends the connection, so that its client uses
+/// another copy.
+const ACCESS_LIST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Each reply holds a permit until it is written, which bounds the queue.
 type ReplySender = mpsc::UnboundedSender<BulkFrame<OwnedSemaphorePermit>>;
@@ -73,9 +77,15 @@ impl Service {
         self.settings.complete_status(status)
     }
 
-    pub(crate) async fn serve_connection(self: Arc<Self>, stream: TlsStream) -> io::Result<()> {
+    pub(crate) async fn serve_connection(
+        self: Arc<Self>,
+        stream: &mut TlsStream,
+        follower: &ListFollower<Self>,
+    ) -> io::Result<()> {
         let role = get_peer_role(stream.get_ref().1);
         let (reader, writer) = tokio::io::split(stream);
+        // Servers are never evicted, so their repairs do not depend on the access list.
+        let reader = RequestReader { reader, follower: (role == Role::Client).then_some(follower) };
         let (replies, reply_receiver) = mpsc::unbounded_channel();
         let status_slots = Arc::new(Semaphore::new(MAX_UNSENT_STATUS_COUNT));
         tokio::select! {
@@ -112,13 +122,12 @@ impl Service {
 
     async fn read_requests(
         self: Arc<Self>,
-        mut reader: impl AsyncRead + Unpin,
+        mut reader: RequestReader<'_, impl AsyncRead + Unpin>,
         role: Role,
         status_slots: &Arc<Semaphore>,
         replies: &ReplySender,
     ) -> io::Result<()> {
-        let (tag, DataRequest::Attach { holder, generation }, _) =
-            read_request(&mut reader).await?
+        let (tag, DataRequest::Attach { holder, generation }, _) = reader.read_request().await?
         else {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "expected an Attach request"));
         };
@@ -129,7 +138,7 @@ impl Service {
 
         let buffers = Arc::new(Semaphore::new(CONNECTION_BUFFER_BYTES));
         loop {
-            let (tag, request, payload) = read_request(&mut reader).await?;
+            let (tag, request, payload) = reader.read_request().await?;
             let Some(payload) = session.resolve_payload(tag, &request, payload) else { continue };
             let byte_count = match request {
                 // It must not queue behind requests that wait for the disk.
@@ -201,10 +210,21 @@ impl Service {
     }
 }
 
-async fn read_request(
-    reader: &mut (impl AsyncRead + Unpin),
-) -> io::Result<(u64, DataRequest, Bytes)> {
-    tokio::time::timeout(IDLE_TIMEOUT, read_bulk_frame(reader)).await?
+struct RequestReader<'a, R> {
+    reader: R,
+    follower: Option<&'a ListFollower<Service>>,
+}
+
+impl<R: AsyncRead + Unpin> RequestReader<'_, R> {
+    /// Returns the next request, once the server knows whether its client is evicted.
+    async fn read_request(&mut self) -> io::Result<(u64, DataRequest, Bytes)> {
+        let request =
+            tokio::time::timeout(IDLE_TIMEOUT, read_bulk_frame(&mut self.reader)).await??;
+        if let Some(follower) = self.follower.filter(|follower| !follower.is_current()) {
+            tokio::time::timeout(ACCESS_LIST_TIMEOUT, follower.wait_until_current()).await?;
+        }
+        Ok(request)
+    }
 }
 
 async fn acquire_permits(semaphore: &Arc<Semaphore>, count: usize) -> OwnedSemaphorePermit {

@@ -1,5 +1,6 @@
 //! The data server's process: sockets, threads and the real disk under `varve-objects`.
 
+mod access;
 mod connection;
 mod directory;
 mod disk;

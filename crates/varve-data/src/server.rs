@@ -11,8 +11,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
 use varve_net::{
-    ClusterConfig, Connection, DescriptorClass, Role, ServerAddress, ServerIdentity, ServerTable,
-    TlsCredentials, answer_scrape, check_descriptor_reserve,
+    AccessControl, AccessEnforcer, ClusterConfig, Connection, DescriptorClass, ListFollower,
+    Purpose, Role, ServerAddress, ServerIdentity, ServerTable, answer_scrape,
+    check_descriptor_reserve,
 };
 use varve_objects::{Store, StoreSettings};
 use varve_proto::DataServerId;
@@ -103,10 +104,21 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
             move || service.store.run_checkpoints()
         });
         let identity = ServerIdentity::new(&config, server);
-        tokio::spawn(ServerTable::new(config.clone(), credentials.clone()).announce_server(server));
+        let servers = ServerTable::new(config.clone(), credentials.clone());
+        tokio::spawn(servers.clone().announce_server(server));
+        let access = AccessControl::load_list(credentials, &args.directory);
+        service.apply_list(&access.get_list()).await?;
+        tokio::spawn(access.clone().maintain_files());
+        let follower = ListFollower::start(access.clone(), servers, service.clone());
         let service = service.clone();
         tokio::spawn(accept_connections(listener, move |socket, address| {
-            serve_socket(socket, address, credentials.clone(), identity, service.clone())
+            serve_socket(
+                socket,
+                address,
+                (access.clone(), follower.clone()),
+                identity,
+                service.clone(),
+            )
         }));
         tokio::select! {
             result = checkpoints => result?.with_context(|| format!("{server} stopped")),
@@ -163,17 +175,23 @@ async fn accept_connections<Task: Future<Output: Send> + Send + 'static>(
 async fn serve_socket(
     socket: TcpStream,
     address: SocketAddr,
-    credentials: TlsCredentials,
+    (access, follower): (Arc<AccessControl>, Arc<ListFollower<Service>>),
     identity: ServerIdentity,
     service: Arc<Service>,
 ) {
-    match Connection::accept_connection(socket, &credentials, &identity).await {
-        Ok((connection, _)) => match service.serve_connection(connection.stream).await {
-            Err(error) if error.kind() == ErrorKind::InvalidData => {
-                tracing::warn!(%address, %error, "closed a connection after an invalid request");
+    match Connection::accept_connection(socket, &access, &identity).await {
+        // The other end reports a failure.
+        Ok((connection, Purpose::Access)) => {
+            drop(access.serve_connection(connection, &*service).await)
+        }
+        Ok((mut connection, _)) => {
+            match service.serve_connection(&mut connection.stream, &follower).await {
+                Err(error) if error.kind() == ErrorKind::InvalidData => {
+                    tracing::warn!(%address, %error, "closed a connection after an invalid request");
+                }
+                _ => {}
             }
-            _ => {}
-        },
+        }
         Err(error) if error.is_misconfiguration() => {
             tracing::warn!(%address, %error, "refused a connection");
         }

@@ -53,7 +53,7 @@ impl OpenFile {
         }
         self.record_unprivileged_write(mode.unprivileged_writer);
         let is_buffered = match mode.is_append {
-            true => self.file.try_append(data)?.is_some(),
+            true => self.file.try_append_without_offset(data)?,
             false => self.file.try_write_at(offset, data)?,
         };
         self.record_unprivileged_write(mode.unprivileged_writer);

@@ -1,5 +1,6 @@
 //! The calls of a server's driver.
 
+mod access;
 mod copied_disk;
 mod recovery;
 mod storage;
@@ -12,8 +13,8 @@ use smallvec::SmallVec;
 use varve_core::{FatalError, ProtocolError, Replacement, ShardStateMachine};
 use varve_proto::codec::decode_next;
 use varve_proto::{
-    LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, SectionKind, ShardId, ShardSet,
-    ShardStatus,
+    AccessList, LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, SectionKind, ShardId,
+    ShardSet, ShardStatus,
 };
 use varve_replica::{Effect, Replicator};
 
@@ -75,6 +76,8 @@ pub struct Host {
     leaders: (u64, Arc<[MetadataServerId]>),
     /// The first call for each shard, if its next takeover here is a forced recovery.
     rollbacks: BTreeMap<ShardId, ServerCall>,
+    access_list: AccessList,
+    has_access_list_changed: bool,
     clients: ClientRouter,
     client_window: ClientWindow,
     peers: PeerRouter,
@@ -111,6 +114,8 @@ impl Host {
             empty_disk: EmptyDisk::default(),
             copy_source: None,
             leaders: (0, config.first_leaders.clone().into()),
+            access_list: AccessList::default(),
+            has_access_list_changed: false,
             clients: ClientRouter::new(config.settings.client_queue_bytes, now),
             client_window: ClientWindow::new(config.settings.client_window_packet_count),
             peers: PeerRouter::new(config.server),
@@ -354,6 +359,7 @@ impl Host {
             conditions.apply_changes(Conditions::default(), server)
         };
         self.call_server(leadership, Box::new(call));
+        access::send_evictions(&self.access_list, self.shards.get_shard(shard));
         self.send_leaders(leadership);
         self.require_check_of_copy(leadership);
     }
@@ -420,6 +426,7 @@ impl Host {
             "{endpoint:?} is this server, or is connected"
         );
         self.context.queues.open_queue(endpoint);
+        self.send_access_list(endpoint);
         send_padding(peer, traffic, &mut self.context);
         match traffic {
             PeerTraffic::Control => {}
@@ -522,6 +529,7 @@ impl Host {
             HostMessage::ShardStopped { shard } => {
                 self.peers.remove_route(shard, peer, &mut self.shards);
             }
+            HostMessage::AccessList(list) => self.merge_access_list(&list),
             HostMessage::Padding(_) => {}
             HostMessage::PaddingRequest => {
                 send_padding(peer, PeerTraffic::Commit, &mut self.context)
@@ -636,6 +644,9 @@ impl Host {
             }
             Output::WindowFull(channel) => {
                 self.clients.block_channel(shard, channel.socket);
+            }
+            Output::ClientError(channel, ProtocolError::Evicted) => {
+                self.send_eviction_notice(shard, channel)
             }
             Output::ClientError(channel, error) => {
                 self.protocol_errors.push((Endpoint::Client(channel.socket), error));

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::append_encoded;
-use varve_proto::{ClientId, LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, ShardId};
+use varve_proto::{
+    AccessList, ClientId, LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, ShardId,
+};
 use varve_replica::StorageReport;
 
 use crate::direct_ack::{DirectAckMessage, Stamp};
@@ -57,6 +59,8 @@ pub enum HostMessage<'a> {
     UnreachableFor(ClientId),
     /// Asks for `Padding` on the `Commit` connection.
     PaddingRequest,
+    /// The whole list on a new connection, and then each addition.
+    AccessList(Box<AccessList>),
 }
 
 /// Moves the contents of stores.
@@ -129,6 +133,7 @@ impl HostMessage<'_> {
     fn get_traffic(&self) -> PeerTraffic {
         match self {
             Self::EmptyDisk
+            | Self::AccessList(_)
             | Self::Relay(_)
             | Self::EchoRequest { .. }
             | Self::EchoResponse { .. }

@@ -8,12 +8,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_core::{
-    ConnectionId, Destination, KeyRead, LogRecord, Now, ShardReport, ShardStateMachine,
-    StoreRequest, StoreResult,
+    ConnectionId, Destination, KeyRead, LogRecord, Now, ProtocolError, ShardReport,
+    ShardStateMachine, StoreRequest, StoreResult,
 };
 use varve_proto::codec::decode_next;
 use varve_proto::limits::MAX_SHARD_COUNT;
-use varve_proto::{LeaderEpoch, MonotonicTime, ShardId};
+use varve_proto::{ClientId, LeaderEpoch, MonotonicTime, ShardId};
 
 pub(crate) use self::message::{
     ChannelId, ClientEvent, Input, LeaderLease, LinkId, MessageBatch, Output, SendMode,
@@ -53,6 +53,8 @@ pub struct Shard {
     /// By shard index: the number of the open link.
     links: Vec<Option<u64>>,
     waiting_events: Vec<((ChannelId, ClientEvent), Vec<u8>)>,
+    /// These wait, like the events, while the shard accepts no requests.
+    pending_evictions: Vec<ClientId>,
     handled_client_bytes: usize,
     is_serving: bool,
     /// The latest `Output::Progress`, and its time.
@@ -72,6 +74,7 @@ impl Shard {
             channels: FxHashMap::default(),
             links: vec![None; MAX_SHARD_COUNT],
             waiting_events: Vec::new(),
+            pending_evictions: Vec::new(),
             handled_client_bytes: 0,
             is_serving: false,
             report: Default::default(),
@@ -146,6 +149,9 @@ impl Shard {
             }
         }
         self.handle_peer_frames(&mut peer_frames, output);
+        if !self.pending_evictions.is_empty() && self.is_accepting_requests(now) {
+            self.evict_clients(output);
+        }
         if self.waiting_events.is_empty() && self.is_accepting_requests(now) {
             return self.handle_client_events(client_events.drain(..), output);
         }
@@ -157,6 +163,13 @@ impl Shard {
                 events.iter().map(|(event, frame)| (*event, &frame[..])),
                 output,
             );
+        }
+    }
+
+    #[cold]
+    fn evict_clients(&mut self, output: &mut MessageBatch<Output>) {
+        for connection in self.server.evict_clients(&std::mem::take(&mut self.pending_evictions)) {
+            self.reject_connection(connection, ProtocolError::Evicted, output);
         }
     }
 
@@ -206,6 +219,7 @@ impl Shard {
                 self.server.set_shipping_tentative(mode == SendMode::Tentative);
             }
             Input::StoreResult(result) => self.server.handle_store_result(result),
+            Input::EvictClients(clients) => self.pending_evictions.extend(clients),
             Input::Call(call) => call(&mut self.server),
         }
     }
@@ -246,11 +260,20 @@ impl Shard {
         output: &mut MessageBatch<Output>,
     ) {
         for (connection, error) in self.server.handle_client_frames(frames) {
-            let id = self.channels[&connection].id;
-            self.close_channel(id);
-            output.push_message(Output::ClientError(id, error));
+            self.reject_connection(connection, error, output);
         }
         frames.clear();
+    }
+
+    fn reject_connection(
+        &mut self,
+        connection: ConnectionId,
+        error: ProtocolError,
+        output: &mut MessageBatch<Output>,
+    ) {
+        let id = self.channels[&connection].id;
+        self.close_channel(id);
+        output.push_message(Output::ClientError(id, error));
     }
 
     fn open_channel(

@@ -1,6 +1,7 @@
 //! Everything on the network that is not a request: handshakes, reconnection, administration and
 //! metrics. It runs on its own threads, so thousands of handshakes do not delay the event loop.
 
+mod access;
 mod admin;
 mod data_servers;
 mod exporter;
@@ -23,7 +24,7 @@ use varve_core::CopySource;
 use varve_host::Host;
 use varve_log::server_directory::count_free_bytes;
 use varve_net::{
-    DescriptorClass, Purpose, Role, ServerIdentity, ServerTable, StartedHandshake,
+    AccessControl, DescriptorClass, Purpose, Role, ServerIdentity, ServerTable, StartedHandshake,
     check_descriptor_reserve, set_connection_timeout,
 };
 use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
@@ -54,6 +55,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// State that the control tasks share.
 struct Control {
     servers: Arc<ServerTable>,
+    access: Arc<AccessControl>,
     server: MetadataServerId,
     /// Locked while it is written and its value is passed on, so both happen in the same order.
     closure_marker: Mutex<ClosureMarker>,
@@ -91,8 +93,13 @@ impl ControlThreads {
         let closure_marker = ClosureMarker::new(&options.directory);
         inbox.push_event(Event::SetClosed(closure_marker.read_value()?));
         let handshake_runtime = create_runtime("handshake", HANDSHAKE_THREAD_COUNT)?;
+        let credentials = config.load_credentials(Role::Server)?;
+        let access = AccessControl::load_list(credentials.clone(), &options.directory);
+        let list = access.get_list();
+        inbox.push_event(Event::CallHost(Box::new(move |host| host.merge_access_list(&list))));
         let control = Arc::new(Control {
-            servers: ServerTable::new(config.clone(), config.load_credentials(Role::Server)?),
+            servers: ServerTable::new(config.clone(), credentials),
+            access,
             server: options.server,
             closure_marker: Mutex::new(closure_marker),
             is_fault_injection_enabled: options.is_fault_injection_enabled,
@@ -112,6 +119,7 @@ impl ControlThreads {
             tokio::spawn(control.clone().accept_connections(listener, Control::serve_metrics));
         }
         tokio::spawn(control.clone().start_peer_tasks());
+        tokio::spawn(control.access.clone().maintain_files());
         tokio::spawn(data_servers::store_data_servers(
             control.servers.clone(),
             options.directory.clone(),
@@ -155,6 +163,10 @@ impl ControlThreads {
             let record = move || record_fingerprint(&directory, CopySource::RunningServer);
             anyhow::Ok(tokio::task::spawn_blocking(record).await?)
         });
+    }
+
+    pub(crate) fn get_access_control(&self) -> Arc<AccessControl> {
+        self.control.access.clone()
     }
 
     pub(crate) fn set_database(&self, database: &Arc<Database>) {
@@ -247,8 +259,7 @@ impl Control {
         let client_admission =
             check_descriptor_reserve(handshake.get_socket(), DescriptorClass::Client);
         let identity = ServerIdentity::new(self.servers.get_file_config(), self.server);
-        let credentials = self.servers.get_credentials();
-        let (connection, purpose) = match handshake.accept_connection(credentials, &identity).await
+        let (connection, purpose) = match handshake.accept_connection(&self.access, &identity).await
         {
             // The other end gave up, or only probed the port.
             Err(error) if !error.is_misconfiguration() => return Ok(()),
@@ -258,6 +269,8 @@ impl Control {
             Purpose::Peer(peer, traffic) => self.accept_peer(peer, traffic, connection).await?,
             Purpose::ServerList => self.servers.answer_exchange(connection).await?,
             Purpose::Admin => self.serve_administrator(connection).await,
+            // The other end reports a failure.
+            Purpose::Access => drop(self.access.serve_connection(connection, &*self).await),
             _ => {
                 client_admission?;
                 if purpose == Purpose::ReplicatedClient {

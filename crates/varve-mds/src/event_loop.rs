@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use varve_core::ShardStateMachine;
 use varve_host::{Host, Job, JobResult, Notice, Pacer};
-use varve_net::Faults;
+use varve_net::{AccessControl, Faults};
 use varve_proto::{MonotonicTime, ShardStatus};
 
 use self::connections::Connections;
@@ -58,6 +58,7 @@ pub(crate) struct EventLoop {
     log_buffer: Option<Vec<u8>>,
     store: StoreWorkers,
     metrics: Arc<Metrics>,
+    access: Arc<AccessControl>,
     faults: Faults,
     /// Free and total bytes.
     disk_space: (u64, u64),
@@ -71,8 +72,8 @@ impl EventLoop {
     pub(crate) fn new(
         options: &ServerOptions,
         host: Host,
-        poll: mio::Poll,
-        inbox: Arc<Inbox>,
+        (poll, inbox): (mio::Poll, Arc<Inbox>),
+        access: Arc<AccessControl>,
         log: LogThread,
         store: StoreWorkers,
         metrics: Arc<Metrics>,
@@ -92,6 +93,7 @@ impl EventLoop {
             log_buffer: Some(Vec::new()),
             store,
             metrics,
+            access,
             faults: Faults::default(),
             disk_space: (0, 0),
             handover_timeout: options.settings.lease_term * HANDOVER_TERM_COUNT,
@@ -249,6 +251,9 @@ impl EventLoop {
                 Notice::Warning(text) => tracing::warn!("{text}"),
                 Notice::Error(text) => tracing::error!("{text}"),
             }
+        }
+        if let Some(list) = self.host.take_changed_access_list() {
+            self.access.merge_list(list);
         }
         self.connections.close_rejected(&mut self.host);
         self.submit_disk_work();

@@ -188,7 +188,9 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     let prepare_shard = create_shard_hook(options, &control, inbox.clone());
     let worker = Worker::new(database, inbox.clone(), metrics.clone(), prepare_shard);
     let store = StoreWorkers::start(worker, &control.pending_jobs, prepare_background_thread)?;
-    let mut event_loop = EventLoop::new(options, host, poll, inbox.clone(), log, store, metrics)?;
+    let access = control.get_access_control();
+    let mut event_loop =
+        EventLoop::new(options, host, (poll, inbox.clone()), access, log, store, metrics)?;
 
     // Last, because threads inherit the affinity.
     let _claim = options.pins_event_loop.then(CpuClaim::pin_current_thread);

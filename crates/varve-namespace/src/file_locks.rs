@@ -17,8 +17,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::decode_value;
 use varve_proto::{
-    ClientId, Errno, FileLock, InodeId, LOCK_HINT_TERM, LockOwner, LockQuery, LockRequest,
-    MAX_LOCK_WAIT_COUNT, QueryOutput,
+    ClientId, Errno, FileLock, Holdings, InodeId, LOCK_HINT_TERM, LockOwner, LockQuery,
+    LockRequest, MAX_LOCK_WAIT_COUNT, QueryOutput,
 };
 
 pub(crate) use self::table::FileLockTable;
@@ -43,7 +43,7 @@ pub(crate) enum LockConflicts {
     Held(FileLock),
     /// Only locks whose release may be in flight, such as this one.
     Closing(FileLock),
-    /// A holder's term has passed without any client, and it may still reconnect.
+    /// A holder has just been evicted. Or its term has passed without any client, and it may still reconnect.
     ExpiryPending,
     /// Only the locks of these expired clients, if any.
     Expired(BTreeSet<ClientId>),
@@ -97,6 +97,16 @@ impl Namespace {
         }
     }
 
+    /// Adds all locks, and the clients that wait for them, to `holdings`.
+    pub fn add_lock_holdings(&self, holdings: &mut Holdings) {
+        for (inode, lock) in self.file_locks.iterate_locks() {
+            holdings.get_or_insert_client(lock.holder).locks.add_file(inode);
+        }
+        for (holder, waiter, inode) in self.lock_waits.polls.iterate_polls(self.holds.get_time()) {
+            holdings.get_or_insert_client(holder).waiters.insert((waiter, inode));
+        }
+    }
+
     /// Answers `Query::FileLocks`.
     pub fn query_file_locks(
         &mut self,
@@ -107,7 +117,12 @@ impl Namespace {
         match *query {
             LockQuery::FindConflict { holder, request, ignores_closes } => {
                 return match self.find_lock_conflicts(inode, holder, request)? {
-                    LockConflicts::Held(lock) => Ok(QueryOutput::Lock(Some(lock))),
+                    LockConflicts::Held(lock) => {
+                        if !ignores_closes {
+                            self.lock_waits.polls.record_poll((lock.holder, holder, inode), now);
+                        }
+                        Ok(QueryOutput::Lock(Some(lock)))
+                    }
                     LockConflicts::Closing(lock)
                         if ignores_closes
                             && !self.file_locks.is_close_renewed(inode, lock.get_owner(), now)

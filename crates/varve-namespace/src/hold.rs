@@ -38,6 +38,8 @@ pub struct OpenFileLeases {
     renewal_times: FxHashMap<ClientId, (MonotonicTime, MonotonicTime)>,
     /// The clients that have closed, each until no request of it can still have renewed a lease.
     closed_holders: FxHashMap<ClientId, MonotonicTime>,
+    /// The evicted clients, each with the time at which its locks and leases end.
+    evicted_holders: FxHashMap<ClientId, MonotonicTime>,
     append_expiries: FxHashMap<(InodeId, ClientId), MonotonicTime>,
 }
 
@@ -163,6 +165,27 @@ impl OpenFileLeases {
         self.closed_holders.insert(holder, self.get_time() + 2 * self.term);
     }
 
+    /// Ends the locks, exclusive leases and appends of `holder` after `delay`.
+    pub fn record_eviction(&mut self, holder: ClientId, delay: Duration) {
+        let release_time = self.get_time() + delay;
+        self.evicted_holders.entry(holder).or_insert(release_time);
+    }
+
+    /// If `holder` is evicted, returns the serving time until its locks and leases end.
+    #[inline]
+    pub fn find_release_delay(&self, holder: ClientId) -> Option<Duration> {
+        self.evicted_holders.get(&holder).map(|&release_time| release_time - self.get_time())
+    }
+
+    #[inline]
+    pub fn is_evicted(&self, holder: ClientId) -> bool {
+        self.evicted_holders.contains_key(&holder)
+    }
+
+    fn is_released(&self, holder: ClientId) -> bool {
+        self.find_release_delay(holder) == Some(Duration::ZERO)
+    }
+
     /// Makes readers of `inode` wait one term for the appends of `holder`. Only a running append
     /// renews this, because a live client also abandons appends, as on a full disk.
     pub(crate) fn renew_appends(&mut self, inode: InodeId, holder: ClientId) {
@@ -182,6 +205,7 @@ impl OpenFileLeases {
     pub(crate) fn remove_expired_appends(&self, inode: InodeId, appends: &mut Vec<PendingAppend>) {
         appends.retain(|append| {
             self.is_append_valid(self.append_expiries.get(&(inode, append.holder)))
+                && !self.is_released(append.holder)
         });
     }
 
@@ -245,12 +269,14 @@ impl OpenFileLeases {
         let time = if is_local { self.get_time() } else { self.clock.get_confirmed_time() };
         self.is_valid(self.holder_expiries.get(&holder), time)
             && !self.closed_holders.contains_key(&holder)
+            && !self.is_released(holder)
     }
 
-    /// Returns whether the term of `holder` has passed, and only its time to reconnect is running.
+    /// Returns whether `holder` is evicted, or its term has passed and only its time to reconnect is running.
     pub(crate) fn is_expiry_pending(&self, holder: ClientId) -> bool {
-        self.clock.is_awaiting_reconnections()
-            && !self.is_valid(self.holder_expiries.get(&holder), self.get_time())
+        self.is_evicted(holder)
+            || self.clock.is_awaiting_reconnections()
+                && !self.is_valid(self.holder_expiries.get(&holder), self.get_time())
     }
 
     /// An append has not returned, so its expiry loses nothing, and the worker's repair waits for it.

@@ -159,7 +159,7 @@ impl AdminConnection {
     }
 }
 
-async fn connect_listed_server(
+pub(crate) async fn connect_listed_server(
     config: &ClusterConfig,
     credentials: &TlsCredentials,
     server: ServerAddress,

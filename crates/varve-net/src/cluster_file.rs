@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::File;
-use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +13,7 @@ use varve_proto::{
     MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT, MetadataServerId, ShardId,
 };
 
+use crate::file_io::replace_file;
 use crate::{CredentialError, Role, ServerAddress, ServerKind, TlsCredentials};
 
 /// The name that setup gives to the cluster file.
@@ -254,7 +254,7 @@ impl ClusterConfig {
         self.validate().map_err(create_invalid_error)?;
         let text =
             toml::to_string(self).map_err(|error| create_invalid_error(error.to_string()))?;
-        replace_file(path, text.as_bytes())
+        replace_file(path, text.as_bytes(), 0o644)
             .map_err(|cause| ClusterFileError::Io { path: path.into(), cause })
     }
 
@@ -469,18 +469,8 @@ fn validate_address(address: &str) -> Result<(), String> {
 }
 
 /// The result is absolute, so it stays valid when a daemon changes its working directory.
-fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
+pub(crate) fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
     let mut directory = std::path::absolute(path)?;
     directory.pop();
     Ok(directory)
-}
-
-fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let directory = get_parent_directory(path)?;
-    let mut file = tempfile::NamedTempFile::new_in(&directory)?;
-    file.write_all(contents)?;
-    file.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(directory)?.sync_all()
 }

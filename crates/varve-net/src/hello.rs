@@ -10,21 +10,21 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::{append_encoded, decode_next};
-use varve_proto::{MetadataServerId, PeerTraffic, VersionRange, WIRE_VERSIONS};
+use varve_proto::{ClientId, MetadataServerId, PeerTraffic, VersionRange, WIRE_VERSIONS};
 
-use crate::{ClusterConfig, ClusterId, Role, append_frame_with};
+use crate::{ClusterConfig, ClusterId, ProcessDescription, Role, append_frame_with};
 
 /// The first wire version whose hello has a range.
 const FIRST_RANGE_VERSION: u32 = 5;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ServerKind {
     Metadata,
     Data,
 }
 
 /// A server's position in the cluster file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerAddress {
     pub kind: ServerKind,
     pub index: u16,
@@ -67,6 +67,8 @@ pub enum Purpose {
     /// Like `Client`, from a client whose cluster file has replicas. A server that knows of none is on
     /// an old disk, and closes the connection.
     ReplicatedClient,
+    /// The requests of [`crate::AccessConnection`], to a server of either kind. Requires server credentials.
+    Access,
 }
 
 /// What both ends must agree on about the server that accepts a connection.
@@ -88,6 +90,13 @@ pub struct Hello {
     pub purpose: Purpose,
 }
 
+/// Follows the [`Hello`] of a client's engine.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientDescription {
+    pub id: ClientId,
+    pub process: ProcessDescription,
+}
+
 /// Why a hello exchange failed. Both ends obtain the same value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum HandshakeError {
@@ -107,12 +116,16 @@ pub enum HandshakeError {
     UnsupportedPurpose { server: ServerAddress, purpose: Purpose },
     #[error("the server has the lease term {actual:?}, but the connecting side has {expected:?}")]
     LeaseTerm { actual: Duration, expected: Duration },
+    #[error("the credentials are revoked")]
+    Revoked,
+    #[error("the client is evicted")]
+    Evicted,
 }
 
 impl Hello {
     /// Appends the hello frame, with its header.
-    pub fn append_frame(&self, output: &mut Vec<u8>) {
-        append_versioned_frame(self, output);
+    pub fn append_frame(&self, client: Option<&ClientDescription>, output: &mut Vec<u8>) {
+        append_versioned_frame(&(self, client), output);
     }
 }
 
@@ -138,23 +151,32 @@ impl ServerIdentity {
     }
 
     /// Checks the `payload` of a connection's first frame, and appends the reply frame, with its
-    /// header, to `output`. `role` is from [`crate::get_peer_role`]. After a refusal, send the
-    /// reply and close the connection. Also returns the wire version.
+    /// header, to `output`. `role` is from [`crate::get_peer_role`]. `admit_client` may refuse
+    /// a valid hello. After a refusal, send the reply and close the connection. Also returns the wire version.
     pub fn answer_hello(
         &self,
         payload: &[u8],
         role: Role,
+        admit_client: impl FnOnce(Option<ClientDescription>) -> Result<(), HandshakeError>,
         output: &mut Vec<u8>,
     ) -> Result<(u32, Purpose), HandshakeError> {
-        let result = self.check_hello(payload, role);
+        let result = parse_versioned(payload, |connector| HandshakeError::WireVersion {
+            server: WIRE_VERSIONS,
+            connector,
+        });
+        let result = result.and_then(|(version, (hello, client)): (_, (Hello, _))| {
+            self.check_hello(hello, role)?;
+            admit_client(client).map(|()| (version, hello.purpose))
+        });
         append_versioned_frame(&result.map(|_| self.open_lease_term), output);
         result
     }
 
-    fn check_hello(&self, payload: &[u8], role: Role) -> Result<(u32, Purpose), HandshakeError> {
-        let (version, Hello { expected, purpose }) = parse_versioned(payload, |connector| {
-            HandshakeError::WireVersion { server: WIRE_VERSIONS, connector }
-        })?;
+    fn check_hello(
+        &self,
+        Hello { expected, purpose }: Hello,
+        role: Role,
+    ) -> Result<(), HandshakeError> {
         let server = self.server;
         if expected.cluster_id != self.cluster_id {
             let (actual, expected) = (self.cluster_id, expected.cluster_id);
@@ -168,7 +190,7 @@ impl ServerIdentity {
             return Err(HandshakeError::WrongServer { actual: server, expected: expected.server });
         }
         let is_supported = match purpose {
-            Purpose::Peer(..) | Purpose::Admin if role != Role::Server => {
+            Purpose::Peer(..) | Purpose::Admin | Purpose::Access if role != Role::Server => {
                 return Err(HandshakeError::ServerCredentialsRequired(purpose));
             }
             Purpose::Peer(..)
@@ -182,15 +204,13 @@ impl ServerIdentity {
                 peer.to_index() < varve_proto::limits::MAX_METADATA_SERVER_COUNT
                     && server != peer.into()
             }
-            Purpose::Admin => true,
+            Purpose::Admin | Purpose::Access => true,
             Purpose::Client | Purpose::ReplicatedClient | Purpose::ServerList => {
                 server.kind == ServerKind::Metadata
             }
             Purpose::Data => server.kind == ServerKind::Data,
         };
-        is_supported
-            .then_some((version, purpose))
-            .ok_or(HandshakeError::UnsupportedPurpose { server, purpose })
+        is_supported.then_some(()).ok_or(HandshakeError::UnsupportedPurpose { server, purpose })
     }
 }
 

@@ -5,12 +5,14 @@
 //! and the server replies with [`ServerIdentity::answer_hello`]. Only `stream` and `bulk` read and
 //! write frames, so servers with their own event loop share the rest.
 
+mod access;
 mod admin;
 mod bulk;
 mod cluster_file;
 mod cpu_claim;
 mod credentials;
 mod delayed_ack;
+mod file_io;
 mod frame;
 mod hello;
 mod listener;
@@ -19,6 +21,7 @@ mod server_table;
 mod stream;
 mod tcp_info;
 
+pub use access::*;
 pub use admin::*;
 pub use bulk::*;
 pub use cluster_file::*;

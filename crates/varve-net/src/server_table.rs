@@ -15,9 +15,10 @@ use tokio::net::TcpStream;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use varve_proto::MetadataServerId;
 use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::{ClientId, MetadataServerId};
 
+use crate::file_io::ReadLimiter;
 use crate::{
     ClusterConfig, ClusterId, ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, Role,
     ServerAddress, ServerEntry, ServerIdentity, ServerKind, TlsCredentials, get_peer_role,
@@ -29,8 +30,6 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// Age at which a learned address is read again before use, because it may have been corrected.
 const ADDRESS_LIFETIME: Duration = Duration::from_secs(10);
-const FILE_READ_INTERVAL: Duration = Duration::from_secs(1);
-const FILE_READ_TIMEOUT: Duration = Duration::from_millis(250);
 const METADATA_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer, because there may be thousands of data servers.
 const DATA_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(10);
@@ -70,8 +69,7 @@ pub struct ServerTable {
     current: watch::Sender<Arc<ClusterConfig>>,
     /// The cluster file as it was last read.
     latest_file: watch::Sender<ClusterConfig>,
-    /// When that was. It is locked during a read, so a file system that hangs occupies one thread.
-    read_time: Arc<Mutex<Instant>>,
+    read_limiter: ReadLimiter,
     credentials: TlsCredentials,
     /// When the last search ended. It is locked during a search, so concurrent callers share one.
     search_time: Mutex<Option<Instant>>,
@@ -113,7 +111,7 @@ impl ServerTable {
         let current = watch::Sender::new(Arc::new(config.clone()));
         Arc::new(Self {
             latest_file: watch::Sender::new(config.clone()),
-            read_time: Arc::new(Mutex::new(Instant::now())),
+            read_limiter: ReadLimiter::new(),
             open_lease_term_milliseconds: AtomicU64::new(
                 config.get_open_lease_term().as_millis() as u64
             ),
@@ -181,18 +179,25 @@ impl ServerTable {
         }
     }
 
-    /// Connects to `server`. Fails if its machine does not respond for `response_timeout`.
+    /// Connects `client` to `server`. Fails if its machine does not respond for `response_timeout`.
     pub async fn connect_server(
         &self,
         server: ServerAddress,
         purpose: Purpose,
+        client: ClientId,
         response_timeout: Duration,
     ) -> Result<Connection, ConnectError> {
         let hello = Hello { expected: ServerIdentity::new(&self.file, server), purpose };
         let connect_socket = async { TcpStream::connect(self.find_address(server).await?).await };
         let socket = timeout(response_timeout, connect_socket).await.map_err(io::Error::from)??;
-        Connection::start_monitored_connection(socket, &self.credentials, hello, response_timeout)
-            .await
+        Connection::start_monitored_connection(
+            socket,
+            &self.credentials,
+            hello,
+            client,
+            response_timeout,
+        )
+        .await
     }
 
     /// Answers a connection with [`Purpose::ServerList`]. Only servers can extend this table.
@@ -234,22 +239,18 @@ impl ServerTable {
     /// Adopts the entries of the cluster file that are new or changed since it was last read. A file
     /// that is unreadable, or that describes another cluster, changes nothing.
     async fn reload_file(&self) {
-        let Ok(mut read_time) = self.read_time.clone().try_lock_owned() else { return };
-        let is_due = read_time.elapsed() >= FILE_READ_INTERVAL;
-        let Some(path) = self.file.file_path.clone().filter(|_| is_due) else { return };
+        let Some(path) = self.file.file_path.clone() else { return };
         let (latest_file, current) = (self.latest_file.clone(), self.current.clone());
         let cluster_id = self.file.cluster_id;
-        let task = tokio::task::spawn_blocking(move || {
+        let read_file = move || {
             if let Ok(file) = ClusterConfig::load_file(&path)
                 && file.cluster_id == cluster_id
             {
                 let previous_file = latest_file.send_replace(file.clone());
                 current.send_if_modified(|current| merge_file(current, &previous_file, &file));
             }
-            *read_time = Instant::now();
-        });
-        // A slower read serves the next attempt.
-        let _ = timeout(FILE_READ_TIMEOUT, task).await;
+        };
+        self.read_limiter.run_if_due(read_file).await;
     }
 
     /// Asks metadata servers in turn, until one has answered and `is_found` holds.
@@ -267,7 +268,7 @@ impl ServerTable {
     }
 
     /// Starts at a random server, to spread the load of many clients.
-    fn list_metadata_servers(&self) -> impl Iterator<Item = ServerAddress> + use<> {
+    pub(crate) fn list_metadata_servers(&self) -> impl Iterator<Item = ServerAddress> + use<> {
         let server_count = self.current.borrow().metadata_servers.len();
         let first_index = ClusterId::generate_random().0 as usize % server_count;
         (first_index..server_count)

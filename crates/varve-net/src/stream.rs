@@ -2,16 +2,19 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
+use varve_proto::ClientId;
 
 use crate::{
-    FrameDecoder, HandshakeError, Hello, Purpose, ServerIdentity, TlsCredentials, append_frame,
-    describe_tls_error, get_peer_role, get_tls_server_name, parse_hello_reply,
+    AccessControl, ClientDescription, FrameDecoder, HandshakeError, Hello, ProcessDescription,
+    Purpose, Registration, ServerIdentity, TlsCredentials, append_frame, describe_tls_error,
+    get_peer_role, get_tls_server_name, parse_hello_reply,
 };
 
 /// Bound on the TLS handshake and the hello exchange together.
@@ -44,6 +47,10 @@ impl ConnectError {
     pub fn is_misconfiguration(&self) -> bool {
         !matches!(self, Self::Io(_))
     }
+
+    pub fn is_eviction(&self) -> bool {
+        matches!(self, Self::Refused(HandshakeError::Evicted))
+    }
 }
 
 impl From<io::Error> for ConnectError {
@@ -55,6 +62,8 @@ impl From<io::Error> for ConnectError {
 /// A connection whose hello exchange has succeeded.
 #[derive(Debug)]
 pub struct Connection {
+    /// Present on a server. It must be dropped before `stream`.
+    pub registration: Option<Registration>,
     pub stream: TlsStream,
     /// May hold bytes that followed the hello frame.
     pub decoder: FrameDecoder,
@@ -77,19 +86,37 @@ impl Connection {
         .await
     }
 
-    /// Performs the connecting side's handshake on `socket`, within [`BUSY_HANDSHAKE_TIMEOUT`].
+    /// Performs the handshake of `client` on `socket`, within [`BUSY_HANDSHAKE_TIMEOUT`].
     /// Fails earlier if the server's kernel does not respond for `response_timeout`.
     pub async fn start_monitored_connection(
         socket: TcpStream,
         credentials: &TlsCredentials,
         hello: Hello,
+        client: ClientId,
         response_timeout: Duration,
     ) -> Result<Self, ConnectError> {
         let response_timeout =
             response_timeout.clamp(MIN_KEEPALIVE_TIMEOUT, BUSY_HANDSHAKE_TIMEOUT);
         set_connection_timeout(&socket, response_timeout)?;
-        let handshake = Self::start_connection(socket, credentials, hello);
-        let connection = apply_handshake_timeout(BUSY_HANDSHAKE_TIMEOUT, handshake).await?;
+        credentials.reload_file().await;
+        let client = ClientDescription { id: client, process: ProcessDescription::describe_self() };
+        let file = credentials.get_file();
+        let handshake = Self::send_hello(socket, credentials, hello, Some(&client));
+        let connection = match apply_handshake_timeout(BUSY_HANDSHAKE_TIMEOUT, handshake).await {
+            // A server that has missed a rotation learns the new authority from its peers.
+            Err(error @ ConnectError::Tls(rustls::Error::AlertReceived(_)))
+                if credentials.was_accepted() =>
+            {
+                return Err(ConnectError::Io(io::Error::other(error.to_string())));
+            }
+            Err(error @ ConnectError::Refused(HandshakeError::Revoked))
+                if file != credentials.get_file() =>
+            {
+                return Err(ConnectError::Io(io::Error::other(error.to_string())));
+            }
+            result => result?,
+        };
+        credentials.record_acceptance();
         clear_connection_timeout(connection.stream.get_ref().0)?;
         Ok(connection)
     }
@@ -100,19 +127,29 @@ impl Connection {
         credentials: &TlsCredentials,
         hello: Hello,
     ) -> Result<Self, ConnectError> {
+        Self::send_hello(socket, credentials, hello, None).await
+    }
+
+    async fn send_hello(
+        socket: TcpStream,
+        credentials: &TlsCredentials,
+        hello: Hello,
+        client: Option<&ClientDescription>,
+    ) -> Result<Self, ConnectError> {
         configure_socket(&socket)?;
         let connector = TlsConnector::from(credentials.get_client_config());
         let protocols = matches!(hello.purpose, Purpose::Peer(..)).then(|| PEER_PROTOCOL.to_vec());
         let connector = connector.with_alpn(Vec::from_iter(protocols));
         let stream = connector.connect(get_tls_server_name(), socket).await?.into();
         let mut connection = Self {
+            registration: None,
             stream,
             decoder: FrameDecoder::default(),
             open_lease_term: hello.expected.open_lease_term,
             wire_version: 0,
         };
         let mut output = Vec::new();
-        hello.append_frame(&mut output);
+        hello.append_frame(client, &mut output);
         write_bytes(&mut connection.stream, &output).await?;
         (connection.wire_version, connection.open_lease_term) =
             parse_hello_reply(connection.read_required_frame().await?)?;
@@ -122,10 +159,10 @@ impl Connection {
     /// Performs the server's handshake on `socket`.
     pub async fn accept_connection(
         socket: TcpStream,
-        credentials: &TlsCredentials,
+        access: &Arc<AccessControl>,
         identity: &ServerIdentity,
     ) -> Result<(Self, Purpose), ConnectError> {
-        StartedHandshake::read_from(socket).await?.accept_connection(credentials, identity).await
+        StartedHandshake::read_from(socket).await?.accept_connection(access, identity).await
     }
 
     /// See [`read_frame`].
@@ -176,23 +213,24 @@ impl StartedHandshake {
     /// Completes the handshake within [`BUSY_HANDSHAKE_TIMEOUT`].
     pub async fn accept_connection(
         self,
-        credentials: &TlsCredentials,
+        access: &Arc<AccessControl>,
         identity: &ServerIdentity,
     ) -> Result<(Connection, Purpose), ConnectError> {
         apply_handshake_timeout(BUSY_HANDSHAKE_TIMEOUT, async {
             let start =
                 StartHandshake::from_parts(self.client_hello, TcpStream::from_std(self.socket)?);
-            let stream = start.into_stream(credentials.get_server_config()).await?;
+            let stream = start.into_stream(access.get_server_config()?).await?;
             let role = get_peer_role(stream.get_ref().1);
             let mut connection = Connection {
+                registration: None,
                 stream: stream.into(),
                 decoder: FrameDecoder::default(),
                 open_lease_term: identity.open_lease_term,
                 wire_version: 0,
             };
-            let mut reply = Vec::new();
-            let result =
-                identity.answer_hello(connection.read_required_frame().await?, role, &mut reply);
+            let (hello, mut reply) = (connection.read_required_frame().await?.to_vec(), Vec::new());
+            let admit_client = |client| access.admit_connection(&mut connection, client);
+            let result = identity.answer_hello(&hello, role, admit_client, &mut reply);
             write_bytes(&mut connection.stream, &reply).await?;
             let purpose;
             (connection.wire_version, purpose) = result?;

@@ -31,13 +31,23 @@ async fn run_handshake(
     connector: &TlsCredentials,
     hello: Hello,
 ) -> HandshakeResults {
+    let access =
+        AccessControl::load_list(config.load_credentials(role).unwrap(), &config.base_directory);
+    run_handshake_with(config, &access, connector, hello).await
+}
+
+async fn run_handshake_with(
+    config: &ClusterConfig,
+    access: &Arc<AccessControl>,
+    connector: &TlsCredentials,
+    hello: Hello,
+) -> HandshakeResults {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::join!(Connection::connect_server(&address, connector, hello), async {
         let (socket, _) = listener.accept().await.unwrap();
         let identity = ServerIdentity::new(config, MetadataServerId(0));
-        Connection::accept_connection(socket, &config.load_credentials(role).unwrap(), &identity)
-            .await
+        Connection::accept_connection(socket, access, &identity).await
     })
 }
 
@@ -73,9 +83,11 @@ async fn client_exchanges_frames_without_the_server_key() {
 #[tokio::test]
 async fn peer_and_admin_purposes_require_server_credentials() {
     let (_directory, config) = create_cluster();
-    for purpose in
-        [Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit), Purpose::Admin]
-    {
+    for purpose in [
+        Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit),
+        Purpose::Admin,
+        Purpose::Access,
+    ] {
         let hello = create_hello(&config, purpose);
         let credentials = config.load_credentials(Role::Client).unwrap();
         let results = run_handshake((&config, Role::Server), &credentials, hello).await;
@@ -188,9 +200,10 @@ async fn connection_without_credentials_is_refused() {
     let (socket, _) = listener.accept().await.unwrap();
     let identity = ServerIdentity::new(&config, MetadataServerId(0));
     let connector = tokio_rustls::TlsConnector::from(Arc::new(anonymous));
+    let access = AccessControl::load_list(credentials, &config.base_directory);
     let (_client, server) = tokio::join!(
         connector.connect(get_tls_server_name(), client_socket),
-        Connection::accept_connection(socket, &credentials, &identity)
+        Connection::accept_connection(socket, &access, &identity)
     );
     assert!(server.unwrap_err().to_string().contains("presented no credentials"));
 }
@@ -223,4 +236,51 @@ async fn handshake_uses_the_cheap_curves() {
     const P256_OBJECT_IDENTIFIER: &[u8] = &[0x2a, 0x86, 0x48, 0xce, 0x3d, 0x03, 0x01, 0x07];
     let certificate = &state.peer_certificates().unwrap()[0];
     assert!(certificate.windows(8).any(|bytes| bytes == P256_OBJECT_IDENTIFIER));
+}
+
+/// Writes `server.pem` and `client.pem` as release 0.2.0 does.
+fn write_format_4_credentials(config: &ClusterConfig) {
+    use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+    let generate_key = || rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    let authority = rcgen::CertifiedIssuer::self_signed(parameters, generate_key()).unwrap();
+    for (role, name, usages) in [
+        (Role::Server, "server.varve.invalid", vec![ClientAuth, ServerAuth]),
+        (Role::Client, "client.varve.invalid", vec![ClientAuth]),
+    ] {
+        let (mut parameters, key) =
+            (rcgen::CertificateParams::new([name.into()]).unwrap(), generate_key());
+        parameters.distinguished_name.push(rcgen::DnType::CommonName, name);
+        parameters.extended_key_usages = usages;
+        let text = parameters.signed_by(&key, &authority).unwrap().pem() + &authority.pem();
+        std::fs::write(config.get_credentials_path(role), text + &key.serialize_pem()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn credentials_of_format_4_work_until_they_are_revoked_and_keep_their_request_key() {
+    let (_directory, config) = create_cluster();
+    write_format_4_credentials(&config);
+    let credentials = config.load_credentials(Role::Client).unwrap();
+    let sign_text =
+        |key: &[u8]| ring::hmac::sign(&ring::hmac::Key::new(ring::hmac::HMAC_SHA256, key), b"text");
+    let file_bytes = std::fs::read(config.get_credentials_path(Role::Client)).unwrap();
+    assert_eq!(
+        sign_text(&credentials.get_file().request_key).as_ref(),
+        sign_text(&file_bytes).as_ref()
+    );
+
+    let access = AccessControl::load_list(
+        config.load_credentials(Role::Server).unwrap(),
+        &config.base_directory,
+    );
+    let hello = create_hello(&config, Purpose::Client);
+    let (client, server) = run_handshake_with(&config, &access, &credentials, hello).await;
+    let (mut client, _server) = (client.unwrap(), server.unwrap());
+    let revoked_names = [(SHARED_CLIENT_NAME.into(), varve_proto::Timestamp(0))].into();
+    access.merge_list(&varve_proto::AccessList { revoked_names, ..Default::default() });
+    assert_eq!(client.read_frame().await.unwrap(), None);
+    let results = run_handshake_with(&config, &access, &credentials, hello).await;
+    assert_refused_at_both_ends(results, HandshakeError::Revoked);
 }

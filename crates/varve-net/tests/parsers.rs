@@ -79,7 +79,7 @@ fn other_wire_version_is_named_at_both_ends() {
         (later, [later.max, later.min].map(u32::to_le_bytes).concat()),
     ] {
         assert_eq!(
-            identity.answer_hello(&payload, Role::Client, &mut Vec::new()),
+            identity.answer_hello(&payload, Role::Client, |_| Ok(()), &mut Vec::new()),
             Err(HandshakeError::WireVersion { server: WIRE_VERSIONS, connector: other })
         );
         assert_eq!(
@@ -97,9 +97,9 @@ fn later_program_that_also_speaks_this_version_is_accepted_at_both_ends() {
         [&max_version, &frame[FRAME_HEADER_BYTES + max_version.len()..], b"new field"].concat()
     };
     let (mut hello, mut reply) = (Vec::new(), Vec::new());
-    Hello { expected: identity, purpose: Purpose::Client }.append_frame(&mut hello);
+    Hello { expected: identity, purpose: Purpose::Client }.append_frame(None, &mut hello);
     assert_eq!(
-        identity.answer_hello(&convert_frame(&hello), Role::Client, &mut reply),
+        identity.answer_hello(&convert_frame(&hello), Role::Client, |_| Ok(()), &mut reply),
         Ok((WIRE_VERSIONS.max, Purpose::Client))
     );
     let expected = (WIRE_VERSIONS.max, identity.open_lease_term);
@@ -149,11 +149,11 @@ proptest! {
     fn mutated_hello_never_admits_a_client_as_a_peer(mutations in vec(any::<(prop::sample::Index, u8)>(), 0..4)) {
         let expected = ServerIdentity::new(&parse_example(), MetadataServerId(0));
         let (mut frame, mut reply) = (Vec::new(), Vec::new());
-        Hello { expected, purpose: Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit) }.append_frame(&mut frame);
+        Hello { expected, purpose: Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit) }.append_frame(None, &mut frame);
         let payload = &mut frame[FRAME_HEADER_BYTES..];
         mutate_bytes(payload, &mutations);
-        let result = expected.answer_hello(payload, Role::Client, &mut reply);
-        prop_assert!(matches!(result, Ok((_, Purpose::Client | Purpose::ServerList)) | Err(_)));
+        let result = expected.answer_hello(payload, Role::Client, |_| Ok(()), &mut reply);
+        prop_assert!(matches!(result, Ok((_, Purpose::Client | Purpose::ReplicatedClient | Purpose::ServerList)) | Err(_)));
         prop_assert_eq!(parse_hello_reply(&reply[FRAME_HEADER_BYTES..]), result.map(|(version, _)| (version, expected.open_lease_term)));
     }
 

@@ -72,6 +72,12 @@ impl Grants {
         }
     }
 
+    pub(crate) fn remove_grants(&mut self, holders: &[ClientId]) {
+        for grant in holders.iter().filter_map(|holder| self.grants.remove(holder)) {
+            self.granted -= grant.space;
+        }
+    }
+
     /// See [`varve_proto::DataRequest::RenewGrant`]. The result is valid once the bound from
     /// [`Self::take_new_bound`] is durable.
     pub(crate) fn renew_grant(

@@ -100,8 +100,14 @@ impl<D: Disk> Store<D> {
         self.sessions.attach_client(holder, generation)
     }
 
-    /// Returns `None` if the request must stay unanswered, because the client has a newer
-    /// connection or the store has stopped. `uptime` is the time since the store was opened.
+    /// Returns once `holders` can change nothing any more. Their granted space is free again.
+    pub fn evict_clients(&self, holders: &[ClientId]) {
+        self.sessions.evict_clients(holders);
+        self.database.grants.lock().remove_grants(holders);
+    }
+
+    /// Returns `None` if the request must stay unanswered, because the client is evicted or has a newer
+    /// connection, or the store has stopped. `uptime` is the time since the store was opened.
     /// `send_output` sends an additional output with the given tag at once.
     pub fn execute_request(
         &self,

@@ -310,6 +310,8 @@ pub enum Notice {
     ByteLimits,
     /// The client sends its open files and unreported uses in `Query::ReportUses`, the last with `tag`.
     ReportUses { tag: u64 },
+    /// An administrator has evicted the client. It is the last message of the channel.
+    Evicted,
 }
 
 /// A size that a file has reached. Only a later epoch can lower it.

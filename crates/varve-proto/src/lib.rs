@@ -3,6 +3,7 @@
 //! Every type is encoded with `postcard`, so the order of fields and variants is part of the
 //! format. A released format never changes, not even by an appended variant: see [`WIRE_VERSIONS`].
 
+mod access_list;
 mod acl;
 mod activity;
 mod attributes;
@@ -23,6 +24,7 @@ mod errno;
 mod file_data;
 mod file_lock;
 mod frozen_contents;
+mod holdings;
 mod identifier;
 mod index_set;
 mod inline_contents;
@@ -46,6 +48,7 @@ mod usage_scan;
 mod version;
 mod xattr;
 
+pub use access_list::*;
 pub use acl::*;
 pub use activity::*;
 pub use attributes::*;
@@ -65,6 +68,7 @@ pub use errno::*;
 pub use file_data::*;
 pub use file_lock::*;
 pub use frozen_contents::*;
+pub use holdings::*;
 pub use identifier::*;
 pub use index_set::*;
 pub use inline_contents::*;

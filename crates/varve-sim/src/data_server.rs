@@ -59,6 +59,8 @@ pub enum DataFault {
         downtime: Duration,
     },
     CorruptBlock,
+    /// The server learns of an eviction, now or at its next start.
+    EvictClient(varve_proto::ClientId),
     /// The server crashes, and restarts with one changed bit in its journal.
     DamageJournal {
         downtime: Duration,
@@ -86,6 +88,7 @@ pub(crate) struct DataServerMachine {
     pub(crate) disk: SimulatedDisk,
     snapshot: Option<(SimulatedDisk, DataSettings)>,
     pub(crate) settings: DataSettings,
+    evicted_clients: Vec<varve_proto::ClientId>,
     disk_latency: Duration,
     is_full: bool,
     crashes_after_repair_request: bool,
@@ -105,6 +108,7 @@ impl DataServerMachine {
             crashes_after_repair_request: false,
             snapshot: None,
             settings: DataSettings::default(),
+            evicted_clients: Vec::new(),
             generation: 0,
             process: None,
         };
@@ -182,6 +186,10 @@ impl DataServerMachine {
                 let disk = SimulatedDisk::format_disk(environment.scheduler.random.u64(..));
                 self.replace_disk((disk, DataSettings::default()), downtime, environment);
             }
+            DataFault::EvictClient(client) => {
+                self.evicted_clients.push(client);
+                self.process.iter().for_each(|process| process.store.evict_clients(&[client]));
+            }
             DataFault::CorruptBlock => {
                 let id = environment.scheduler.random.choice(self.disk.list_files());
                 if id.and_then(|id| self.disk.corrupt_block(id)).is_some() {
@@ -220,6 +228,7 @@ impl DataServerMachine {
         };
         match Store::open_disk(self.disk.clone(), settings) {
             Ok(store) => {
+                store.evict_clients(&self.evicted_clients);
                 let start_time = environment.scheduler.get_time();
                 self.process = Some(Process {
                     store,

@@ -32,6 +32,7 @@ pub struct Disk {
     pub store_id: Option<StoreId>,
     pub other_stores: BTreeMap<StoreId, MemoryStore>,
     pub retained_tables: BTreeMap<RetainedTable, Vec<u8>>,
+    pub access_list: varve_proto::AccessList,
 }
 
 impl Disk {
@@ -64,6 +65,7 @@ impl Disk {
             store_id: Some(store_id),
             other_stores,
             retained_tables: BTreeMap::new(),
+            access_list: Default::default(),
         }
     }
 
@@ -73,6 +75,7 @@ impl Disk {
             log: self.log.copy_disk(),
             store: self.store.clone(),
             store_id: self.store_id,
+            access_list: self.access_list.clone(),
             other_stores: self.other_stores.clone(),
             retained_tables: self.retained_tables.clone(),
         }

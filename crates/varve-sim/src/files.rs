@@ -41,6 +41,9 @@ use crate::scheduler::{Stragglers, trace};
 /// Seeds from this one on run the file workload.
 pub const FIRST_FILE_SEED: u64 = 2_000_000_000_000;
 
+/// In the runs at these offsets from each first seed of file contents, an administrator evicts clients.
+pub const EVICTION_SEED_OFFSETS: std::ops::Range<u64> = 90_000_000_000..QUOTA_SEED_OFFSETS.start;
+
 const MAX_SHARD_COUNT: usize = 4;
 const OPEN_LEASE_TERM: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -72,6 +75,7 @@ pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
     if QUOTA_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED)) {
         run.draw_byte_limit();
     }
+    run.injector.evicts_clients = EVICTION_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED));
     run.run_workload();
     run.close_files();
     let contents = run.read_files();

@@ -44,8 +44,8 @@ pub use description::decode_all;
 pub use disk::{Disk, DiskSpace, MemoryStore};
 pub use fault::Fault;
 pub use files::{
-    FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED,
-    SimulatedShardAccess,
+    EVICTION_SEED_OFFSETS, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED,
+    FIRST_SNAPSHOT_SEED, SimulatedShardAccess,
 };
 pub use overload::{LoadShape, Scenario, Window};
 pub use probe::Probe;

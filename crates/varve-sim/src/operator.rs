@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use varve_host::Host;
-use varve_proto::MetadataServerId;
+use varve_proto::{AccessList, ClientId, MetadataServerId, Timestamp};
 use varve_replica::{ClusterMap, GroupId, ReplicationRequest};
 
 use crate::cluster::{Cluster, draw_clock};
@@ -12,6 +12,19 @@ use crate::fault::Fault;
 use crate::server::ServerMachine;
 
 impl Cluster {
+    /// Returns the ID of the present process of client `index`.
+    pub fn get_client_id(&self, index: usize) -> ClientId {
+        self.clients[index].get_client().get_client_id()
+    }
+
+    /// Sends `server` the eviction of `client`. Returns false if that server is down or paused.
+    pub fn evict_client(&mut self, server: MetadataServerId, client: ClientId) -> bool {
+        let evicted_clients = [(client, Timestamp(self.get_time().0 as i64))].into();
+        let list = AccessList { evicted_clients, ..AccessList::default() };
+        let merge_list = |host: &mut varve_host::Host| host.merge_access_list(&list);
+        self.servers[server.to_index()].update_host(merge_list, &mut self.environment).is_some()
+    }
+
     /// Has the effect of SIGTERM, except that the process stays until it is killed.
     pub fn begin_shutdown(&mut self, server: MetadataServerId) {
         self.servers[server.to_index()].update_host(

@@ -103,6 +103,7 @@ fn an_unknown_wire_version_is_refused_with_both_versions() {
             let connector = tokio_rustls::TlsConnector::from(tls_config.clone());
             let stream = connector.connect(varve_net::get_tls_server_name(), socket).await.unwrap();
             let mut connection = Connection {
+                registration: None,
                 stream: stream.into(),
                 decoder: Default::default(),
                 open_lease_term: Default::default(),

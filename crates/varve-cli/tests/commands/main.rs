@@ -3,6 +3,7 @@
 mod administration;
 mod bad_input;
 mod cluster_control;
+mod credentials;
 mod file_commands;
 mod format4_requests;
 mod formats;

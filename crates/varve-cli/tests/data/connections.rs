@@ -50,7 +50,12 @@ async fn server_stops_reading_from_a_client_that_reads_no_status_replies() {
     let cluster = start_cluster(1);
     let connector = Connector::new(cluster.load_config().unwrap()).unwrap();
     let table = connector.get_server_table();
-    let connection = table.connect_server(get_data_server(0), Purpose::Data, 30 * SHORT_TIMEOUT);
+    let connection = table.connect_server(
+        get_data_server(0),
+        Purpose::Data,
+        varve_proto::ClientId(1),
+        30 * SHORT_TIMEOUT,
+    );
     let mut stream = connection.await.unwrap().stream;
     let encode_frame = |request: DataRequest| {
         let message = encode_value(&(1u64, request));
@@ -147,8 +152,14 @@ async fn writes_succeed_while_connections_fill_the_open_file_limit() {
     let connector = Connector::new(config).unwrap();
     let mut idle_connections = Vec::new();
     let table = connector.get_server_table();
-    while let Ok(connection) =
-        table.connect_server(get_data_server(0), Purpose::Data, 30 * SHORT_TIMEOUT).await
+    while let Ok(connection) = table
+        .connect_server(
+            get_data_server(0),
+            Purpose::Data,
+            varve_proto::ClientId(1),
+            30 * SHORT_TIMEOUT,
+        )
+        .await
     {
         idle_connections.push(connection);
     }

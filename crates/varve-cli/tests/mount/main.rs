@@ -18,6 +18,7 @@ mod data;
 mod direct_io;
 mod durable_writes;
 mod errors;
+mod evictions;
 mod failure;
 mod fencing;
 mod fixture;

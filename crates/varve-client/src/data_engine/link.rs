@@ -241,6 +241,15 @@ impl Link {
         self.changes.notify_waiters();
     }
 
+    pub(super) fn handle_eviction(&mut self, driver: &dyn DataDriver) {
+        if self.is_current(self.id) {
+            driver.disconnect(self.id);
+        }
+        let cause = Disconnection::Rejected("this client was evicted".into());
+        self.end_connection(cause, driver.get_time());
+        self.phase = Phase::Backoff { end_time: MonotonicTime::NEVER };
+    }
+
     /// Returns the tag for a request on `connection`, unless that has ended.
     pub(super) fn register_request(
         &mut self,

@@ -21,6 +21,7 @@ mod unresponsive_period;
 mod write_slots;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -97,6 +98,7 @@ pub struct DataEngine {
     timers: Mutex<Timers>,
     random: Mutex<fastrand::Rng>,
     write_slots: Mutex<WriteSlots>,
+    is_evicted: AtomicBool,
 }
 
 impl DataEngine {
@@ -108,6 +110,7 @@ impl DataEngine {
             links: Mutex::default(),
             timers: Mutex::default(),
             write_slots: Mutex::default(),
+            is_evicted: AtomicBool::new(false),
         })
     }
 
@@ -136,6 +139,21 @@ impl DataEngine {
 
     pub fn handle_disconnected(&self, connection: DataConnectionId, cause: Disconnection) {
         self.update_connection(connection, |link| link.end_connection(cause, self.get_time()));
+    }
+
+    /// Ends all connections, as if they had failed for `reason`. Requests continue on new ones.
+    pub fn end_connections(&self, reason: &str) {
+        for link in self.links.lock().iter_mut().filter(|link| link.is_current(link.id)) {
+            self.driver.disconnect(link.id);
+            link.end_connection(Disconnection::Failed(reason.into()), self.get_time());
+            self.schedule_tick(link.get_next_deadline());
+        }
+    }
+
+    /// Ends all connections, and starts no other.
+    pub fn handle_eviction(&self) {
+        self.is_evicted.store(true, Relaxed);
+        self.links.lock().iter_mut().for_each(|link| link.handle_eviction(&*self.driver));
     }
 
     /// Reports that a part of a long reply has arrived. Heartbeats wait behind that reply.
@@ -167,7 +185,10 @@ impl DataEngine {
     fn update_link<T>(&self, server: DataServerId, update: impl FnOnce(&mut Link) -> T) -> T {
         let mut links = self.links.lock();
         for index in links.len() as u16..=server.0 {
-            links.push(Link::new(DataServerId(index), &self.config));
+            let link = links.push_mut(Link::new(DataServerId(index), &self.config));
+            if self.is_evicted.load(Relaxed) {
+                link.handle_eviction(&*self.driver);
+            }
         }
         let link = &mut links[server.to_index()];
         link.start_if_idle(&*self.driver);

@@ -44,6 +44,7 @@ pub(super) struct Dispatcher {
     pub(super) notice_handler: NoticeHandler,
     /// Set once the client is closing or closed.
     close_deadline: Option<MonotonicTime>,
+    is_evicted: bool,
     /// `NEVER` only while no call waits.
     stall_check_time: MonotonicTime,
     random: fastrand::Rng,
@@ -65,6 +66,7 @@ impl Dispatcher {
             counters: ClientCounters::default(),
             notice_handler: Arc::new(|_, _| {}),
             close_deadline: None,
+            is_evicted: false,
             stall_check_time: MonotonicTime::NEVER,
             random,
             body_buffer: Vec::new(),
@@ -223,6 +225,7 @@ impl Dispatcher {
         let is_responsive = call.shards.iter().any(|shard| !self.links.is_suspect(shard));
         let find_cause = |shard| self.links.get_connection_failure(shard);
         let (shard, cause) = match call.refusals {
+            _ if self.is_evicted => (coordinator, Cause::Evicted),
             _ if self.is_closing() => (coordinator, Cause::Closed),
             Some(Refusals { blocker, .. }) if is_responsive => {
                 (blocker, find_cause(blocker).unwrap_or(Cause::Unavailable))
@@ -565,11 +568,26 @@ impl Dispatcher {
         }
         for shard in self.links.get_shards().iter() {
             let link = self.links.get_or_create_link(shard);
-            if link.has_channel() && !link.start_close(has_leases, now, &mut self.router) {
+            if link.has_channel()
+                && (self.is_evicted || !link.start_close(has_leases, now, &mut self.router))
+            {
                 self.close_channel(shard, "closed", now);
             }
         }
         self.stop_if_closed();
+    }
+
+    /// Closes the client. It releases nothing, because servers wait until its leases have ended.
+    #[cold]
+    pub(super) fn handle_eviction(&mut self, now: MonotonicTime) {
+        if std::mem::replace(&mut self.is_evicted, true) {
+            return;
+        }
+        tracing::error!(
+            "this client was evicted: all its calls fail, and a mount must be mounted again"
+        );
+        (self.notice_handler)(ShardId(0), Some(varve_proto::Notice::Evicted));
+        self.start_close(now);
     }
 
     fn stop_if_closed(&mut self) {

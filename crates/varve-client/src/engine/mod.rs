@@ -234,6 +234,20 @@ impl Engine {
         });
     }
 
+    /// Ends all connections, as if they had failed for `reason`. Calls continue on new ones.
+    pub fn end_connections(&self, reason: &str) {
+        self.update_state(|state| {
+            let now = self.get_time();
+            state.router.abort_connections(reason, now);
+            state.handle_channel_events(now);
+        });
+    }
+
+    /// Reports that a server has refused a connection because this client is evicted.
+    pub fn handle_eviction(&self) {
+        self.update_state(|state| state.handle_eviction(self.get_time()));
+    }
+
     /// Handles one frame's payload. After an error, the engine has ended the connection.
     pub fn handle_frame(
         &self,

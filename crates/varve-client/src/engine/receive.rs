@@ -160,6 +160,9 @@ impl Receiver<'_> {
                 self.dispatcher.cache.attach_shard(shard, attachment);
             }
             ShardMessage::Leased { tag, update } => self.handle_lease_update(tag, update)?,
+            ShardMessage::Notice(varve_proto::Notice::Evicted) => {
+                self.dispatcher.handle_eviction(now)
+            }
             ShardMessage::Notice(notice) => (self.dispatcher.notice_handler)(shard, Some(notice)),
             ShardMessage::Revoke(revocation) => {
                 self.dispatcher.counters.revocation_count += 1;

@@ -564,6 +564,13 @@ impl Router {
         }
     }
 
+    pub(super) fn abort_connections(&mut self, reason: &str, now: MonotonicTime) {
+        for id in Vec::from_iter(self.connections.iter().flatten().map(|connection| connection.id))
+        {
+            self.abort_connection(id, reason, now);
+        }
+    }
+
     /// Tells the links of the failed attempts whose deadline is at or before `time`.
     fn report_failed_attempts(&mut self, time: MonotonicTime) {
         for (index, route) in self.routes.iter_mut().enumerate() {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use varve_proto::{Errno, InodeId, MAX_RENEWAL_INODE_COUNT, Query, ShardId};
+use varve_proto::{Errno, InodeId, MAX_RENEWAL_INODE_COUNT, MonotonicTime, Query, ShardId};
 
 use super::open_file::OpenFile;
 use crate::{Client, Error};
@@ -39,6 +39,24 @@ impl OpenFile {
         let expiry = send_time + self.service.get_open_lease_term();
         state.open_lease.record_revalidation(expiry, data.lease.eviction_count);
         Ok(())
+    }
+
+    /// Returns once no other client can have taken the exclusive lease before `time`. An owner shard
+    /// keeps it for one lease term after an eviction, of which a client that is cut off does not learn.
+    pub(super) async fn confirm_exclusive_lease(
+        &self,
+        client: &Client,
+        time: MonotonicTime,
+    ) -> Result<(), Error> {
+        if self.is_contact_due(time) {
+            Box::pin(self.send_renewal(client, self.inode.get_owner_shard(), Vec::new())).await?;
+            self.state.lock().open_lease.record_contact(time);
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_contact_due(&self, time: MonotonicTime) -> bool {
+        time >= self.state.lock().open_lease.get_contact_time() + self.service.lease_term
     }
 
     async fn send_renewal(

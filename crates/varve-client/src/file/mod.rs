@@ -226,6 +226,10 @@ impl FileBackend for InProcessFile {
 
     async fn append(&self, data: &[u8]) -> Result<u64, Error> {
         self.check_writable()?;
+        // The offset tells the caller the file's size, like a read.
+        if self.shared.state.lock().get_lease().is_some() {
+            self.shared.confirm_exclusive_lease(&self.client, self.shared.get_time()).await?;
+        }
         let offset = self.write_part(None, data, CommitTime::Deferred, &mut 0).await?;
         self.shared.finish_change(&self.client).await.map(|()| offset)
     }
@@ -247,7 +251,15 @@ impl FileBackend for InProcessFile {
 
     fn try_append(&self, data: &[u8]) -> Result<Option<u64>, Error> {
         self.check_writable()?;
+        if self.shared.is_contact_due(self.shared.get_time()) {
+            return Ok(None);
+        }
         self.shared.try_buffer_write(&self.client, None, data)
+    }
+
+    fn try_append_without_offset(&self, data: &[u8]) -> Result<bool, Error> {
+        self.check_writable()?;
+        Ok(self.shared.try_buffer_write(&self.client, None, data)?.is_some())
     }
 
     fn record_unprivileged_write(&self, writer: &Arc<Credentials>) {

@@ -386,8 +386,10 @@ impl OpenFile {
             }
             _ => None,
         };
+        let send_time = self.get_time();
         let result = self.get_owner_shard(client).change_data(change).await;
         let output = result.map_err(|error| self.convert_error(error))?;
+        self.state.lock().open_lease.record_contact(send_time);
         subscription_sequence.inspect(|it| self.service.finish_subscription(self.inode, *it));
         Ok(output)
     }

@@ -71,7 +71,8 @@ impl OpenFile {
         range: Range<u64>,
         window_bytes: Option<u64>,
     ) -> Result<Bytes, Error> {
-        let deadline = client.compute_deadline();
+        let start_time = self.get_time();
+        let deadline = client.compute_deadline_from(start_time);
         let mut validation_failure_count = 0;
         let mut starvation_guard = StarvationGuard::default();
         loop {
@@ -84,6 +85,9 @@ impl OpenFile {
             let (mode, plan, source) = self
                 .gain_access(client, FileIntent::ReadBelow { end: range.end }, deadline, plan_read)
                 .await?;
+            if mode == AccessMode::Exclusive {
+                self.confirm_exclusive_lease(client, start_time).await?;
+            }
             let cache_change_count = source.cache_change_count;
             let data = plan.data.clone();
             starvation_guard.record_attempt(self.get_owner_shard(client), &data).await;

@@ -113,6 +113,10 @@ impl DataService {
                 self.report_uses(&client.with_timeout(self.get_open_lease_term()), shard, Some(tag))
                     .await
             }
+            Some(Notice::Evicted) => {
+                self.engine.handle_eviction();
+                self.list_files().iter().for_each(|file| _ = file.mark_stale());
+            }
             Some(Notice::DeclaredUnresponsive) => self.end_exemptions(shard),
             Some(Notice::RequestReport { inode, tag, may_have_subscribers }) => {
                 if may_have_subscribers {

@@ -176,6 +176,7 @@ impl DataService {
         let mut state = State::new(self.holder, file_state, expiry, |version| {
             FileBlocks::open_file(&self.block_cache, inode, version)
         });
+        state.open_lease.record_contact(link_time);
         state.losses.client_loss = self.unreported_loss.clone();
         let file = Arc::new(OpenFile {
             inode,

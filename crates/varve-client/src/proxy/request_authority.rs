@@ -4,7 +4,7 @@
 //! too, so that a request can be prepared on one route and submitted on the other.
 
 use ring::hmac::{self, HMAC_SHA256};
-use varve_net::{ClusterConfig, Role};
+use varve_net::{ClusterConfig, CredentialFile, Role};
 use varve_proto::Credentials;
 use varve_proto::codec::encode_value;
 
@@ -32,10 +32,10 @@ pub(crate) fn remove_signature(credentials: &Credentials) -> Credentials {
 pub struct RequestAuthority(hmac::Key);
 
 impl RequestAuthority {
-    /// Takes the client credentials as the key.
+    /// Takes the key from the client credentials.
     pub fn load_key(config: &ClusterConfig) -> std::io::Result<Self> {
-        let secret = std::fs::read(config.get_credentials_path(Role::Client))?;
-        Ok(Self(hmac::Key::new(HMAC_SHA256, &secret)))
+        let file = CredentialFile::load_file(&config.get_credentials_path(Role::Client));
+        Ok(Self(hmac::Key::new(HMAC_SHA256, &file.map_err(std::io::Error::other)?.request_key)))
     }
 
     pub(crate) fn sign_request(&self, mut request: Request) -> Request {

@@ -78,10 +78,14 @@ async fn connect_server(
         let purpose = if has_replicas { Purpose::ReplicatedClient } else { Purpose::Client };
         let hello = Hello { expected, purpose };
         let timeout = engine.get_config().options.silence_timeout;
-        Connection::start_monitored_connection(socket, servers.get_credentials(), hello, timeout)
-            .await
+        let (credentials, client) =
+            (servers.get_credentials(), engine.get_config().get_client_id());
+        Connection::start_monitored_connection(socket, credentials, hello, client, timeout).await
     };
     attempt.await.map_err(|error| {
+        if error.is_eviction() {
+            engine.handle_eviction();
+        }
         let reason = format!("{address}: {error}").into();
         if error.is_misconfiguration() {
             Disconnection::Rejected(reason)

@@ -118,6 +118,9 @@ impl ClientInput {
                 context.outbox.send_to_client(connection, &reply, SendPolicy::AfterSync);
             }
             ClientMessage::Attach { client, generation, previous, name } => {
+                if context.database.namespace.holds.is_evicted(client) {
+                    return Err(ProtocolError::Evicted);
+                }
                 context.awaited_clients.record_name(client, name);
                 if let Some(previous) = previous {
                     context.leases.release_attachment(previous, &mut context.tasks.woken);

@@ -6,7 +6,7 @@ use varve_core::{
     FatalError, LeaseTimer, ProtocolError, Reachability, ShardReport, ShardStateMachine,
     StoreRequest, StoreResult,
 };
-use varve_proto::{LogPosition, MonotonicTime, ShardId};
+use varve_proto::{ClientId, LogPosition, MonotonicTime, ShardId};
 
 use crate::SocketId;
 
@@ -80,6 +80,7 @@ pub(crate) enum Input {
     SetLease(LeaderLease),
     SetSendMode(SendMode),
     StoreResult(StoreResult),
+    EvictClients(Vec<ClientId>),
     Call(ServerCall),
 }
 

@@ -46,7 +46,7 @@ impl Control {
     }
 
     /// Returns the running shards, and the report that lacks them.
-    async fn list_shards(&self) -> Result<(Vec<ShardHandle>, Report)> {
+    pub(super) async fn list_shards(&self) -> Result<(Vec<ShardHandle>, Report)> {
         let reply = self.inbox.request_reply(Event::GetReport).await;
         let (shards, report) = reply.context(Unavailable::Stopping)?;
         let create_handle = |led| ShardHandle { inbox: self.inbox.clone(), led };

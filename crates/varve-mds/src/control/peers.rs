@@ -201,7 +201,10 @@ impl Control {
         let hello = Hello { expected, purpose: Purpose::Peer(self.server, traffic) };
         let handshake =
             Connection::start_connection(socket?, self.servers.get_credentials(), hello);
-        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
+        let mut connection =
+            timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
+        self.access.admit_connection(&mut connection, None)?;
+        Ok(connection)
     }
 }
 

@@ -5,9 +5,13 @@ use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
-use varve_net::{Connection, DelayedAck, FrameDecoder, Role, TlsStream, get_peer_role};
+use varve_net::{
+    Connection, DelayedAck, FrameDecoder, Registration, Role, TlsStream, get_peer_role,
+};
 
 pub(crate) struct TlsSocket {
+    /// Declared first, so that it is dropped before `stream`.
+    _registration: Option<Registration>,
     pub(super) stream: TcpStream,
     tls: rustls::Connection,
     pub(super) decoder: FrameDecoder,
@@ -31,6 +35,7 @@ impl TlsSocket {
         tls.set_buffer_limit(None);
         let stream = TcpStream::from_std(stream.into_std()?);
         let mut socket = Box::new(Self {
+            _registration: connection.registration,
             stream,
             tls,
             decoder: connection.decoder,

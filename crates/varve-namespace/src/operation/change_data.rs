@@ -111,8 +111,12 @@ impl Namespace {
         }
         let can_end_writing = match data.lease.sharing {
             Sharing::None | Sharing::Ending => false,
-            // Only a writer evicts, so that reading a paused job's output does not end the job.
-            Sharing::Exclusive(_) if !intent.is_write() => false,
+            Sharing::Exclusive(_) if intent == FileIntent::Stat => false,
+            // Reading a paused job's output must not end the job. An evicted one has ended, and the
+            // new epoch fences it on a data server that has missed the eviction.
+            Sharing::Exclusive(holder) if !intent.is_write() && !self.holds.is_evicted(holder) => {
+                false
+            }
             Sharing::Exclusive(holder) => is_foreign && !self.holds.is_holder_alive(holder),
             _ if data.lease.pending_appends.iter().any(|append| append.holder != client) => false,
             _ if intent.is_write() => !self.file_usage.is_contended(id, client, now),

@@ -35,6 +35,7 @@ pub(super) struct History {
     /// By file and by the index of a successful stat.
     modify_times: RefCell<BTreeMap<InodeId, BTreeMap<usize, Timestamp>>>,
     unresponsive_periods: RefCell<Vec<FileCall>>,
+    evicted_nodes: RefCell<Vec<usize>>,
     pub has_filled_disk: Cell<bool>,
     /// A create may give `ENOSPC`, but no call on an open file.
     pub has_filled_shard: Cell<bool>,
@@ -178,7 +179,13 @@ impl History {
     /// Panics unless a fault of this run explains `error`.
     pub(super) fn check_error(&self, node: usize, has_timeout: bool, error: &Error) {
         // A stat of a reclaimed file gives `ENOENT`.
-        if (*error == Errno::ESTALE || *error == Errno::ENOENT)
+        let is_stale = *error == Errno::ESTALE || *error == Errno::ENOENT;
+        if self.evicted_nodes.borrow().contains(&node)
+            && (is_stale || error.is_eviction() || matches!(error, Error::Rejected(_)))
+        {
+            return record_mark("evicted_node_got_error");
+        }
+        if is_stale
             && self
                 .unresponsive_periods
                 .borrow()
@@ -198,6 +205,12 @@ impl History {
                 "a call of node {node} without a timeout did not wait: {error}"
             );
         }
+    }
+
+    /// From now on `node` may lose its locks and unsynced writes. What its calls return must stay right.
+    pub(super) fn record_eviction(&self, node: usize) {
+        self.evicted_nodes.borrow_mut().push(node);
+        self.start_unresponsive_period(node);
     }
 
     /// Returns the index for [`Self::end_unresponsive_period`].

@@ -97,6 +97,8 @@ enum Action {
     /// An outage may have lasted for the open lease term.
     CheckOutages,
     ReleaseVictim,
+    /// An administrator evicts the present process of this client, and restarts it after the duration.
+    Evict(usize, Duration),
 }
 
 pub(super) struct FileInjector {
@@ -111,6 +113,8 @@ pub(super) struct FileInjector {
     /// If set, no other data server has a fault.
     pub victim: Option<DataServerId>,
     outages: Outages,
+    /// An eviction accompanies half of the faults.
+    pub evicts_clients: bool,
 }
 
 impl FileInjector {
@@ -126,6 +130,7 @@ impl FileInjector {
             actions: EventQueue::new(),
             nodes: (0..client_count).collect(),
             victim: None,
+            evicts_clients: false,
             outages: Outages::new(client_count),
             history,
             random,
@@ -157,6 +162,7 @@ impl FileInjector {
                     }
                     cluster.apply_fault(fault);
                 }
+                Action::Evict(client, duration) => self.evict_client(cluster, client, duration),
                 Action::ReleaseVictim => self.victim = None,
                 Action::StartOutage(client) => {
                     self.outages.record_fault(client, cluster.get_time());
@@ -171,6 +177,24 @@ impl FileInjector {
             }
         }
         cluster.run_for(deadline - cluster.get_time());
+    }
+
+    /// Only one metadata server gets the eviction from the administrator, and each data server learns of it late.
+    fn evict_client(&mut self, cluster: &mut Cluster, client: usize, duration: Duration) {
+        let (id, now) = (cluster.get_client_id(client), cluster.get_time());
+        let server = MetadataServerId(self.random.u8(..cluster.get_config().server_count as u8));
+        if !cluster.evict_client(server, id) {
+            return;
+        }
+        self.history.record_eviction(self.nodes[client]);
+        for data_server in (0..cluster.get_config().data_server_count).map(DataServerId) {
+            let delay = self.random.draw_duration(Duration::from_micros(10), duration);
+            self.schedule_fault(
+                now + delay,
+                Fault::DataServer(data_server, DataFault::EvictClient(id)),
+            );
+        }
+        self.schedule_fault(now + duration, Fault::RestartClient(client));
     }
 
     fn schedule_outage_check(&mut self, cluster: &Cluster) {
@@ -212,6 +236,12 @@ impl FileInjector {
         };
         let duration = self.random.draw_duration(min_duration, get_max_duration(cluster));
         let kind = self.random.draw_from(&self.kinds);
+        if self.evicts_clients && self.random.bool() {
+            let delay = duration.mul_f64(self.random.f64().powi(3));
+            let remaining_time = (get_max_duration(cluster) - delay).mul_f64(self.random.f64());
+            let action = Action::Evict(client, remaining_time.max(Duration::from_millis(1)));
+            self.actions.push_event(start + delay, action);
+        }
         if let FaultKind::FullDataDisk | FaultKind::ExhaustedDataDisk = kind {
             self.history.has_filled_disk.set(true);
         }

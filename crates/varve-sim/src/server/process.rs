@@ -128,6 +128,7 @@ impl Process {
         };
         let servers = varve_proto::MetadataServerSet::from_count(environment.config.server_count);
         process.server.set_remote_servers(servers - host.id.into());
+        process.server.merge_access_list(&host.disk.access_list);
         process.update_disk_space(host);
         // As in the real runtime, the start includes the replay of the shards that need no takeover.
         while let Some(job) = process.server.pop_job() {
@@ -317,6 +318,9 @@ impl Process {
             self.is_output_scheduled = true;
             let delay = environment.scheduler.random.add_jitter(pacing_delay);
             host.schedule_event(delay, ServerEvent::SendOutput, environment);
+        }
+        if let Some(list) = self.server.take_changed_access_list() {
+            host.disk.access_list.clone_from(list);
         }
         self.submit_jobs(host, environment);
         self.schedule_tick(host, environment);

@@ -11,6 +11,7 @@ mod direct_ack;
 mod directory_times;
 mod discarded_writes;
 mod disks;
+mod evictions;
 mod exchange;
 mod file_attributes;
 mod file_support;

@@ -10,7 +10,7 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) fn is_transient(error: &Error) -> bool {
     match error {
         Error::NotApplied { cause, .. } | Error::OutcomeUnknown { cause, .. } => {
-            *cause != Cause::Closed
+            !matches!(cause, Cause::Closed | Cause::Evicted)
         }
         // Each of these changes may be repeated under a new request ID.
         Error::Expired { .. } | Error::DataUnavailable { .. } => true,

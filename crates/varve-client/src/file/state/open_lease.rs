@@ -4,6 +4,8 @@ use varve_proto::MonotonicTime;
 
 pub(crate) struct OpenLease {
     expiry: MonotonicTime,
+    /// The owner shard has answered a request for the file that was sent at this time.
+    contact_time: MonotonicTime,
     /// The locks were intact at this `DataState::eviction_count`.
     verified_eviction_count: u64,
     /// The file was reclaimed, or this client lost locks or buffered writes to an eviction.
@@ -12,11 +14,20 @@ pub(crate) struct OpenLease {
 
 impl OpenLease {
     pub(super) fn new(expiry: MonotonicTime, eviction_count: u64) -> Self {
-        Self { expiry, verified_eviction_count: eviction_count, is_stale: false }
+        let contact_time = MonotonicTime::default();
+        Self { expiry, contact_time, verified_eviction_count: eviction_count, is_stale: false }
     }
 
     pub(crate) fn get_expiry(&self) -> MonotonicTime {
         self.expiry
+    }
+
+    pub(crate) fn get_contact_time(&self) -> MonotonicTime {
+        self.contact_time
+    }
+
+    pub(crate) fn record_contact(&mut self, send_time: MonotonicTime) {
+        self.contact_time = self.contact_time.max(send_time);
     }
 
     pub(crate) fn lower_expiry(&mut self, expiry: MonotonicTime) {

@@ -1,0 +1,11 @@
+//! The commands that list, evict and admit nodes. They need the server credentials.
+
+mod administrator;
+mod clients;
+mod credentials;
+mod eviction;
+mod inventory;
+
+pub(crate) use self::clients::{ClientsArgs, run_clients};
+pub(crate) use self::credentials::{CredentialsCommand, run_credentials};
+pub(crate) use self::eviction::{EvictArgs, run_evict};

@@ -1,0 +1,57 @@
+# Eviction and credentials per node
+
+## Problem
+
+A paused node held a lock for 68 s, and no command showed or evicted it. All nodes shared one certificate, whose authority's key was discarded, so one leak needed a full stop.
+
+## Where an eviction is stored
+
+| Option | Verdict |
+|---|---|
+| The cluster map | It does not exist with one replica, data servers do not have it, and each ballot carries all of it |
+| Each shard's log | It orders the eviction with the release, but covers neither data servers nor TLS, so revocation would need a second mechanism |
+| A grow-only list in each server's directory | Chosen. Copies merge by union, so an administrator sends it to whoever is up. It is the first message between metadata servers, so a successor has it before it can lead |
+
+Safety does not rest on the list reaching everyone. A shard frees a file through the existing path for expired holders, which raises the epoch. The list only makes that early.
+For an evicted holder a reader takes the lease too. Otherwise a data server that missed the eviction could change bytes between two reads.
+
+## What the term had protected
+
+An expired holder knows by its own clock that it has expired. An evicted one that is cut off knows nothing, and would have answered reads from its block cache under its
+exclusive lease for up to 60 s. P6 excepts only its unsynced writes and its kernel's pages.
+
+| Option | Verdict |
+|---|---|
+| Wait for the client's confirmation | A paused client never gives one |
+| A lease of 1 s on buffering too | Writes would stop in each failover, as [silent-nodes](silent-nodes.md) found. They are excepted anyway |
+| The host's renewals as proof of contact | The host answers them without the shard, so they can follow the shard's eviction |
+| A read under the exclusive lease needs an answer of the shard within 1 s, and the shard releases 1.1 s after the eviction | Chosen. Each commit is such an answer, so only a holder that reads without writing sends one more query per second |
+
+I had taken appends for mere writes. Seed 3090000000039 showed that the library's `append` returns an offset, which was the size from before another node's writes.
+It now needs the same answer. A mount uses no such offset, so its appends still continue through a failover.
+
+The 1.1 s count from when the shard has its leader lease. The first design counted from the start of the shard, at which the previous leader may still answer.
+
+A change that waited in a shard for a lease or in a queue would have been applied after the eviction. The shard cannot name the connections that a client had earlier,
+so it refuses the waiting changes of every closed connection from before the eviction. Other clients repeat theirs.
+
+## Data servers
+
+They have no peers and no leader lease. Each polls one metadata server every 0.5 s with a digest. A server that was stopped with SIGSTOP has the evicted client's write in its socket
+when it resumes, so a timer that is 1 s late counts like a start: nodes wait until a metadata server has answered. The command waits 1.5 s for a slow server, which covers shorter pauses.
+
+## The list of clients
+
+Last contact comes from `TCP_INFO` when the list is requested, so no request writes a timestamp. A dead client's name survives a failover because every server keeps its last 16,384 closed connections.
+Logging names in each shard would also survive a restart of all servers, at the price of a record per client and shard. The ID works then.
+Clients with the server credentials cannot be evicted: on a server's host name that would have ended its repair workers.
+
+## Credentials
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who delivers new files? | The administrator; processes reread them | Renewal over the open connection, which would hand the thief new credentials too |
+| How does an old client accept a new server? | The server keeps both certificates, and picks by TLS's `certificate_authorities` | Cross-signing: existing clusters have no authority's key. A fixed order of installation: a mistake would be an outage |
+| What is revoked? | A name up to an issue time, or an authority | CRLs, which need the issuer's key and each serial number |
+| When is a rotation safe to finish? | Clients reconnect when their file changes, so servers see who has it | Trusting the administrator, who cannot check 3,000 nodes |
+| The key of saved requests, which was the whole `client.pem` | Its SHA-256 travels in each file. HMAC hashes such a long key anyway, so old signatures verify | A new key in each rotation, which would fail saved requests. A leaked key lets a mount's user forge only request IDs |
