@@ -36,6 +36,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [direct-io](direct-io.md) | How does a mount keep the kernel's pages and size right? |
 | | [silent-nodes](silent-nodes.md) | What may others do with the file of a node that does not answer? |
 | | [eviction-and-credentials](eviction-and-credentials.md) | Where is an eviction stored, what may the evicted node still read, and how do credentials change under load? |
+| | [rolling-upgrades](rolling-upgrades.md) | How does `finalize` reach every server, and against which build is an upgrade tested? |
 | | [mirrored-io](mirrored-io.md) | How does an open file commit, repeat and refuse its writes? |
 | | [file-locks](file-locks.md) | Where do locks live, and who finds a deadlock? |
 | | [data-server-index](data-server-index.md) | How does a data server notice damage? |

@@ -41,7 +41,8 @@ impl ServerCounts {
         run: &mut LoadRun,
         connector: &Connector,
     ) -> anyhow::Result<(Option<Self>, Vec<Option<Self>>)> {
-        let runtime = Builder::new_current_thread().enable_all().build();
+        // The client must run between the readings too, or it would delay the end of a rotation.
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.context("cannot start a runtime")?;
         let client = runtime.block_on(async { connector.create_client(ClientOptions::default()) });
         // Opens the connections before the load starts.

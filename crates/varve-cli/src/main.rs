@@ -109,6 +109,9 @@ enum Command {
     /// Issue, revoke and rotate credentials, without an outage
     #[command(subcommand)]
     Credentials(access::CredentialsCommand),
+    /// Show the versions of all processes, or activate a new one after a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(access::UpgradeCommand),
     /// Inspect update logs
     #[command(subcommand)]
     Log(log_dump::LogCommand),
@@ -165,6 +168,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Clients(args) => access::run_clients(args),
         Command::Evict(args) => access::run_evict(args),
         Command::Credentials(command) => access::run_credentials(command),
+        Command::Upgrade(command) => access::run_upgrade(command),
         Command::Log(command) => log_dump::run_log(command),
         Command::Bench(args) => varve_bench::run_bench(args),
         Command::Replay(args) => varve_bench::run_replay(args),

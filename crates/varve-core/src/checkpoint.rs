@@ -9,7 +9,8 @@ use varve_namespace::{
 };
 use varve_proto::codec::{append_encoded, decode_next, decode_value, encode_value};
 use varve_proto::{
-    DISK_VERSION, InodeId, LogPosition, MonotonicTime, ShardId, Timestamp, check_active_version,
+    InodeId, LogPosition, MIN_ACTIVE_VERSION, MonotonicTime, ShardId, Timestamp,
+    check_active_version,
 };
 use varve_txn::EngineRecord;
 
@@ -44,7 +45,7 @@ pub struct ShardState {
 impl ShardState {
     pub(crate) fn create_empty() -> Self {
         Self {
-            active_version: DISK_VERSION,
+            active_version: MIN_ACTIVE_VERSION,
             position: LogPosition::default(),
             counts: InodeCounts::default(),
             last_session_id: 0,

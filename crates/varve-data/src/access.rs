@@ -17,4 +17,8 @@ impl AccessEnforcer for Service {
     async fn list_holdings(&self) -> io::Result<Holdings> {
         Ok(Holdings::default())
     }
+
+    async fn find_active_version(&self) -> io::Result<Option<u32>> {
+        Ok(None)
+    }
 }

@@ -56,6 +56,9 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     let settings =
         StoreSettings { open_lease_term: config.get_open_lease_term(), ..StoreSettings::default() };
+    // First, because the directory may be of a later version.
+    let access = AccessControl::load_list(credentials.clone(), &args.directory)
+        .with_context(|| format!("{server} cannot use {:?}", args.directory))?;
     let store =
         LocalDisk::open_directory(config.cluster_id, DataServerId(args.server), &args.directory)
             .and_then(|disk| Store::open_disk(disk, settings))
@@ -106,7 +109,6 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
         let identity = ServerIdentity::new(&config, server);
         let servers = ServerTable::new(config.clone(), credentials.clone());
         tokio::spawn(servers.clone().announce_server(server));
-        let access = AccessControl::load_list(credentials, &args.directory);
         service.apply_list(&access.get_list()).await?;
         tokio::spawn(access.clone().maintain_files());
         let follower = ListFollower::start(access.clone(), servers, service.clone());

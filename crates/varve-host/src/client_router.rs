@@ -146,6 +146,12 @@ impl ClientRouter {
                 self.contact.handle_stall_report(holder, context);
                 shards.call_servers(move |server| server.extend_holds(holder));
             }
+            #[cfg(feature = "next-release")]
+            (SectionKind::Greeting, _) => {
+                let text = decode_value(body)?;
+                context.notices.push_back(crate::Notice::Info("received a greeting".into()));
+                shards.call_servers(move |server| server.log_greeting(text));
+            }
             (SectionKind::Open, None) => client.send_close(shard, number, context),
             (SectionKind::Open, Some(led)) => {
                 check_overflow(led, self.queue_bytes)?;

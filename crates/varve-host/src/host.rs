@@ -359,7 +359,7 @@ impl Host {
             conditions.apply_changes(Conditions::default(), server)
         };
         self.call_server(leadership, Box::new(call));
-        access::send_evictions(&self.access_list, self.shards.get_shard(shard));
+        access::send_to_shard(&self.access_list, self.shards.get_shard(shard));
         self.send_leaders(leadership);
         self.require_check_of_copy(leadership);
     }

@@ -94,7 +94,8 @@ impl ControlThreads {
         inbox.push_event(Event::SetClosed(closure_marker.read_value()?));
         let handshake_runtime = create_runtime("handshake", HANDSHAKE_THREAD_COUNT)?;
         let credentials = config.load_credentials(Role::Server)?;
-        let access = AccessControl::load_list(credentials.clone(), &options.directory);
+        let access = AccessControl::load_list(credentials.clone(), &options.directory)
+            .with_context(|| format!("cannot use {:?}", options.directory))?;
         let list = access.get_list();
         inbox.push_event(Event::CallHost(Box::new(move |host| host.merge_access_list(&list))));
         let control = Arc::new(Control {

@@ -136,7 +136,7 @@ fn format_directories(
 
     // The identity file comes last, so an interrupted format never yields a usable server.
     let identity = Identity {
-        disk_version: DISK_VERSION,
+        disk_version: varve_proto::MIN_ACTIVE_VERSION,
         cluster_id,
         server: server.0,
         initial_server_count,

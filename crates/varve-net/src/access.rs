@@ -16,16 +16,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustls::ServerConfig;
 use tokio::sync::watch;
-use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{AccessList, MIN_ACTIVE_VERSION, check_active_version};
+use varve_proto::codec::{decode_next, decode_value, encode_value};
+use varve_proto::{
+    AccessList, MIN_ACTIVE_VERSION, UnknownVersion, check_active_version, compute_payload_checksum,
+};
 
-use self::connections::ConnectionTable;
 pub use self::connections::{ClientConnection, ProcessDescription, Registration};
+use self::connections::{ConnectionTable, Entry};
 pub use self::follower::{ListFollower, MAX_UNDETECTED_PAUSE};
 pub use self::protocol::{AccessConnection, AccessEnforcer, ServerReport};
 use crate::file_io::replace_file;
 use crate::{
-    ClientDescription, Connection, CredentialFile, HandshakeError, TlsCredentials,
+    ClientDescription, Connection, CredentialFile, HandshakeError, Purpose, TlsCredentials,
     create_server_config, get_peer_certificate,
 };
 
@@ -63,36 +65,46 @@ pub struct AccessControl {
     connections: Mutex<ConnectionTable>,
 }
 
-/// The file has the format version, the list and its digest.
+/// The file has the encoded list and a checksum, which tells damage from a later version.
 fn read_list(path: &Path) -> Result<AccessList, crate::AnyError> {
     let bytes = match std::fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(AccessList::default()),
         result => result?,
     };
-    let (version, list, digest): (u32, AccessList, u64) = decode_value(&bytes)?;
-    check_active_version(version)?;
-    if list.compute_digest() != digest {
+    let (encoded_list, checksum): (&[u8], u32) = decode_value(&bytes)?;
+    if compute_payload_checksum(&[encoded_list]) != checksum {
         return Err("its checksum does not match".into());
     }
-    Ok(list)
+    check_active_version(decode_next::<u32>(&mut &*encoded_list)?.max(MIN_ACTIVE_VERSION))?;
+    Ok(decode_value(encoded_list)?)
+}
+
+fn write_list(path: &Path, list: &AccessList) -> io::Result<()> {
+    let encoded_list = encode_value(list);
+    let checksum = compute_payload_checksum(&[&encoded_list]);
+    replace_file(path, &encode_value(&(encoded_list, checksum)), 0o644)
 }
 
 impl AccessControl {
     /// Reads the list that is stored in the server's `directory`.
-    pub fn load_list(credentials: TlsCredentials, directory: &Path) -> Arc<Self> {
+    pub fn load_list(
+        credentials: TlsCredentials,
+        directory: &Path,
+    ) -> Result<Arc<Self>, UnknownVersion> {
         let path = directory.join(FILE_NAME);
-        let current = DigestedList::new(read_list(&path).unwrap_or_else(|error| {
+        let current = DigestedList::new(read_list(&path).or_else(|error| {
+            error.downcast_ref::<UnknownVersion>().map_or(Ok(()), |error| Err(*error))?;
             tracing::warn!(?path, %error, "the access list will be copied from other servers");
-            AccessList::default()
-        }));
-        Arc::new(Self {
+            Ok(AccessList::default())
+        })?);
+        Ok(Arc::new(Self {
             credentials,
             stored_digest: Arc::new(current.digest.into()),
             current: watch::Sender::new(current),
             path,
             server_config: Mutex::default(),
             connections: Mutex::default(),
-        })
+        }))
     }
 
     pub fn get_list(&self) -> Arc<AccessList> {
@@ -108,6 +120,7 @@ impl AccessControl {
                 return false;
             }
             tracing::info!(
+                active_version = list.get_active_version(),
                 evicted_client_count = additions.evicted_clients.len(),
                 revoked_name_count = additions.revoked_names.len(),
                 added_authority_count = additions.authorities.len(),
@@ -132,7 +145,7 @@ impl AccessControl {
             return Ok(());
         }
         let write_file = move || {
-            replace_file(&path, &encode_value(&(MIN_ACTIVE_VERSION, &*list, digest)), 0o644)?;
+            write_list(&path, &list)?;
             *stored_digest = digest;
             Ok(())
         };
@@ -175,13 +188,17 @@ impl AccessControl {
     pub fn admit_connection(
         self: &Arc<Self>,
         connection: &mut Connection,
+        (wire_version, purpose): (u32, Purpose),
         client: Option<ClientDescription>,
     ) -> Result<(), HandshakeError> {
         let (socket, tls) = connection.stream.get_ref();
         let certificate = get_peer_certificate(tls).ok_or(HandshakeError::Revoked)?;
+        let peer_version = matches!(purpose, Purpose::Peer(..)).then_some(wire_version);
         let address = socket.peer_addr().ok().map(|address| address.ip());
-        let registration =
-            Registration::new(self, socket.as_raw_fd(), certificate, client, address)?;
+        let registration = Registration::new(
+            self,
+            Entry { socket: socket.as_raw_fd(), certificate, client, address, peer_version },
+        )?;
         connection.registration = Some(registration);
         Ok(())
     }

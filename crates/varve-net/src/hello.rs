@@ -157,7 +157,10 @@ impl ServerIdentity {
         &self,
         payload: &[u8],
         role: Role,
-        admit_client: impl FnOnce(Option<ClientDescription>) -> Result<(), HandshakeError>,
+        admit_client: impl FnOnce(
+            (u32, Purpose),
+            Option<ClientDescription>,
+        ) -> Result<(), HandshakeError>,
         output: &mut Vec<u8>,
     ) -> Result<(u32, Purpose), HandshakeError> {
         let result = parse_versioned(payload, |connector| HandshakeError::WireVersion {
@@ -166,7 +169,7 @@ impl ServerIdentity {
         });
         let result = result.and_then(|(version, (hello, client)): (_, (Hello, _))| {
             self.check_hello(hello, role)?;
-            admit_client(client).map(|()| (version, hello.purpose))
+            admit_client((version, hello.purpose), client).map(|()| (version, hello.purpose))
         });
         append_versioned_frame(&result.map(|_| self.open_lease_term), output);
         result

@@ -229,7 +229,8 @@ impl StartedHandshake {
                 wire_version: 0,
             };
             let (hello, mut reply) = (connection.read_required_frame().await?.to_vec(), Vec::new());
-            let admit_client = |client| access.admit_connection(&mut connection, client);
+            let admit_client =
+                |protocol, client| access.admit_connection(&mut connection, protocol, client);
             let result = identity.answer_hello(&hello, role, admit_client, &mut reply);
             write_bytes(&mut connection.stream, &reply).await?;
             let purpose;

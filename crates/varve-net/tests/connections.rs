@@ -32,7 +32,8 @@ async fn run_handshake(
     hello: Hello,
 ) -> HandshakeResults {
     let access =
-        AccessControl::load_list(config.load_credentials(role).unwrap(), &config.base_directory);
+        AccessControl::load_list(config.load_credentials(role).unwrap(), &config.base_directory)
+            .unwrap();
     run_handshake_with(config, &access, connector, hello).await
 }
 
@@ -200,7 +201,7 @@ async fn connection_without_credentials_is_refused() {
     let (socket, _) = listener.accept().await.unwrap();
     let identity = ServerIdentity::new(&config, MetadataServerId(0));
     let connector = tokio_rustls::TlsConnector::from(Arc::new(anonymous));
-    let access = AccessControl::load_list(credentials, &config.base_directory);
+    let access = AccessControl::load_list(credentials, &config.base_directory).unwrap();
     let (_client, server) = tokio::join!(
         connector.connect(get_tls_server_name(), client_socket),
         Connection::accept_connection(socket, &access, &identity)
@@ -274,7 +275,8 @@ async fn credentials_of_format_4_work_until_they_are_revoked_and_keep_their_requ
     let access = AccessControl::load_list(
         config.load_credentials(Role::Server).unwrap(),
         &config.base_directory,
-    );
+    )
+    .unwrap();
     let hello = create_hello(&config, Purpose::Client);
     let (client, server) = run_handshake_with(&config, &access, &credentials, hello).await;
     let (mut client, _server) = (client.unwrap(), server.unwrap());

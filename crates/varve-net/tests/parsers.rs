@@ -79,7 +79,7 @@ fn other_wire_version_is_named_at_both_ends() {
         (later, [later.max, later.min].map(u32::to_le_bytes).concat()),
     ] {
         assert_eq!(
-            identity.answer_hello(&payload, Role::Client, |_| Ok(()), &mut Vec::new()),
+            identity.answer_hello(&payload, Role::Client, |_, _| Ok(()), &mut Vec::new()),
             Err(HandshakeError::WireVersion { server: WIRE_VERSIONS, connector: other })
         );
         assert_eq!(
@@ -99,7 +99,7 @@ fn later_program_that_also_speaks_this_version_is_accepted_at_both_ends() {
     let (mut hello, mut reply) = (Vec::new(), Vec::new());
     Hello { expected: identity, purpose: Purpose::Client }.append_frame(None, &mut hello);
     assert_eq!(
-        identity.answer_hello(&convert_frame(&hello), Role::Client, |_| Ok(()), &mut reply),
+        identity.answer_hello(&convert_frame(&hello), Role::Client, |_, _| Ok(()), &mut reply),
         Ok((WIRE_VERSIONS.max, Purpose::Client))
     );
     let expected = (WIRE_VERSIONS.max, identity.open_lease_term);
@@ -152,7 +152,7 @@ proptest! {
         Hello { expected, purpose: Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit) }.append_frame(None, &mut frame);
         let payload = &mut frame[FRAME_HEADER_BYTES..];
         mutate_bytes(payload, &mutations);
-        let result = expected.answer_hello(payload, Role::Client, |_| Ok(()), &mut reply);
+        let result = expected.answer_hello(payload, Role::Client, |_, _| Ok(()), &mut reply);
         prop_assert!(matches!(result, Ok((_, Purpose::Client | Purpose::ReplicatedClient | Purpose::ServerList)) | Err(_)));
         prop_assert_eq!(parse_hello_reply(&reply[FRAME_HEADER_BYTES..]), result.map(|(version, _)| (version, expected.open_lease_term)));
     }

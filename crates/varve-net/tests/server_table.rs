@@ -19,7 +19,8 @@ async fn start_cluster() -> (TempDir, ClusterConfig, Arc<ServerTable>) {
     let config = ClusterConfig::new(vec![entry], Vec::new()).create_files(&path).unwrap();
     let table = create_table(&config, Role::Server, None);
     let (identity, served) = (ServerIdentity::new(&config, MetadataServerId(0)), table.clone());
-    let access = AccessControl::load_list(table.get_credentials().clone(), directory.path());
+    let access =
+        AccessControl::load_list(table.get_credentials().clone(), directory.path()).unwrap();
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             let accepted = Connection::accept_connection(socket, &access, &identity);

@@ -1,4 +1,4 @@
-//! Which clients are evicted, and which credentials are valid.
+//! Which clients are evicted, which credentials are valid, and which version servers must support.
 //!
 //! Every server has a copy. Copies merge in any order to the same value, so no server coordinates them.
 
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode_value;
-use crate::{ClientId, Timestamp};
+use crate::{ClientId, MIN_ACTIVE_VERSION, Timestamp};
 
 /// Beyond it, the oldest evictions are dropped. Those clients then count as unresponsive ones.
 pub const MAX_EVICTED_CLIENT_COUNT: usize = 1 << 16;
@@ -36,6 +36,8 @@ pub struct CertificateIdentity {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessList {
+    /// That of the latest `varve upgrade finalize`, or 0. It is first, so that every version can read it.
+    pub finalized_version: u32,
     /// Each with the time of its eviction.
     pub evicted_clients: BTreeMap<ClientId, Timestamp>,
     /// The certificates of each name that were issued up to this time are revoked.
@@ -62,6 +64,10 @@ impl AccessList {
         *self == Self::default()
     }
 
+    pub fn get_active_version(&self) -> u32 {
+        self.finalized_version.max(MIN_ACTIVE_VERSION)
+    }
+
     pub fn compute_digest(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&encode_value(self))
     }
@@ -73,7 +79,10 @@ impl AccessList {
 
     /// Adds `other`, and returns the part of it that was new.
     pub fn merge_list(&mut self, other: &Self) -> Self {
+        let is_version_new = other.finalized_version > self.finalized_version;
+        self.finalized_version = self.finalized_version.max(other.finalized_version);
         let mut additions = Self {
+            finalized_version: if is_version_new { other.finalized_version } else { 0 },
             evicted_clients: merge_maxima(&mut self.evicted_clients, &other.evicted_clients),
             revoked_names: merge_maxima(&mut self.revoked_names, &other.revoked_names),
             authorities: merge_maxima(&mut self.authorities, &other.authorities),

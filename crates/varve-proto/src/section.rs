@@ -33,6 +33,9 @@ pub enum SectionKind {
     /// The first section of a client whose previous connection stalled soon after its handshake, as
     /// on a path that loses large packets. The body is the encoded [`ClientId`].
     StallReport,
+    /// A client's first section in wire version 6. Shards log its body once that is the active version.
+    #[cfg(feature = "next-release")]
+    Greeting,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,12 +5,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The versions of messages that this program speaks.
-pub const WIRE_VERSIONS: VersionRange = VersionRange { min: 5, max: 5 };
+pub const WIRE_VERSIONS: VersionRange = VersionRange { min: 5, max: DISK_VERSION };
 
 /// The latest version of a metadata server's directory, and the highest active version.
-pub const DISK_VERSION: u32 = 5;
+pub const DISK_VERSION: u32 = if cfg!(feature = "next-release") { 6 } else { 5 };
 
-/// The lowest version that this program writes. A cluster of an earlier one gets it at its start.
+/// The version that this program writes until `varve upgrade finalize`. A cluster of an earlier one gets
+/// it at its start.
 pub const MIN_ACTIVE_VERSION: u32 = 5;
 
 /// The versions from `min` to `max`.

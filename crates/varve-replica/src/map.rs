@@ -168,6 +168,8 @@ pub(crate) enum MapChange {
     Extension {
         failure_domains: Vec<Option<String>>,
     },
+    /// Raises the active version.
+    ActiveVersion(u32),
 }
 
 /// Returns how many of `server_count` servers vote. An even count makes majorities share two voters.
@@ -193,7 +195,7 @@ impl ClusterMap {
     /// Returns what a server assumes while its disk has no map. It is not a chosen value.
     pub(crate) fn create_initial(config: &Config) -> Self {
         Self {
-            active_version: varve_proto::DISK_VERSION,
+            active_version: varve_proto::MIN_ACTIVE_VERSION,
             sequence: 0,
             voters: list_first_voters(config.server_count),
             next_voters: None,
@@ -349,6 +351,7 @@ impl ClusterMap {
                 *version == self.policy_version + 1 && server.to_index() < self.servers.len()
             }
             MapChange::Extension { failure_domains } => self.is_extended_by(failure_domains),
+            MapChange::ActiveVersion(version) => *version > self.active_version,
         }
     }
 
@@ -395,6 +398,7 @@ impl ClusterMap {
                 (self.groups.len()..group_count).for_each(|_| self.add_group());
             }
             MapChange::Extension { failure_domains } => self.extend_servers(&failure_domains),
+            MapChange::ActiveVersion(version) => self.active_version = version,
         }
     }
 }

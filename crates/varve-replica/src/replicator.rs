@@ -140,6 +140,11 @@ impl Replicator {
         self.server_list.set_failure_domains(failure_domains);
     }
 
+    /// Makes the map record that `version` is active. All servers must support it.
+    pub fn set_active_version(&mut self, version: u32) {
+        self.server_list.active_version = version;
+    }
+
     /// Returns false while the cluster has never had more than one replica. Nothing leads then.
     pub fn is_active(&self) -> bool {
         self.environment.map.is_active()

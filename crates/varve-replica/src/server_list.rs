@@ -1,4 +1,4 @@
-//! Brings the servers and failure domains that the driver knows of into the map.
+//! Brings the servers, failure domains and active version that the driver knows of into the map.
 
 use varve_proto::MetadataServerId;
 
@@ -10,11 +10,16 @@ pub(crate) struct ServerList {
     failure_domains: Vec<Option<String>>,
     /// The map has had this server's own domain since its start. A later change is an operator's.
     is_own_domain_applied: bool,
+    pub(crate) active_version: u32,
 }
 
 impl ServerList {
     pub(crate) fn new(server_count: usize) -> Self {
-        Self { failure_domains: vec![None; server_count], is_own_domain_applied: false }
+        Self {
+            failure_domains: vec![None; server_count],
+            is_own_domain_applied: false,
+            active_version: 0,
+        }
     }
 
     pub(crate) fn set_failure_domains(&mut self, failure_domains: Vec<Option<String>>) {
@@ -30,6 +35,8 @@ impl ServerList {
     ) -> Option<MapChange> {
         if map.is_extended_by(&self.failure_domains) {
             return Some(MapChange::Extension { failure_domains: self.failure_domains.clone() });
+        } else if self.active_version > map.active_version {
+            return Some(MapChange::ActiveVersion(self.active_version));
         }
         let name = self.failure_domains.get(server.to_index())?.as_ref()?;
         self.is_own_domain_applied |=

@@ -106,3 +106,37 @@ wait_until(lambda: json.loads(run_varve("status", "--json"))["healthy"], lambda:
 "#,
     );
 }
+
+#[test]
+fn paused_data_servers_do_not_apply_the_write_that_waits_in_their_sockets() {
+    run_script(
+        r#"
+write_file("file", CONTENTS)
+status = json.loads(run_varve("status", "--json"))
+ports = {int(server["address"].rpartition(":")[2]) for server in status["data_servers"]}
+def has_unread_write():
+    sockets = [line.split() for line in read_file("/proc/net/tcp").splitlines()[1:]]
+    return any(int(fields[1][-4:], 16) in ports and int(fields[4][-8:], 16) > 4096 for fields in sockets)
+step = mmap.mmap(-1, 1)
+def overwrite_file():
+    descriptor = os.open(f"{SECOND}/file", os.O_WRONLY)
+    os.pwrite(descriptor, CONTENTS, 0)
+    os.fsync(descriptor)
+    step[0] = 1
+    wait_until(lambda: step[0] == 2)
+    os.pwrite(descriptor, b"stale" * 2000, 0)
+    os.fsync(descriptor)
+name = find_client(find_mount_process(SECOND))["name"]
+writer = Call(overwrite_file)
+wait_until(lambda: step[0])
+with pause_servers("data-0", "data-1"):
+    step[0] = 2
+    wait_until(has_unread_write)
+    run_varve("evict", name)
+    assert writer.wait_for_result() in ("EIO", "ESTALE")
+for server in ["data-0", "data-1"]:
+    wait_until(lambda: os.path.exists(f"{CLUSTER}/{server}/access-list"))
+assert read_file("file") == CONTENTS
+"#,
+    );
+}

@@ -82,6 +82,15 @@ async fn connect_server(
             (servers.get_credentials(), engine.get_config().get_client_id());
         Connection::start_monitored_connection(socket, credentials, hello, client, timeout).await
     };
+    #[cfg(feature = "next-release")]
+    let attempt = async {
+        let mut connection = attempt.await?;
+        if connection.wire_version >= 6 {
+            let header = varve_proto::ChannelHeader::from_kind(varve_proto::SectionKind::Greeting);
+            connection.write_frame(&header.encode_section(b"next release 6.0")).await?;
+        }
+        Ok::<_, varve_net::ConnectError>(connection)
+    };
     attempt.await.map_err(|error| {
         if error.is_eviction() {
             engine.handle_eviction();

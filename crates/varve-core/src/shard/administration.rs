@@ -85,6 +85,27 @@ impl ShardStateMachine {
         }
     }
 
+    /// From now on, the shard may write records of `version`, which earlier programs cannot read.
+    pub fn raise_active_version(&mut self, version: u32) {
+        if version > self.context.active_version {
+            self.context.active_version = version;
+            self.context.outbox.append_record(&LogRecord::ActiveVersion(version));
+            self.context.outbox.request_flush();
+        }
+    }
+
+    pub fn get_active_version(&self) -> u32 {
+        self.context.active_version
+    }
+
+    #[cfg(feature = "next-release")]
+    pub fn log_greeting(&mut self, text: [u8; 16]) {
+        if self.context.active_version >= 6 {
+            self.context.outbox.append_record(&LogRecord::Greeting(text));
+            self.context.outbox.request_flush();
+        }
+    }
+
     pub fn get_data_settings(&self) -> DataSettings {
         self.context.database.namespace.data_settings.clone()
     }

@@ -3,15 +3,23 @@
 //! The list is the first message on the connections that carry heartbeats and log batches. So a server
 //! that has missed an eviction learns of it before it can lead a shard.
 
+use varve_core::ShardStateMachine;
 use varve_proto::codec::encode_value;
-use varve_proto::{AccessList, MetadataServerSet, PeerTraffic, SectionKind, ShardId, ShardMessage};
+use varve_proto::{
+    AccessList, MetadataServerSet, PeerTraffic, SectionKind, ShardId, ShardMessage,
+    check_active_version,
+};
 
-use super::Host;
+use super::{Host, HostError};
 use crate::led_shards::LedShard;
 use crate::shard::{ChannelId, Input};
 use crate::{Endpoint, HostMessage};
 
-pub(super) fn send_evictions(list: &AccessList, led: &mut LedShard) {
+pub(super) fn send_to_shard(list: &AccessList, led: &mut LedShard) {
+    if let version @ 1.. = list.finalized_version {
+        let call = move |shard: &mut ShardStateMachine| shard.raise_active_version(version);
+        led.input.push_message(Input::Call(Box::new(call)));
+    }
     if !list.evicted_clients.is_empty() {
         led.input.push_message(Input::EvictClients(list.evicted_clients.keys().copied().collect()));
     }
@@ -20,12 +28,18 @@ pub(super) fn send_evictions(list: &AccessList, led: &mut LedShard) {
 impl Host {
     /// Adds `list`. Each shard applies its evictions before it handles another request.
     pub fn merge_access_list(&mut self, list: &AccessList) {
+        if let Err(error) = check_active_version(list.get_active_version()) {
+            self.fatal_error
+                .get_or_insert(HostError::Store(format!("cannot join the cluster: {error}")));
+            return;
+        }
         let additions = self.access_list.merge_list(list);
         if additions.is_empty() {
             return;
         }
         self.has_access_list_changed = true;
-        self.shards.0.values_mut().for_each(|led| send_evictions(&additions, led));
+        self.context.logs.replicator.set_active_version(self.access_list.finalized_version);
+        self.shards.0.values_mut().for_each(|led| send_to_shard(&additions, led));
         let message = HostMessage::AccessList(Box::new(additions));
         for peer in
             MetadataServerSet::from_count(varve_proto::limits::MAX_METADATA_SERVER_COUNT).iter()

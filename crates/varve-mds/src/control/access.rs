@@ -38,4 +38,17 @@ impl AccessEnforcer for Control {
         }
         Ok(holdings)
     }
+
+    async fn find_active_version(&self) -> io::Result<Option<u32>> {
+        let read_map = |host: &mut varve_host::Host| {
+            let map = host.get_replicator().get_map();
+            map.is_active().then_some(map.active_version)
+        };
+        let mut versions =
+            Vec::from_iter(self.call_host(read_map).await.map_err(io::Error::other)?);
+        for shard in self.list_shards().await.map_err(io::Error::other)?.0 {
+            versions.extend(shard.call_server(|server| server.get_active_version()).await);
+        }
+        Ok(versions.into_iter().min())
+    }
 }

@@ -203,7 +203,8 @@ impl Control {
             Connection::start_connection(socket?, self.servers.get_credentials(), hello);
         let mut connection =
             timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
-        self.access.admit_connection(&mut connection, None)?;
+        let protocol = (connection.wire_version, hello.purpose);
+        self.access.admit_connection(&mut connection, protocol, None)?;
         Ok(connection)
     }
 }

@@ -9,7 +9,7 @@ use varve_core::ShardState;
 use varve_host::StoreId;
 use varve_log::server_directory::replace_file;
 use varve_log::{DirectoryStorage, LogStart};
-use varve_proto::{DISK_VERSION, ShardId, StoreGeneration};
+use varve_proto::{MIN_ACTIVE_VERSION, ShardId, StoreGeneration};
 
 use super::{IDENTITY_FILE_NAME, ServerDirectory};
 use crate::store::Database;
@@ -21,7 +21,7 @@ impl ServerDirectory {
     /// Converts a directory of an earlier disk version. Until the identity file is replaced, which
     /// is atomic, the directory remains a valid one of that version.
     pub(crate) fn migrate_format(&mut self, database: &Arc<Database>) -> Result<()> {
-        if self.identity.disk_version == DISK_VERSION {
+        if self.identity.disk_version >= MIN_ACTIVE_VERSION {
             return Ok(());
         }
         // The log of version 1 has no start file.
@@ -37,7 +37,7 @@ impl ServerDirectory {
                 fs::remove_file(path)?;
             }
         }
-        self.identity.disk_version = DISK_VERSION;
+        self.identity.disk_version = MIN_ACTIVE_VERSION;
         let contents = toml::to_string(&self.identity)?;
         Ok(replace_file(&self.directory, IDENTITY_FILE_NAME, contents.as_bytes())?)
     }

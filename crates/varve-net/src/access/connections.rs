@@ -51,11 +51,13 @@ pub struct ClientConnection {
 }
 
 #[derive(Debug)]
-struct Entry {
-    socket: RawFd,
-    certificate: CertificateIdentity,
-    client: Option<ClientDescription>,
-    address: Option<IpAddr>,
+pub(super) struct Entry {
+    pub(super) socket: RawFd,
+    pub(super) certificate: CertificateIdentity,
+    pub(super) client: Option<ClientDescription>,
+    pub(super) address: Option<IpAddr>,
+    /// The wire version of a connection between metadata servers, which carries log records.
+    pub(super) peer_version: Option<u32>,
 }
 
 impl Entry {
@@ -64,6 +66,12 @@ impl Entry {
             Err(HandshakeError::Evicted)
         } else if list.is_revoked(&self.certificate) {
             Err(HandshakeError::Revoked)
+        } else if let Some(version) = self.peer_version.filter(|it| *it < list.finalized_version) {
+            let server = VersionRange { min: list.finalized_version, ..WIRE_VERSIONS };
+            Err(HandshakeError::WireVersion {
+                server,
+                connector: VersionRange::from_version(version),
+            })
         } else {
             Ok(())
         }
@@ -123,19 +131,12 @@ pub struct Registration {
 }
 
 impl Registration {
-    pub(super) fn new(
-        access: &Arc<AccessControl>,
-        socket: RawFd,
-        certificate: CertificateIdentity,
-        client: Option<ClientDescription>,
-        address: Option<IpAddr>,
-    ) -> Result<Self, HandshakeError> {
+    pub(super) fn new(access: &Arc<AccessControl>, entry: Entry) -> Result<Self, HandshakeError> {
         let is_too_long =
             |it: &ProcessDescription| it.host_name.len().max(it.release.len()) > MAX_TEXT_BYTES;
-        if client.as_ref().is_some_and(|client| is_too_long(&client.process)) {
+        if entry.client.as_ref().is_some_and(|client| is_too_long(&client.process)) {
             return Err(HandshakeError::Malformed);
         }
-        let entry = Entry { socket, certificate, client, address };
         // With the lock, either this sees a new list or `close_excluded` sees the entry.
         let mut table = access.connections.lock();
         entry.check_access(&access.get_list())?;

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{AccessConnection, AccessControl, AccessEnforcer};
-use crate::{ConnectError, ServerAddress, ServerTable};
+use crate::{ConnectError, Purpose, ServerAddress, ServerTable};
 
 /// An administrator's command waits longer than this for each server.
 pub const MAX_UNDETECTED_PAUSE: Duration = Duration::from_secs(1);
@@ -123,7 +123,8 @@ impl<E: AccessEnforcer> ListFollower<E> {
     ) -> Result<AccessConnection, ConnectError> {
         let (config, credentials) = (self.servers.get_config(), self.servers.get_credentials());
         let mut connection = AccessConnection::connect_server(&config, credentials, server).await?;
-        self.access.admit_connection(&mut connection.0, None)?;
+        let protocol = (connection.0.wire_version, Purpose::Access);
+        self.access.admit_connection(&mut connection.0, protocol, None)?;
         Ok(connection)
     }
 

@@ -6,7 +6,7 @@ use std::io;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{AccessList, AuthorityId, ClientId, Holdings};
+use varve_proto::{AccessList, AuthorityId, ClientId, Holdings, check_active_version};
 
 use super::{AccessControl, ClientConnection, ProcessDescription};
 use crate::{
@@ -26,6 +26,8 @@ enum Request {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerReport {
     pub process: ProcessDescription,
+    /// The lowest of its access list, its cluster map and the shards that it leads.
+    pub active_version: u32,
     /// That of the server's newest certificate.
     pub authority: AuthorityId,
     pub connections: Vec<ClientConnection>,
@@ -38,6 +40,8 @@ pub trait AccessEnforcer: Send + Sync + 'static {
     /// Returns once no request of the clients that `list` evicts can start.
     fn apply_list(&self, list: &AccessList) -> impl Future<Output = io::Result<()>> + Send;
     fn list_holdings(&self) -> impl Future<Output = io::Result<Holdings>> + Send;
+    /// Returns the lowest that the server's cluster map and shards have, if it has any.
+    fn find_active_version(&self) -> impl Future<Output = io::Result<Option<u32>>> + Send;
 }
 
 fn encode_reply(result: io::Result<impl Serialize>) -> Vec<u8> {
@@ -50,6 +54,9 @@ impl AccessControl {
         additions: &AccessList,
         enforcer: &impl AccessEnforcer,
     ) -> io::Result<()> {
+        check_active_version(additions.get_active_version())
+            .inspect_err(|error| tracing::error!(%error, "cannot join the cluster"))
+            .map_err(io::Error::other)?;
         self.merge_list(additions);
         enforcer.apply_list(additions).await
     }
@@ -70,9 +77,7 @@ impl AccessControl {
                     let result = self.enforce_list(&additions, enforcer).await;
                     encode_reply(result.and(self.store_list().await))
                 }
-                Request::FetchReport => {
-                    encode_reply(enforcer.list_holdings().await.map(|it| self.create_report(it)))
-                }
+                Request::FetchReport => encode_reply(self.create_report(enforcer).await),
                 Request::FindClosedConnections(clients) => encode_reply(Ok(self
                     .connections
                     .lock()
@@ -83,13 +88,16 @@ impl AccessControl {
         Ok(())
     }
 
-    fn create_report(&self, holdings: Holdings) -> ServerReport {
-        ServerReport {
+    async fn create_report(&self, enforcer: &impl AccessEnforcer) -> io::Result<ServerReport> {
+        let (holdings, version) =
+            (enforcer.list_holdings().await?, enforcer.find_active_version().await?);
+        Ok(ServerReport {
+            active_version: self.get_list().get_active_version().min(version.unwrap_or(u32::MAX)),
             process: ProcessDescription::describe_self(),
             authority: self.credentials.get_file().get_identity().authority,
             connections: self.connections.lock().list_open(&self.get_list()),
             holdings,
-        }
+        })
     }
 }
 
