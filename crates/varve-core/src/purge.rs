@@ -177,6 +177,7 @@ fn is_complete(context: &Context, collection: &Collection) -> bool {
     connected.chain(lost).chain(holds.list_holders()).all(|(client, expiry)| {
         collection.finished_clients.contains(&client)
             || holds.has_expired(expiry.min(collection.deadline))
+            || holds.is_released(client)
     })
 }
 

@@ -182,7 +182,8 @@ impl OpenFileLeases {
         self.evicted_holders.contains_key(&holder)
     }
 
-    fn is_released(&self, holder: ClientId) -> bool {
+    /// Returns whether `holder` is evicted, and its locks and leases have ended.
+    pub fn is_released(&self, holder: ClientId) -> bool {
         self.find_release_delay(holder) == Some(Duration::ZERO)
     }
 
