@@ -9,6 +9,7 @@ mod pin;
 mod policy;
 mod reader;
 mod shard;
+mod shortcuts;
 mod value;
 
 use std::time::Duration;
@@ -31,6 +32,7 @@ use self::policy::RequestPolicy;
 pub(crate) use self::reader::CacheReader;
 pub use self::reader::InodeLease;
 use self::shard::ShardLease;
+use self::shortcuts::Shortcuts;
 use self::value::Value;
 
 /// One stripe's entries take at most this fraction of the capacity.
@@ -63,6 +65,7 @@ pub(crate) struct Cache {
     shards: Vec<Option<Box<ShardLease>>>,
     lost_leases: LostLeases,
     pins: Pins,
+    shortcuts: Shortcuts,
     policy: RequestPolicy,
     lease_term: Duration,
     capacity: usize,
@@ -95,6 +98,7 @@ impl Cache {
             shards: Vec::new(),
             lost_leases: LostLeases::default(),
             pins: Pins::default(),
+            shortcuts: Shortcuts::new(),
             policy: RequestPolicy::new(capacity),
             lease_term,
             capacity,
@@ -131,6 +135,7 @@ impl Cache {
     pub(crate) fn detach_shard(&mut self, shard: ShardId) {
         self.pins.unconfirmed_revocations.remove(&shard);
         if self.shards.get_mut(shard.to_index()).and_then(Option::take).is_some() {
+            self.shortcuts = Shortcuts::new();
             let leases =
                 self.leases.extract_if(.., |&(granting_shard, _), _| granting_shard == shard);
             let leases = leases.map(|((_, key), lease)| (key, lease));
@@ -207,6 +212,7 @@ impl Cache {
         now: MonotonicTime,
     ) {
         self.last_generation = self.last_generation.get_next();
+        self.shortcuts.record_change(grant.get_key());
         let is_for_path_walks = grant.is_for_path_walks();
         let lease = match self.leases.entry((shard, grant.get_key())) {
             Entry::Occupied(entry) if entry.get().sequence >= sequence => return,
@@ -276,6 +282,7 @@ impl Cache {
 
     /// Ends the grants of `key` up to `last_sequence`, also those in flight.
     fn end_grants(&mut self, shard: ShardId, key: LeaseKey, last_sequence: u64) -> Option<Lease> {
+        self.shortcuts.record_change(key);
         self.find_shard(shard)?.void_grants(key, last_sequence);
         match self.leases.entry((shard, key)) {
             Entry::Occupied(entry) if entry.get().sequence <= last_sequence => {
@@ -450,6 +457,7 @@ impl Cache {
 
     #[inline]
     fn suspend_key(&mut self, shards: ShardSet, key: LeaseKey, grants: &mut Vec<GrantId>) {
+        self.shortcuts.record_change(key);
         for shard in shards.iter() {
             self.lost_leases.remove_key(shard, key);
             let Some(lease) = self.leases.get_mut(&(shard, key)) else { continue };

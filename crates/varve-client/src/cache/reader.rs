@@ -103,6 +103,24 @@ impl<'a> CacheReader<'a> {
         Some(&lease.value)
     }
 
+    /// Returns the result of `find` for any of `shards`. The one that last had `key` is tried first.
+    #[inline]
+    fn search_shards<T>(
+        &mut self,
+        shards: ShardSet,
+        key: LeaseKey,
+        find: impl Fn(&mut Self, ShardId) -> Option<T>,
+    ) -> Option<T> {
+        if shards.len() == 1 {
+            return find(self, shards.get_first()?);
+        }
+        let hint = shards & ShardSet::from(*self.cache.shortcuts.get_shard_hint(key));
+        let mut candidates = hint.iter().chain((shards - hint).iter());
+        let (shard, output) = candidates.find_map(|shard| Some((shard, find(self, shard)?)))?;
+        *self.cache.shortcuts.get_shard_hint(key) = shard;
+        Some(output)
+    }
+
     fn find_stripe(&mut self, shard: ShardId, directory: InodeId) -> Option<&CachedStripe> {
         match self.find_value(shard, LeaseKey::Stripe(directory))? {
             Value::Stripe(stripe) => Some(stripe),
@@ -138,20 +156,20 @@ impl<'a> CacheReader<'a> {
     ) -> Option<(Option<Node>, AccessControl)> {
         let directory = parent.inode;
         let name_hash = hash_name(name);
-        parent.get_hash_shards(name_hash).iter().find_map(|shard| {
-            if let Some(Value::Entry { name: leased_name, node }) =
-                self.find_value(shard, LeaseKey::Entry { directory, name_hash })
+        let key = LeaseKey::Entry { directory, name_hash };
+        self.search_shards(parent.get_hash_shards(name_hash), key, |reader, shard| {
+            if let Some(Value::Entry { name: leased_name, node }) = reader.find_value(shard, key)
                 && leased_name.as_bytes() == name
             {
-                return Some((*node, self.find_directory_control(shard, directory)?));
+                return Some((*node, reader.find_directory_control(shard, directory)?));
             }
-            let stripe = self.find_stripe(shard, directory)?;
+            let stripe = reader.find_stripe(shard, directory)?;
             let node = stripe.entries.get(&Name::new(name).ok()?).copied();
             let attributes = &stripe.header.attributes;
             if node.is_none() && !stripe.has_all_entries() {
                 None
             } else if attributes.has_acl {
-                Some((node, self.find_directory_control(shard, directory)?))
+                Some((node, reader.find_directory_control(shard, directory)?))
             } else {
                 Some((node, AccessControl { permissions: attributes.permissions, acl: None }))
             }
@@ -180,10 +198,9 @@ impl<'a> CacheReader<'a> {
         let Node::Directory(directory) = node else {
             return Some(get_file_control(self.find_file_of(node)?));
         };
-        directory
-            .shards
-            .iter()
-            .find_map(|shard| self.find_directory_control(shard, directory.inode))
+        self.search_shards(directory.shards, LeaseKey::Inode(directory.inode), |reader, shard| {
+            reader.find_directory_control(shard, directory.inode)
+        })
     }
 
     /// Returns the access control lists and the mode of `node`.
@@ -192,8 +209,9 @@ impl<'a> CacheReader<'a> {
             let file = self.find_file_of(node)?;
             return Some((get_file_acls(file).clone(), file.attributes.permissions.mode));
         };
-        directory.shards.iter().find_map(|shard| {
-            match self.find_value(shard, LeaseKey::Inode(directory.inode))? {
+        let key = LeaseKey::Inode(directory.inode);
+        self.search_shards(directory.shards, key, |reader, shard| {
+            match reader.find_value(shard, key)? {
                 Value::Directory { permissions, acls, .. } => {
                     Some((acls.as_deref().cloned().unwrap_or_default(), permissions.mode))
                 }
@@ -218,8 +236,9 @@ impl<'a> CacheReader<'a> {
         let Node::Directory(directory) = node else {
             return Some(self.find_file_of(node)?.attributes.permissions);
         };
-        let mut shards = directory.shards.iter();
-        shards.find_map(|shard| self.find_directory_permissions(shard, directory.inode))
+        self.search_shards(directory.shards, LeaseKey::Inode(directory.inode), |reader, shard| {
+            reader.find_directory_permissions(shard, directory.inode)
+        })
     }
 
     /// Passes each stripe of `directory` to `visit`, and returns the directory's attributes.
@@ -230,9 +249,10 @@ impl<'a> CacheReader<'a> {
     ) -> Option<Attributes> {
         let mut shards = directory.shards;
         if directory.inode == InodeId::ROOT {
-            let mut replicas = shards.iter();
             shards =
-                replicas.find(|&shard| self.find_stripe(shard, InodeId::ROOT).is_some())?.into();
+                self.search_shards(shards, LeaseKey::Stripe(InodeId::ROOT), |reader, shard| {
+                    reader.find_stripe(shard, InodeId::ROOT).map(|_| shard.into())
+                })?;
         }
         // Every stripe is checked first, so that all lapsed timers are renewed together.
         let headers: SmallVec<[StripeHeader; 1]> = shards
@@ -251,12 +271,20 @@ impl<'a> CacheReader<'a> {
     }
 
     pub(crate) fn peek_attributes(&mut self, directory: &DirectoryHandle) -> Option<Attributes> {
+        let node = Node::Directory(*directory);
+        if let Some(attributes) = self.cache.shortcuts.find_attributes(directory.inode, self.now) {
+            return (attributes.node == node).then_some(attributes);
+        }
         let find_header = |shard| Some(self.find_stripe(shard, directory.inode)?.header);
         let headers: Option<SmallVec<[StripeHeader; 16]>> =
             directory.shards.iter().map(find_header).collect();
         (self.renewal_shards, self.expiring_shards) = (ShardSet::EMPTY, ShardSet::EMPTY);
-        let headers = headers.filter(|it| it[0].attributes.node == Node::Directory(*directory))?;
-        Some(merge_stripes(&headers))
+        let attributes = merge_stripes(&headers.filter(|it| it[0].attributes.node == node)?);
+        let get_expiry =
+            |shard: ShardId| Some(self.cache.shards[shard.to_index()].as_ref()?.expiry);
+        let expiry = directory.shards.iter().map(get_expiry).min()??;
+        self.cache.shortcuts.insert_attributes(attributes, expiry);
+        Some(attributes)
     }
 
     fn read_attributes(&mut self, node: Node) -> Result<QueryOutput, ReadError> {

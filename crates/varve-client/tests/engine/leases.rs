@@ -341,3 +341,45 @@ fn new_channel_requests_the_recently_used_keys_once_and_does_not_read_them() {
     assert_eq!(harness.restore_requests, [[LeaseTarget::Directory(directory), entry]]);
     assert!(!is_cached(&harness, "recent"));
 }
+
+#[test]
+fn merged_attributes_end_with_the_lease_of_any_stripe() {
+    let shards = [1, SHARD].into_iter().map(ShardId).collect();
+    let directory = DirectoryHandle { shards, ..create_directory(7, SHARD) };
+    let grant_stripe = |harness: &mut Harness, shard, size| {
+        let attributes = Attributes { size, ..create_attributes(Node::Directory(directory)) };
+        let (is_modify_time_explicit, time_offsets) = Default::default();
+        let header = StripeHeader { attributes, is_modify_time_explicit, version: 1, time_offsets };
+        let grant = Grant::Stripe { header, base_version: 1, entries: Vec::new() };
+        let update = harness.create_update(shard, vec![grant]);
+        relay_update(harness, update);
+    };
+    let events: [(&dyn Fn(&mut Harness), _); 6] = [
+        (&|harness| harness.skip_time(Duration::from_millis(499)), Some(3)),
+        (&|harness| harness.skip_time(Duration::from_millis(500)), None),
+        (&|harness| grant_stripe(harness, SHARD, 5), Some(7)),
+        (&|harness| send_revocation(harness, LeaseKey::Stripe(directory.inode)), None),
+        (&|harness| harness.break_connection(SHARD), None),
+        (
+            &|harness| {
+                let _change =
+                    harness.start_change(Change::create_unlink(directory, create_name("a")));
+                harness.expect_change(directory.get_entry_shard(&create_name("a")).0);
+                assert_eq!(harness.client.peek_cached_attributes(directory), None);
+            },
+            None,
+        ),
+    ];
+    for (index, (apply_event, expected_size)) in events.into_iter().enumerate() {
+        let mut harness = Harness::new();
+        cache_entry(&mut harness, "other", PUBLIC);
+        grant_stripe(&mut harness, SHARD, 1);
+        harness.skip_time(Duration::from_millis(500));
+        grant_stripe(&mut harness, 1, 2);
+        let find_size =
+            |harness: &Harness| Some(harness.client.peek_cached_attributes(directory)?.size);
+        assert_eq!(find_size(&harness), Some(3));
+        apply_event(&mut harness);
+        assert_eq!(find_size(&harness), expected_size, "event {index}");
+    }
+}
