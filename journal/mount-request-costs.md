@@ -1,0 +1,48 @@
+# Where the time of `climate` goes on mounts
+
+`climate` on 16 servers and 16 mounts with 208 processes, all on one virtual machine of 32 cores. The figures are of 8318f3ed unless they name another commit.
+
+## Requests of each operation
+
+From `strace` of one mount, for a job in a striped project directory. G is GETATTR and L is LOOKUP. The caller owns all directories. Otherwise each permission check also sends a GETXATTR.
+
+| Operation | Per job | FUSE requests | Stack reads | Serial server requests | Other system calls of the mount, beside one read and one write per request |
+|---|---|---|---|---|---|
+| `mkdir` | 1 | 4 G, 3 L, MKDIR | 3 | A lookup, a commit on 16 shards | 13 |
+| Create, `fstat`, `close` | 8 | 7 G, 4 L, CREATE, FLUSH, RELEASE | 2 | A commit. A second one releases the lease in the background | 14 |
+| `rename` of a file | 8 | 10 G, 8 L, RENAME | 4 | A commit | 15 |
+| `rename` of the run | 1 | 9 G, 6 L, RENAME | 6 | A lookup, a commit | 13 |
+| `link` | 8 | 9 G, 7 L, LINK | 5 | A lookup, a commit | 16 |
+| Listing | 1 | 5 G, 3 L, 4 others | 2 | A query | 16 |
+| `unlink` of the second link | 8 | 8 G, 7 L, 2 UNLINK, 2 FORGET: it [walks twice](bug-names-3-link-gives-enoent.md) | 8 | A commit | 20 |
+| `unlink` of the last link | 8 | 5 G, 4 L, UNLINK, FORGET | 2 | A commit | 11 |
+| `rmdir` | 1 | 4 G, 3 L, RMDIR, FORGET | 3 | A commit on 16 shards | 9 |
+| `stat` | 43 | 5 G, 4 L | 2 | None | 0 |
+| Mean under load | | 11.5, of which 8.3 are G and L of directories | 1.9 | 0.58 changes and 0.20 queries | |
+
+## CPU time and waits
+
+Per operation, on an otherwise idle machine (AMD EPYC), from `/proc/PID/task/TID/schedstat`. Medians of three runs of 3 s, at 7,000 cross-server operations per second, which are 19,000 operations.
+
+| Threads | On a CPU, µs | Runnable, but waiting for a CPU, µs | Context switches | Of the CPU time, by `perf` |
+|---|---|---|---|---|
+| The mounts' readers | 410 | 1,350 | 4.3 | 35% waking callers, 10% stacks, 4% TCP, 18% other kernel code, 33% the mount's code. Polling: under 1%, because few cores are idle |
+| The mounts' runtimes | 88 | 650 | 1.5 | 41% in the kernel |
+| Callers | 180 | 1,250 | 11.8 | 92% in the kernel, half of it in context switches |
+| Servers | 605 | 164 | 5.7 | 34% in `tcp_sendmsg` |
+| The same job through the library, at 35,000 per second: generator; servers | 29; 144 | 8; 16 | 0.3; 0.9 | |
+
+The machine was 25% idle. A `stat` that needed no server took 4.9 ms, a create 12 ms and a rename 15 ms, against 0, 3.6 and 4.4 ms through the library. So a call spends two thirds of its time in
+queues for its mount's reader and for CPUs. The run is a closed loop, and has no phases and no long tail: the slowest 1% of `stat` calls took 25 ms.
+
+## The floor
+
+| Bound | Cross-server operations per second |
+|---|---|
+| The library with the same 208 processes, which wait 4.4 ms for each commit | 35,000; 44,000 on tmpfs |
+| The servers take 12 to 14 cores at either rate, because a lower rate has smaller batches. That leaves 19 for 11.5 requests of 50 µs and 100 µs per operation | 10,400 at full use of all cores |
+| The same if the mount's own code and the stack reads cost nothing | 16,000 |
+
+So the rate is inversely proportional to the count of requests and to the cost of a wake-up, which is 12 µs for the waker and 7 µs for the woken thread on this machine.
+
+**The regression of 9%** against 613eebc was not in `open` or `close`. Since then, a second reader joined only while cores were idle. A single reader was running or runnable for 970 µs per operation, which is all the time.
