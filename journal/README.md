@@ -30,6 +30,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [file-data](file-data.md) | How are small and large writes made durable? |
 | | [mount-kernel-caching](mount-kernel-caching.md) | What may the kernel cache? |
 | | [mount-speed](mount-speed.md) | What limits a system call on a mount? |
+| | [mount-request-costs](mount-request-costs.md) | Where does the time of `climate` go on mounts? |
 | | [coherent-files](coherent-files.md) | Who may buffer or cache a file? |
 | | [inode-state-machine](inode-state-machine.md) | When may the mount answer a request, if the kernel applies each reply at any later time? |
 | | [kernel-facts](kernel-facts.md) | What happens if a kernel function is renamed, `/proc` is hidden or a thread is delayed? |

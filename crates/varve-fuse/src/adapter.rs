@@ -207,6 +207,8 @@ impl Filesystem for Adapter {
             Ok(key) => key,
             Err(errno) => return reply.send_errno(errno),
         };
+        let revalidate = || self.file_system.namespace.revalidate_directory(request.into(), &key).map(|it| Ok(*it));
+        let Some(reply) = self.dispatcher.try_walk_step(request, reply, revalidate) else { return };
         let operation = self.file_system.look_up_entry(request.into(), key);
         self.run_attribute_query(request, RequestType::Lookup, parent, reply, operation);
     }
@@ -233,6 +235,8 @@ impl Filesystem for Adapter {
         if let Some(monitor) = &self.file_system.outage_monitor {
             monitor.record_thread(thread_id);
         }
+        let find_attributes = || namespace.find_directory_attributes(request.into(), number).map(|it| Ok(*it));
+        let Some(reply) = self.dispatcher.try_walk_step(request, reply, find_attributes) else { return };
         let operation = namespace.get_attributes(request.into(), number);
         self.run_attribute_query(request, RequestType::GetAttributes(number), number, reply, operation);
     }
@@ -359,6 +363,8 @@ impl Filesystem for Adapter {
         let reply = XattrReply { reply, buffer_size };
         let name = name.as_bytes().to_vec();
         if is_acl_xattr(&name) && client.get_config().has_kernel_acls {
+            let find_error = || namespace.find_acl_error(caller, number, &name).map(|it| Err(it.into()));
+            let Some(reply) = self.dispatcher.try_walk_step(request, reply, find_error) else { return };
             let classifier = &self.file_system.classifier;
             let get_lock = move || classifier.find_kernel_lock(caller.thread_id).unwrap_or(KernelLock::None);
             let operation = self.file_system.limit_wait(caller.call_label, number, get_lock, namespace.read_acl(caller, number, name));

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use memchr::memmem;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::verification::{observe_request, verify_symbols};
@@ -127,7 +128,7 @@ fn read_unverified_stack<T>(
     let mut buffer = [0; STACK_BUFFER_BYTES];
     let byte_count =
         STACK_FILES.with_borrow_mut(|files| read_stack_file(files, thread_id, &mut buffer))?;
-    Ok(classify(&String::from_utf8_lossy(&buffer[..byte_count])))
+    Ok(classify(str::from_utf8(&buffer[..byte_count]).map_err(std::io::Error::other)?))
 }
 
 /// A file belongs to one thread, not to its ID, so it fails after that thread's exit.
@@ -148,6 +149,13 @@ fn read_stack_file(
 /// Each line of `stack` is `[<0>] function.suffix+0x1/0x2 [module]`, the innermost first.
 fn list_functions(stack: &str) -> Vec<&str> {
     stack.lines().filter_map(|line| line.split([' ', '+', '.']).nth(1)).collect()
+}
+
+/// Searches `stack` without splitting it, which would take as long as the rest of a request.
+fn has_function(stack: &str, name: &str) -> bool {
+    memmem::find_iter(stack.as_bytes(), name).any(|index| {
+        stack[..index].ends_with(' ') && stack[index + name.len()..].starts_with(['+', '.'])
+    })
 }
 
 /// A rename within one directory has the same stack as one between two.
@@ -270,9 +278,8 @@ fn is_runnable(thread_id: u32) -> bool {
 
 /// The kernel truncates the stack of a thread that runs, which gives `None`.
 fn classify_stack(stack: &str) -> Option<KernelCall> {
-    let functions = list_functions(stack);
-    let has_function = |name| functions.contains(&name);
-    let has_substring = |text| functions.iter().any(|function| function.contains(text));
+    let has_function = |name| has_function(stack, name);
+    let has_substring = |text| stack.contains(text);
     // An unwinder that guesses also lists stale frames.
     if has_function("fuse_permission") && !has_function("fuse_getattr") {
         let is_walk = has_function("link_path_walk") || has_substring("chdir");

@@ -113,6 +113,14 @@ impl DentryTable {
             .is_none_or(|it| self.list_numbers(it.inode).last() == Some(&number))
     }
 
+    /// Returns whether a lookup of `key` that returns `number` leaves this table as it is.
+    pub(crate) fn is_attached_primary(&self, number: INodeNo, key: &DentryKey) -> bool {
+        self.find_dentry(number)
+            .is_some_and(|dentry| dentry.key == *key && dentry.state == DentryState::Attached)
+            && self.find_number(key) == Some(number)
+            && self.is_primary(number)
+    }
+
     /// Returns whether the dentry of `number` needs a lookup by the mount's own thread, even if its
     /// entry is unchanged. Only one dentry can be attached under a name.
     pub(crate) fn needs_confirmation(&self, number: INodeNo) -> bool {

@@ -21,7 +21,7 @@ use self::deferred_task::start_task;
 use crate::caller::{Caller, PendingSignal};
 use crate::errno::RequestKind;
 use crate::metrics::RequestTimer;
-use crate::reader_pool::ReaderPool;
+use crate::reader_pool::{ReaderPool, RequestEnd};
 use crate::reply::Reply;
 
 /// How long a call continues after a signal that the caller handles. The kernel reports every
@@ -94,7 +94,7 @@ impl Dispatcher {
         self.readers.begin_background_request();
         start_task(&self.runtime, Box::pin(task));
         reply.ok();
-        self.readers.end_request(true);
+        self.readers.end_request(RequestEnd::Reply);
     }
 
     /// Call this at the start of each READ and WRITE.
@@ -102,6 +102,21 @@ impl Dispatcher {
         if byte_count >= MIN_BULK_TRANSFER_BYTES {
             self.readers.record_bulk_transfer();
         }
+    }
+
+    /// Replies to a request of a path walk with the result of `find_result`. Returns `reply` if there is none.
+    pub(crate) fn try_walk_step<R: Reply>(
+        &self,
+        request: &fuser::Request,
+        reply: R,
+        find_result: impl FnOnce() -> Option<Result<R::Value, Error>>,
+    ) -> Option<R> {
+        let _runtime_context = self.runtime.enter();
+        let Some(result) = find_result() else { return Some(reply) };
+        self.readers.begin_request(request.pid());
+        RequestTimer::start(request.pid()).send_result(reply, RequestKind::MetadataRead, result);
+        self.readers.end_request(RequestEnd::WalkStep);
+        None
     }
 
     /// Runs `operation` and replies with its result. A signal can drop it at any `await`.
@@ -117,10 +132,10 @@ impl Dispatcher {
         let mut operation = Box::pin(operation);
         if let Poll::Ready(result) = self.poll_once(operation.as_mut()) {
             timer.send_result(reply, kind, result);
-            return self.readers.end_request(true);
+            return self.readers.end_request(RequestEnd::Reply);
         }
         // fuser delivers an early interrupt only when this handler has returned.
-        self.readers.end_request(false);
+        self.readers.end_request(RequestEnd::Pending);
         let (caller, honors_handled_signals) = (Caller::from(request), self.honors_handled_signals);
         self.spawn_request(request, kind, (reply, timer), |interrupt| async move {
             let abandonment = interrupt.wait_for_abandonment(caller, honors_handled_signals);

@@ -9,6 +9,7 @@ mod permission_refresh;
 mod rename_checks;
 mod replaced_file;
 mod root_squash;
+mod unchanged_directories;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -145,7 +146,7 @@ impl Namespace {
         read: impl Fn(Node) -> F,
     ) -> Result<T, Error> {
         let mut node = self.get_node(number);
-        let entry = self.with_record(caller, |record| record.find_adjacent_entry(node));
+        let entry = self.with_record(caller, |record| record.find_adjacent_entry(node).cloned());
         self.end_lookups(caller, number);
         loop {
             match (read(node).await, &entry) {

@@ -66,7 +66,13 @@ pub(crate) struct ThreadRecord {
 }
 
 impl ThreadRecord {
+    /// Call this for each LOOKUP that has found `entry`.
     pub(crate) fn record_entry(&mut self, entry: FoundEntry) {
+        self.walk.inode = entry.attributes.map(|attributes| RecentInode {
+            attributes,
+            link_time: entry.link_time,
+            awaits_creation_check: false,
+        });
         self.remove_entry(&entry.key);
         if self.entries.len() == MAX_ENTRY_COUNT {
             self.entries.remove(0);
@@ -96,12 +102,20 @@ impl ThreadRecord {
     }
 
     /// Returns the entry of `node`, if its lookup was the thread's previous request.
-    pub(crate) fn find_adjacent_entry(&self, node: Node) -> Option<FoundEntry> {
-        self.get_adjacent_entries().last().filter(|entry| entry.node == node).cloned()
+    pub(crate) fn find_adjacent_entry(&self, node: Node) -> Option<&FoundEntry> {
+        self.get_adjacent_entries().last().filter(|entry| entry.node == node)
     }
 
     pub(crate) fn get_adjacent_entries(&self) -> &[FoundEntry] {
         &self.entries[self.entries.len() - self.adjacent_count..]
+    }
+
+    /// Call this for each GETATTR. Returns the record of `node`, which stays for an OPEN.
+    pub(crate) fn record_attribute_request(&mut self, node: Node) -> Option<RecentInode> {
+        self.end_adjacency();
+        let recent = self.walk.inode.filter(|recent| recent.attributes.node == node);
+        self.walk.inode = recent.map(|it| RecentInode { awaits_creation_check: false, ..it });
+        recent
     }
 
     /// Call this for each request that is no LOOKUP.

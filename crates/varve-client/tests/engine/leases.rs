@@ -354,7 +354,8 @@ fn merged_attributes_end_with_the_lease_of_any_stripe() {
         let update = harness.create_update(shard, vec![grant]);
         relay_update(harness, update);
     };
-    let events: [(&dyn Fn(&mut Harness), _); 6] = [
+    type Event<'a> = &'a dyn Fn(&mut Harness);
+    let events: [(Event, _); 6] = [
         (&|harness| harness.skip_time(Duration::from_millis(499)), Some(3)),
         (&|harness| harness.skip_time(Duration::from_millis(500)), None),
         (&|harness| grant_stripe(harness, SHARD, 5), Some(7)),

@@ -8,7 +8,7 @@ use std::sync::{LazyLock, Once};
 use fuser::INodeNo;
 use rustix::thread::{CapabilitySet, capabilities};
 use varve_client::{Client, Error};
-use varve_proto::{ACCESS_ACL_XATTR, Acl, Attributes, Errno, Query};
+use varve_proto::{ACCESS_ACL_XATTR, Acl, Attributes, Errno, Permissions, Query};
 
 use super::Namespace;
 use crate::caller::Caller;
@@ -32,13 +32,17 @@ pub(super) async fn read_access_acl(
     }
 }
 
+/// Returns whether the kernel would ignore a list that applies to the user `uid`.
+pub(super) fn may_ignore_acl(client: &Client, uid: u32, permissions: Permissions) -> bool {
+    !client.get_config().has_kernel_acls && ![0, permissions.uid].contains(&uid)
+}
+
 /// Precedes the reply to a GETATTR. A kernel that ignores lists would decide some calls from the mode alone.
 pub(super) async fn refuse_unapplied_acl(
     client: &Client,
     attributes: &Attributes,
 ) -> Result<(), Error> {
-    let is_exempt = [0, attributes.permissions.uid].contains(&client.get_credentials().uid);
-    if client.get_config().has_kernel_acls || is_exempt {
+    if !may_ignore_acl(client, client.get_credentials().uid, attributes.permissions) {
         return Ok(());
     }
     Box::pin(read_access_acl(client, attributes))
@@ -57,23 +61,30 @@ pub(crate) fn create_acl_refusal() -> Error {
 }
 
 impl Namespace {
-    /// Leaves the record of the caller's walk as it is.
+    /// Returns the reply if it is an error that needs no server, as for an inode without a list.
+    pub(crate) fn find_acl_error(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+        name: &[u8],
+    ) -> Option<Errno> {
+        // The mount's own calls must not wait for a server. Their capability overrides this result,
+        // and the kernel would give any other to its concurrent checks too.
+        let is_own_call = is_own_thread(caller.thread_id) || self.find_own_walk(caller).is_some();
+        if is_own_call && *OVERRIDES_PERMISSIONS {
+            return Some(Errno::EACCES);
+        }
+        let query = Query::GetXattr { node: self.get_node(number), name: name.into() };
+        self.client.query_cache(&query)?.err()
+    }
+
+    /// Follows [`Self::find_acl_error`]. Both leave the record of the caller's walk as it is.
     pub(crate) async fn read_acl(
         &self,
         caller: Caller,
         number: INodeNo,
         name: Vec<u8>,
     ) -> Result<Vec<u8>, Error> {
-        // The mount's own calls must not wait for a server. Their capability overrides this result,
-        // and the kernel would give any other to its concurrent checks too.
-        let is_own_call = is_own_thread(caller.thread_id) || self.find_own_walk(caller).is_some();
-        if is_own_call && *OVERRIDES_PERMISSIONS {
-            return Err(Errno::EACCES.into());
-        }
-        let query = Query::GetXattr { node: self.get_node(number), name: name.clone() };
-        if let Some(Err(errno)) = self.client.query_cache(&query) {
-            return Err(errno.into());
-        }
         let client = caller.create_primary_client(&self.client);
         match Box::pin(client.get_xattr_of(self.get_node(number), &name)).await {
             Err(error) if error == Errno::ENOENT => {

@@ -19,6 +19,7 @@ use crate::relocation::{WalkCertainty, WalkStep};
 use crate::system_call::SystemCall;
 
 impl Namespace {
+    /// [`Self::find_directory_attributes`] must leave each case that needs a check to this method.
     pub async fn get_attributes(
         &self,
         caller: Caller,
@@ -29,12 +30,7 @@ impl Namespace {
         }
         let node = self.get_node(number);
         let (entry, recent) = self.with_record(caller, |record| {
-            let entry = record.find_adjacent_entry(node);
-            record.end_adjacency();
-            // The record of `node` stays for the OPEN that may follow.
-            let recent = record.walk.inode.filter(|recent| recent.attributes.node == node);
-            record.walk.inode = recent.map(|it| RecentInode { awaits_creation_check: false, ..it });
-            (entry, recent)
+            (record.find_adjacent_entry(node).cloned(), record.record_attribute_request(node))
         });
         let client = caller.create_primary_client(&self.client);
         let result = match (node, recent) {

@@ -14,7 +14,7 @@ use crate::caller::Caller;
 use crate::dentry_table::DentryState;
 use crate::inode_table::DentryKey;
 use crate::lookup::{EntryContents, read_entry};
-use crate::recent_lookup::{FoundEntry, RecentInode};
+use crate::recent_lookup::FoundEntry;
 
 /// A repeated walk is assumed to end within this time.
 const RETRY_DURATION: Duration = Duration::from_secs(5);
@@ -125,21 +125,8 @@ impl Namespace {
             false => self.register_lookup(caller, key, &mut contents).await,
         };
         let attributes = Some(contents.attributes).filter(|_| !contents.is_placeholder);
-        self.with_record(caller, |record| {
-            record.record_entry(FoundEntry {
-                parent,
-                key: key.clone(),
-                node,
-                number,
-                attributes,
-                link_time,
-            });
-            record.walk.inode = attributes.map(|attributes| RecentInode {
-                attributes,
-                link_time,
-                awaits_creation_check: false,
-            });
-        });
+        let entry = FoundEntry { parent, key: key.clone(), node, number, attributes, link_time };
+        self.with_record(caller, |record| record.record_entry(entry));
         Ok(ReplyAttributes::from(contents.attributes).with_number(number))
     }
 
@@ -230,8 +217,9 @@ impl Namespace {
                 }
             }
             let retry_time = self.with_record(caller, |record| record.walk.retry_time);
-            let previous =
-                self.with_record(caller, |it| it.find_adjacent_entry(contents.attributes.node));
+            let previous = self.with_record(caller, |it| {
+                it.find_adjacent_entry(contents.attributes.node).cloned()
+            });
             previous_number = previous
                 .map(|entry| entry.number)
                 .filter(|&it| !self.inodes.lock().dentries.is_shared(it));
