@@ -80,6 +80,10 @@ One failed: in seed 1000005000724, copies still moved between servers 60 s after
 Three of the first four builds' runs failed: the link above, a replay that added and removed a snapshot's history rows in one generation, which is fixed too, and a damaged object on a data server (seed 5000000002531 at d600bdd5).
 With the first version, one storage seed of 2,500 needed a second copy of a shard.
 
+At 8318f3ed, 231,877 more passed, and seed 500001231873 failed the check of linearizability. The clients' history was linearizable, and the check was wrong: it moved each change's end to the time at which its record
+was durable on all participants. Here a participant then refused its unproven record, answered a `stat` without the change, and lost the refusal in a crash. Its successor committed, and only then did the caller get a reply.
+The check now uses the time of the first logged outcome if a participant has restarted without a proof. The seed passes with that change alone.
+
 A million on one commit take about 22 core-hours. Build with `cargo build --profile simulation -p varve-sim`, and run `target/simulation/varve-sim run --start S --count N`:
 
 | S | N |

@@ -21,6 +21,7 @@ pub struct LoggedTransaction {
     pub outcome: Option<Outcome>,
     /// The participants whose logs have no proof of it, each with its count of starts at that time.
     unproven: BTreeMap<ShardId, u64>,
+    has_restarted_without_proof: bool,
     /// The coordinator's count of starts when it logged the record.
     coordinator_start_count: Option<u64>,
     /// When the last of `prepared` logged it, on the history's clock.
@@ -66,6 +67,9 @@ impl LogAudit {
 
     pub(crate) fn observe_start(&mut self, shard: ShardId) {
         *self.start_counts.entry(shard).or_default() += 1;
+        for transaction in self.transactions.values_mut() {
+            transaction.has_restarted_without_proof |= transaction.unproven.contains_key(&shard);
+        }
     }
 
     pub(crate) fn observe_records(&mut self, shard: ShardId, records: &[u8]) {
@@ -79,7 +83,7 @@ impl LogAudit {
                 }
                 LogRecord::Transaction(record) => self.observe_prepare(shard, record, time),
                 LogRecord::Engine(EngineRecord::Outcome { id, outcome }) => {
-                    self.observe_outcome(shard, id, outcome);
+                    self.observe_outcome(shard, id, outcome, time);
                 }
                 LogRecord::Engine(EngineRecord::Accepted { .. }) => {
                     self.last_acceptor = Some(shard.to_unreplicated_server())
@@ -117,6 +121,7 @@ impl LogAudit {
                 decided: aborted.unwrap_or_default(),
                 outcome: aborted.map(|_| Outcome::Abort),
                 unproven: BTreeMap::new(),
+                has_restarted_without_proof: false,
                 coordinator_start_count: None,
                 prepare_time: time,
             }
@@ -143,7 +148,7 @@ impl LogAudit {
         }
     }
 
-    fn observe_outcome(&mut self, shard: ShardId, id: TransactionId, outcome: Outcome) {
+    fn observe_outcome(&mut self, shard: ShardId, id: TransactionId, outcome: Outcome, time: u64) {
         let is_reserved = self.is_reserved(id);
         let Some(transaction) = self.transactions.get_mut(&id) else {
             assert!(
@@ -161,7 +166,10 @@ impl LogAudit {
         if outcome == Outcome::Commit {
             let missing = transaction.record.header.participants - transaction.prepared;
             assert!(missing.is_empty(), "transaction {id} committed without shards {missing:?}");
-            self.answers.observe_commit(&transaction.record, transaction.prepare_time);
+            // A restart can lose a refusal of a tentative record, after which reads have missed it.
+            let may_have_lost_refusal = transaction.has_restarted_without_proof;
+            let commit_time = if may_have_lost_refusal { time } else { transaction.prepare_time };
+            self.answers.observe_commit(&transaction.record, commit_time);
         }
     }
 

@@ -14,8 +14,8 @@ use varve_proto::saved_change::compute_digest;
 pub(crate) struct Success {
     pub(crate) digest: u64,
     pub(crate) output: ChangeOutput,
-    /// When its record was durable on every participant, on the history's clock. That precedes the
-    /// reply, and no later operation can miss the change.
+    /// When no later operation can miss the change, on the history's clock. Usually its record has
+    /// just become durable on every participant.
     pub(crate) time: u64,
 }
 
