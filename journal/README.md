@@ -93,6 +93,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [cost-of-shards](cost-of-shards.md) | Why were four shards per server slower than one? |
 | | [state-machine-speed](state-machine-speed.md) | What does a change cost in the state machines? |
 | | [lab-run](lab-run.md) | Do 3,000 clients get 60,000 operations per second? |
+| | [where-the-time-goes](where-the-time-goes.md) | What do 3,000 mounts on 2 billion files wait for? |
 | | [leader-change](leader-change.md) | Where does the time go when a shard changes its leader under load? |
 | | [admission](admission.md) | What keeps overload from becoming a collapse? |
 | | [direct-acknowledgements](direct-acknowledgements.md) | What do six hops instead of eight gain? |
