@@ -55,3 +55,16 @@ Clients with the server credentials cannot be evicted: on a server's host name t
 | What is revoked? | A name up to an issue time, or an authority | CRLs, which need the issuer's key and each serial number |
 | When is a rotation safe to finish? | Clients reconnect when their file changes, so servers see who has it | Trusting the administrator, who cannot check 3,000 nodes |
 | The key of saved requests, which was the whole `client.pem` | Its SHA-256 travels in each file. HMAC hashes such a long key anyway, so old signatures verify | A new key in each rotation, which would fail saved requests. A leaked key lets a mount's user forge only request IDs |
+
+## Measurements
+
+Debug builds on one machine with 32 cores at a load average of about 110, with 4 metadata servers and 2 data servers. One run each.
+
+| Situation | `clients` | `evict` or `revoke` | Until the waiter has the lock |
+|---|---|---|---|
+| No load | | 0.04 s | 1.23 s |
+| One metadata server and one data server paused | | 1.8 s | 1.49 s |
+| 3,000 library clients and a mount under `climate` | 0.09 s | 0.15 s | 1.35 s |
+
+The last run included `kill -9` of a leader and a rotation, and no call failed. Its p99 was 9.8 s in the process with the 3,000 clients and 0.41 s through the mount.
+That process reopened 12,000 connections; I did not separate their share from the failover's. Issuing 3,000 credentials took 15 s.

@@ -17,6 +17,8 @@ and by its peers' hello if its disk is new. Messages between servers wait for th
 | A patch on a copy of the tree | It stops applying after unrelated edits |
 | The Cargo feature `next-release`, unoptimized, over hard links to the tests' dependencies | Chosen: 260 s of CPU time, beside the tests. No dependency is compiled again |
 
+In three runs of `scripts/test-upgrade.sh`, at a load average of about 110 on 32 cores, no call failed. The longest calls took 1.65, 1.11 and 0.98 s, around restarts of data servers.
+
 ## Left to the next release
 
 A cluster that it creates would start with the previous format and need a `finalize`, because `varve format` cannot tell a new cluster from a server that joins an unfinalized one.

@@ -199,7 +199,7 @@ impl Recalls {
             if let Origin::Client { connection, .. } = query.origin
                 && let Some(waiter) = context.leases.find_client(connection)
             {
-                holdings.get_or_insert_client(holder).waiters.insert((waiter, query.inode));
+                holdings.get_or_insert_client(holder).add_waiter(waiter, query.inode);
             }
         }
     }

@@ -292,8 +292,7 @@ impl Subscriptions {
         }
         for (&(inode, _), publication) in &self.publications {
             for &holder in &publication.pending_holders {
-                let waiters = &mut holdings.get_or_insert_client(holder).waiters;
-                waiters.insert((publication.publisher, inode));
+                holdings.get_or_insert_client(holder).add_waiter(publication.publisher, inode);
             }
         }
     }

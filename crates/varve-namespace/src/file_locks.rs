@@ -103,7 +103,7 @@ impl Namespace {
             holdings.get_or_insert_client(lock.holder).locks.add_file(inode);
         }
         for (holder, waiter, inode) in self.lock_waits.polls.iterate_polls(self.holds.get_time()) {
-            holdings.get_or_insert_client(holder).waiters.insert((waiter, inode));
+            holdings.get_or_insert_client(holder).add_waiter(waiter, inode);
         }
     }
 

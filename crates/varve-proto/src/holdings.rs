@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::{ClientId, InodeId};
 
 const MAX_SAMPLE_COUNT: usize = 8;
+/// Each of 3,000 writers of one file may wait for all others.
+const MAX_WAITER_COUNT: usize = 64;
 
 /// A count of locks or leases, and some of their files.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +38,16 @@ pub struct ClientHoldings {
     pub locks: FileSample,
     pub exclusive_leases: FileSample,
     pub subscriptions: FileSample,
-    /// The clients whose calls wait for this one, each with the file.
+    /// Some of the clients whose calls wait for this one, each with the file.
     pub waiters: BTreeSet<(ClientId, InodeId)>,
+}
+
+impl ClientHoldings {
+    pub fn add_waiter(&mut self, waiter: ClientId, inode: InodeId) {
+        if self.waiters.len() < MAX_WAITER_COUNT {
+            self.waiters.insert((waiter, inode));
+        }
+    }
 }
 
 /// It omits evicted clients, and those whose open lease term has passed.
@@ -60,7 +70,7 @@ impl Holdings {
             ] {
                 own.add_files(other.count, other.inodes);
             }
-            own.waiters.extend(other.waiters);
+            other.waiters.into_iter().for_each(|(waiter, inode)| own.add_waiter(waiter, inode));
         }
     }
 }

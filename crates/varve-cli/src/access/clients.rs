@@ -90,7 +90,7 @@ impl<'a> ClientRow<'a> {
             .map(|it| format!("{} (inode {})", escape_text(&it.name), it.inode))
             .join(", ");
         if self.waiters.len() > MAX_PRINTED_WAITER_COUNT {
-            waiters += &format!(" and {} more", self.waiters.len() - MAX_PRINTED_WAITER_COUNT);
+            waiters += " and others";
         }
         format!(
             "{}\t{}\t{contact}\t{}\t{}\t{}\t{}\n",

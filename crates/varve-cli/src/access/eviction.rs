@@ -63,7 +63,7 @@ pub(crate) fn run_evict(EvictArgs { name, administrator }: EvictArgs) -> anyhow:
             evict_clients(&administrator, is_selected, |_| Ok(AccessList::default())).await?;
         anyhow::ensure!(
             client_count > 0,
-            "no client has the name {name:?}: `varve clients` lists them"
+            "no client has the name {name:?}: `varve clients` lists those that are not evicted"
         );
         Ok(())
     })
