@@ -67,4 +67,8 @@ Debug builds on one machine with 32 cores at a load average of about 110, with 4
 | 3,000 library clients and a mount under `climate` | 0.09 s | 0.15 s | 1.35 s |
 
 The last run included `kill -9` of a leader and a rotation, and no call failed. Its p99 was 9.8 s in the process with the 3,000 clients and 0.41 s through the mount.
-That process reopened 12,000 connections; I did not separate their share from the failover's. Issuing 3,000 credentials took 15 s.
+A second run, at a load average of 175, had both steps of a rotation and no failover. No call failed, and `--finish` succeeded 4 s after the copy, but calls took up to 9.3 s
+while the process reopened all its connections twice. So the reconnections explain most of that p99. Whether the one client process or the servers limit them is unmeasured:
+real nodes each do only their own handshakes. Issuing 3,000 credentials took 15 s.
+
+With the three seeded bugs and without the data server's wait, all in one build, each of their four scenarios failed. The 200 random seeds passed, so only the scenarios guard these cases.
