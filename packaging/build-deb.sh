@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds the Debian package in OUTPUT_DIRECTORY (default: target/debian), and prints its path.
-# VARVE names a binary to package; without it, the binary is built first.
+# VARVE and VARVE_WHEEL name a binary and a Python wheel to package; each is otherwise built first.
 set -euo pipefail
 output_directory=$(realpath -m "${1:-$(dirname "$0")/../target/debian}")
 cd "$(dirname "$0")/.."
@@ -32,6 +32,12 @@ install_completions() { "$VARVE" completions "$1" | install -D -m 0644 /dev/stdi
 install_completions bash bash-completion/completions/varve
 install_completions zsh zsh/vendor-completions/_varve
 install_completions fish fish/vendor_completions.d/varve.fish
+
+# Virtual environments install the wheel, and the system's Python finds it unpacked.
+wheel_path=${VARVE_WHEEL:-$(packaging/build-wheel.sh)}
+install -D -m 0644 -t "$share/varve/wheels" "$wheel_path"
+python3 -m zipfile --extract "$wheel_path" "$root/usr/lib/python3/dist-packages"
+install -D -t "$share/doc/varve/examples" crates/varve-python/examples/publish_run.py
 
 install -D -m 0644 -t "$share/doc/varve" README.md
 install -D -m 0644 -t "$share/doc/varve/docs" docs/*.md

@@ -13,6 +13,7 @@ python_tools=target/tools/python/bin
 mapfile -t python_scripts < <(git grep -lE '^#!.*python3$' -- scripts)
 "$python_tools/ruff" check . "${python_scripts[@]}"
 "$python_tools/mypy" --strict --scripts-are-modules --cache-dir target/mypy "${python_scripts[@]}"
+"$python_tools/mypy" --strict --cache-dir target/mypy crates/varve-python/{python/varve,examples}
 
 # Clippy links nothing, so any library directory keeps it from compiling RocksDB. With its own
 # target directory, it does not wait for a build.

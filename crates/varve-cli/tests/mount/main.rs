@@ -43,6 +43,7 @@ mod paused_mounts;
 mod permissions;
 mod prefetch;
 mod purge;
+mod python;
 mod quotas;
 mod raw_io;
 mod real_clients;

@@ -1,0 +1,181 @@
+//! Turns a local path into a directory's handle and a name.
+//!
+//! The kernel resolves each distinct directory once, so a path means what it means to `os`: the working
+//! directory, bind mounts and absolute symbolic links all apply.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pyo3::pybacked::PyBackedBytes;
+use rustc_hash::FxHashMap;
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use varve_client::{Client, ClientOptions, Error, MountConnector};
+use varve_cluster::read_mount_table;
+use varve_proto::{DirectoryHandle, Errno, InodeId, Name};
+
+use crate::failure::Failure;
+
+pub(crate) struct Mount {
+    pub(crate) client: Client,
+    pub(crate) mount_point: PathBuf,
+    pub(crate) device: u64,
+    /// The mounted directory of the file system.
+    root: PathBuf,
+    /// Those of all file systems.
+    mount_points: Vec<PathBuf>,
+}
+
+pub(crate) struct Directory {
+    pub(crate) mount: Arc<Mount>,
+    pub(crate) handle: DirectoryHandle,
+    /// From the file system's root.
+    path: PathBuf,
+    /// The entries that another mount covers.
+    covered_names: Vec<Vec<u8>>,
+}
+
+pub(crate) struct Location<'a> {
+    pub(crate) directory: Result<Arc<Directory>, Failure>,
+    pub(crate) local_path: &'a [u8],
+    /// The last component, with its trailing slashes.
+    last_component: &'a [u8],
+}
+
+impl Location<'_> {
+    /// Returns `None` for `.`, `..`, an invalid name, or one with a trailing slash.
+    pub(crate) fn get_plain_name(&self) -> Option<Name> {
+        Name::new(self.last_component).ok()
+    }
+
+    pub(crate) fn get_trimmed_name(&self) -> &[u8] {
+        self.last_component.split(|byte| *byte == b'/').next().unwrap_or_default()
+    }
+
+    /// Gives `EBUSY` for a mount point, which names another file than its entry does.
+    pub(crate) fn get_directory(&self) -> Result<&Directory, Failure> {
+        let directory = self.directory.as_ref().map_err(Failure::clone)?;
+        match directory.covered_names.iter().any(|name| name == self.get_trimmed_name()) {
+            true => Err(Errno::EBUSY.into()),
+            false => Ok(directory),
+        }
+    }
+
+    pub(crate) fn create_cluster_path(&self, directory: &Directory) -> Vec<u8> {
+        [directory.path.as_os_str().as_bytes(), b"/", self.last_component].concat()
+    }
+}
+
+/// Returns the `st_ino` that a mount shows.
+pub(crate) fn convert_inode(inode: InodeId) -> u64 {
+    if inode == InodeId::ROOT { 1 } else { inode.0 }
+}
+
+pub(crate) fn connect_to_mount(mount_point: &Path, timeout: Duration) -> Result<Client, Failure> {
+    let options = ClientOptions { timeout: Some(timeout), ..Default::default() };
+    let client = MountConnector::find_mount(mount_point).and_then(|it| it.create_client(options));
+    client.map_err(|error| Failure::new(Errno::EIO, format!("{mount_point:?}: {error}")))
+}
+
+/// Returns the directory and the last component.
+fn split_path(path: &[u8]) -> (&[u8], &[u8]) {
+    let name_end = path.iter().rposition(|byte| *byte != b'/').map_or(0, |index| index + 1);
+    match path[..name_end].iter().rposition(|byte| *byte == b'/') {
+        Some(index) => path.split_at(index + 1),
+        None if name_end == 0 => (path, b""),
+        None => (b".", path),
+    }
+}
+
+/// A directory as the kernel has resolved it.
+struct LocalDirectory {
+    mount: Arc<Mount>,
+    path: PathBuf,
+    inode_number: u64,
+}
+
+pub(crate) struct Locator {
+    timeout: Duration,
+    /// By mount ID.
+    mounts: FxHashMap<u64, Result<Arc<Mount>, Failure>>,
+}
+
+impl Locator {
+    pub(crate) fn new(timeout: Duration) -> Self {
+        Self { timeout, mounts: FxHashMap::default() }
+    }
+
+    fn open_mount(timeout: Duration, id: u64) -> Result<Arc<Mount>, Failure> {
+        let table =
+            read_mount_table().map_err(|error| Failure::new(Errno::EIO, format!("{error:#}")))?;
+        let entry = table.iter().find(|entry| entry.id == id && entry.config_path.is_some());
+        let entry = entry.ok_or_else(|| Failure::new(Errno::EOPNOTSUPP, "Not in a Varve mount"))?;
+        Ok(Arc::new(Mount {
+            client: connect_to_mount(&entry.mount_point, timeout)?,
+            mount_point: entry.mount_point.clone(),
+            device: entry.device,
+            root: entry.root.clone(),
+            mount_points: table.iter().map(|entry| entry.mount_point.clone()).collect(),
+        }))
+    }
+
+    fn open_directory(&mut self, path: &[u8]) -> Result<LocalDirectory, Failure> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let descriptor = rustix::fs::open(OsStr::from_bytes(path), flags, Mode::empty())
+            .map_err(io::Error::from)?;
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let status =
+            rustix::fs::statx(&descriptor, "", flags, StatxFlags::MNT_ID | StatxFlags::INO)
+                .map_err(io::Error::from)?;
+        let path = std::fs::read_link(format!("/proc/thread-self/fd/{}", descriptor.as_raw_fd()))?;
+        let open_mount = || Self::open_mount(self.timeout, status.stx_mnt_id);
+        let mount = self.mounts.entry(status.stx_mnt_id).or_insert_with(open_mount).clone()?;
+        Ok(LocalDirectory { mount, path, inode_number: status.stx_ino })
+    }
+
+    /// Resolves all directories before it returns, so that no change of the call affects another's path.
+    pub(crate) async fn locate_paths(mut self, paths: &[PyBackedBytes]) -> Vec<Location<'_>> {
+        let (mut indexes, mut lookups) = (FxHashMap::<&[u8], usize>::default(), Vec::new());
+        for (directory, _) in paths.iter().map(|path| split_path(path)) {
+            if !indexes.contains_key(directory) {
+                indexes.insert(directory, lookups.len());
+                lookups.push(resolve_directory(self.open_directory(directory)));
+                // The caller checks for signals only between polls.
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+        let directories = crate::run_all(lookups).await;
+        let locations = paths.iter().map(|local_path| {
+            let (directory, last_component) = split_path(local_path);
+            Location {
+                directory: directories[indexes[directory]].clone(),
+                local_path,
+                last_component,
+            }
+        });
+        locations.collect()
+    }
+}
+
+async fn resolve_directory(
+    local: Result<LocalDirectory, Failure>,
+) -> Result<Arc<Directory>, Failure> {
+    let LocalDirectory { mount, path: local_path, inode_number } = local?;
+    let create_failure =
+        || Failure::new(Errno::ESTALE, "The directory was moved or removed, or is in a snapshot");
+    let path =
+        mount.root.join(local_path.strip_prefix(&mount.mount_point).map_err(|_| create_failure())?);
+    let handle = match mount.client.resolve_directory(path.as_os_str().as_bytes()).await {
+        Ok(handle) if convert_inode(handle.inode) == inode_number => handle,
+        Ok(_) | Err(Error::Errno(Errno::ENOENT | Errno::ENOTDIR)) => return Err(create_failure()),
+        Err(error) => return Err(error.into()),
+    };
+    let mount_points = mount.mount_points.iter().filter(|it| it.parent() == Some(&local_path));
+    let covered_names =
+        mount_points.filter_map(|it| Some(it.file_name()?.as_bytes().into())).collect();
+    Ok(Arc::new(Directory { mount, handle, path, covered_names }))
+}
