@@ -33,6 +33,7 @@ What remains unproven: a node that crashes, or stays silent for the term, loses 
 
 - **A directory's ctime cannot show a move,** because each change of its entries raises it. The owner shard's stripe has a `move_time`. A path check alone would miss a move out and back, so the removal checks that time for each ancestor. I first let that check's lock count as interference between the two steps of a rename, which gave `EIO` for cross-server moves of directories.
 - **Removing one link raised the ctime,** which spared the other links for a further 30 days. Each result of `climate` has two. The inode now remembers the ctime and link count that a purge has left.
+- **An open could succeed on a purged file.** A lookup lets its open succeed even after an unlink, which orders that open before the purge. The shard now refuses the open of a file whose last link a purge has removed. I found this by reading, after the first version had landed.
 - **The command's clock is not used.** A node whose clock is a month ahead would remove everything.
 - **Formats 1 to 4** have no reads and no moves. Each shard logs when it began to record, and a new store has the beginning of time.
 - **A mistyped exclusion removes files.** A pattern is tried against every way to write the path, and an absolute one that cannot match is refused.

@@ -74,8 +74,13 @@ fn record_uses(
 
 /// Records an open that has reached the shard. The inode is cached.
 #[inline]
-pub(crate) fn record_open(context: &mut Context, inode: InodeId) {
+pub(crate) fn record_open(context: &mut Context, inode: InodeId) -> Result<(), ReadFailure> {
+    // An open may otherwise succeed as of its earlier lookup, and would then precede the purge.
+    if context.database.namespace.get_inode_by_id(inode).is_ok_and(|it| it.is_purged()) {
+        return Err(ReadFailure::Errno(Errno::ENOENT));
+    }
     record_uses(context, [(inode, context.now.wall)]);
+    Ok(())
 }
 
 /// `task` has a `Query::ReportUses`.

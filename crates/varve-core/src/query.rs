@@ -298,8 +298,7 @@ impl Reads {
             Ok(QueryStep::Done(output))
                 if let Query::GetFileState { inode, access: 1.. } = task.query =>
             {
-                crate::purge::record_open(context, inode);
-                Ok(output)
+                crate::purge::record_open(context, inode).map(|()| output)
             }
             Ok(_) if let Query::AtSnapshot { .. } = task.query => {
                 return start_snapshot_read(context, &mut self.listings, task);

@@ -17,7 +17,7 @@ use crate::{
 const ROUNDING_DIVISOR: i64 = 16;
 const MAX_ROUNDING_NANOSECONDS: i64 = 3_600_000_000_000;
 
-/// The change time and the link count that a purge has left, by the removal of another link.
+/// The change time and the link count that a purge has left.
 pub type PurgedLink = (Timestamp, u32);
 
 impl Inode {
@@ -30,6 +30,13 @@ impl Inode {
             Some(it) if it.purged_link == Some((self.times.change, self.link_count)) => it.use_time,
             Some(extension) => last_change.max(extension.use_time),
         }
+    }
+
+    /// Returns whether a purge has removed the last link.
+    #[inline]
+    pub fn is_purged(&self) -> bool {
+        self.link_count == 0
+            && self.extension.as_ref().is_some_and(|it| matches!(it.purged_link, Some((_, 0))))
     }
 
     fn is_unused(&self, since: Timestamp) -> bool {
@@ -64,14 +71,13 @@ impl Namespace {
 
     /// Precedes a `DropLink` at `time`, whose change time must not spare the file's other links.
     pub(crate) fn record_purged_link(&mut self, id: InodeId, time: Timestamp) {
-        match self.cache.get_unversioned_mut(InodeKey(id)) {
-            Some(inode) if inode.link_count > 1 => {
-                let purged_link = Some((inode.times.change.max(time), inode.link_count - 1));
-                let use_time = inode.get_last_use();
-                let extension = inode.extension.get_or_insert_default();
-                (extension.use_time, extension.purged_link) = (use_time, purged_link);
-            }
-            _ => self.purge_marks.remove_mark(id),
+        let Some(inode) = self.cache.get_unversioned_mut(InodeKey(id)) else { return };
+        let (use_time, link_count) = (inode.get_last_use(), inode.link_count.saturating_sub(1));
+        let purged_link = Some((inode.times.change.max(time), link_count));
+        let extension = inode.extension.get_or_insert_default();
+        (extension.use_time, extension.purged_link) = (use_time, purged_link);
+        if link_count == 0 {
+            self.purge_marks.remove_mark(id);
         }
     }
 

@@ -202,6 +202,18 @@ fn open_after_the_collection_spares_the_file() {
 }
 
 #[test]
+fn open_whose_lookup_precedes_the_removal_fails() {
+    let (mut cluster, file) = start_with_old_file();
+    let link_time =
+        cluster.run_task(READER, async |it| it.with_timeout(Duration::ZERO).compute_deadline());
+    assert_eq!(purge_file(&mut cluster, file), Ok(()));
+    let result = cluster.run_task(READER, async move |client| {
+        client.open_linked_file(file, OpenOptions::READ, Some(link_time)).await.map(drop)
+    });
+    assert_eq!(result, Err(Errno::ENOENT.into()));
+}
+
+#[test]
 fn file_is_in_use_until_its_close() {
     let (mut cluster, handle) = start_with_old_file();
     let file = open_file(&mut cluster);
