@@ -36,7 +36,8 @@ What remains unproven: a node that crashes, or stays silent for the term, loses 
 - **An open could succeed on a purged file.** A lookup lets its open succeed even after an unlink, which orders that open before the purge. The shard now refuses the open of a file whose last link a purge has removed. I found this by reading, after the first version had landed.
 - **The command's clock is not used.** A node whose clock is a month ahead would remove everything.
 - **Formats 1 to 4** have no reads and no moves. Each shard logs when it began to record, and a new store has the beginning of time.
-- **A mistyped exclusion removes files.** A pattern is tried against every way to write the path, and an absolute one that cannot match is refused.
+- **A mistyped exclusion removes files.** A pattern is tried against every way to write the path, and an absolute one that cannot match is refused. That was not enough: a tester, a model, lost excluded files with `..`, a symbolic link, a bracket in PATH, and a path from the working directory. Each leading part of a pattern is now also resolved as a path.
+- **Only readers reported their close.** The same tester lost a lock file that had been open for writing for longer than the age.
 - **Symbolic links stay.** The kernel and the client follow them from their caches.
 
 ## Why the purge walks

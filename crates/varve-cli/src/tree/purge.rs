@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
 use varve_client::{Client, Error, Symlinks};
-use varve_proto::{Errno, FileKind, InodeId, Name, Node, Timestamp};
+use varve_proto::{Errno, FileKind, Name, Node, Timestamp};
 
 use self::exclusions::Exclusions;
 use self::selector::{Criteria, Selector, Verdict};
@@ -25,11 +25,13 @@ use super::output::OutputQueue;
 use super::pattern::load_locale;
 use super::removal::group_into_batches;
 use super::visitor::Origin;
-use super::{Directory, Entry, TreeWalker, Visitor, get_worker_count};
+use super::{Directory, Entry, TreeWalker, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
 use crate::operand::{Access, Operand, OperandResolver, list_entries_from_root};
-use crate::text::{append_record, format_time, print_diagnostic};
+use crate::text::{VarvePath, append_record, format_time, print_diagnostic};
 
+/// The command's CPU time limits the rate of a walk. Only a large tree uses that many.
+const MAX_WORKER_COUNT: usize = 32;
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A collection that takes longer is reported on stderr.
 const COLLECTION_NOTICE_DELAY: Duration = Duration::from_secs(3);
@@ -249,23 +251,31 @@ async fn compute_cutoff(client: &Client, age: Duration) -> anyhow::Result<Timest
     Ok(cutoff)
 }
 
-/// Returns the ways to write `operand`, and the directories of its path in the cluster, with itself.
-async fn resolve_top(
+/// Returns the path of `operand` in the cluster, without symbolic links, and its directories but the root.
+async fn resolve_directory(
     client: &Client,
     resolver: &OperandResolver,
     operand: &Operand,
-) -> anyhow::Result<(Vec<Vec<u8>>, Vec<Node>)> {
+) -> anyhow::Result<(VarvePath, Vec<Node>)> {
     let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
-    let node @ Node::Directory(handle) = client.resolve_path(&path, Symlinks::Follow).await? else {
-        return Err(Error::from(Errno::ENOTDIR).into());
-    };
+    let handle = client.resolve_directory(&path).await?;
+    let entries = list_entries_from_root(client, &path, handle).await?;
+    let path = entries
+        .iter()
+        .fold(VarvePath(b"/".into()), |path, (_, name)| path.join_name(name.as_bytes()));
+    let directories = entries.iter().map(|(parent, _)| *parent).chain([handle]).skip(1);
+    Ok((path, directories.map(Node::Directory).collect()))
+}
+
+/// Returns the ways to write `operand`, whose path in the cluster is `cluster_path`.
+fn list_equivalent_paths(operand: &Operand, cluster_path: VarvePath) -> Vec<Vec<u8>> {
     let local_path = std::path::Path::new(std::ffi::OsStr::from_bytes(&operand.0.0));
-    let local_paths = [std::path::absolute(local_path), local_path.canonicalize()];
-    let mut paths = vec![operand.0.0.clone(), path.0.clone()];
-    paths.extend(local_paths.into_iter().flatten().map(|path| path.into_os_string().into_vec()));
-    let ancestors = list_entries_from_root(client, &path, handle).await?.into_iter();
-    let nodes = ancestors.map(|(parent, _)| Node::Directory(parent)).chain([node]);
-    Ok((paths, nodes.filter(|node| node.get_inode() != InodeId::ROOT).collect()))
+    let mut paths = vec![operand.0.0.clone(), cluster_path.0];
+    if let Ok(canonical_path) = local_path.canonicalize() {
+        let local_paths = std::path::absolute(local_path).into_iter().chain([canonical_path]);
+        paths.extend(local_paths.map(|path| path.into_os_string().into_vec()));
+    }
+    paths
 }
 
 async fn purge_tree(
@@ -275,10 +285,12 @@ async fn purge_tree(
     output: Arc<OutputQueue>,
 ) -> anyhow::Result<ExitCode> {
     let (client, path) = (&workers[0].client, &args.path);
-    let (top_paths, directories) = resolve_top(client, resolver, path)
+    let (cluster_path, directories) = resolve_directory(client, resolver, path)
         .await
         .with_context(|| format!("cannot access '{path}'"))?;
-    let exclusions = Exclusions::new(&args.exclude, &top_paths)?;
+    let top_paths = list_equivalent_paths(path, cluster_path);
+    let exclusions =
+        Exclusions::resolve_patterns(client, resolver, (path, &top_paths), &args.exclude).await?;
     let since = compute_cutoff(client, args.older_than).await?;
     let selections = directories
         .iter()
@@ -329,7 +341,9 @@ pub(crate) fn run_purge(args: PurgeArgs) -> anyhow::Result<ExitCode> {
     let access = if args.dry_run { Access::Read } else { Access::Change };
     let resolver = OperandResolver::new(&args.client.config, access)?;
     let (output, writer) = OutputQueue::start_writer();
-    let result = args.client.run_with_workers(get_worker_count(), async |workers| {
+    let worker_count =
+        std::thread::available_parallelism().map_or(1, |it| it.get().min(MAX_WORKER_COUNT));
+    let result = args.client.run_with_workers(worker_count, async |workers| {
         purge_tree(&args, workers, &resolver, output.into()).await
     });
     writer.join().expect("the writer does not panic")?;

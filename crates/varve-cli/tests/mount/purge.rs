@@ -34,3 +34,24 @@ print(sorted(os.listdir(f"{{SECOND}}/scratch")))
     expect_denial(&mounts, NON_MEMBER, &format!("{} usage", program.display()), "EPERM");
     mounts.check_consistency();
 }
+
+#[test]
+fn exclusion_applies_however_its_path_is_written() {
+    let Some(mounts) = crate::fixture::MountedCluster::start() else { return };
+    let script = r#"
+mkdir -p 'a[1]'/{x,run/keep/tool}
+ln -s "$FIRST/a[1]/run" 'a[1]/current'
+touch 'a[1]/run/keep/tool/file'
+purge() { "$VARVE" purge "$1" --older-than 0s --exclude "$2"; }
+for pattern in "$FIRST/a[1]/x/../run/keep" "$FIRST/a[1]/run/k*" "$SECOND/a[1]/current/keep" 'a[1]/run/keep' current 'current/k*'; do
+    purge "$FIRST/a[1]" "$pattern"
+done
+purge 'a[1]/run/keep/tool' keep
+purge . 'a[1]'
+if purge 'a[1]' '*/../keep'; then exit 1; fi
+purge 'a[1]' x
+"#;
+    let script = format!("VARVE={:?}{script}", env!("CARGO_BIN_EXE_varve"));
+    let output = mounts.run_script(&script);
+    assert_eq!(output, "a[1]/run/keep/tool/file\na[1]/run/keep/tool/\na[1]/run/keep/\na[1]/run/\n");
+}

@@ -84,9 +84,7 @@ impl Drop for InProcessFile {
     fn drop(&mut self) {
         self.stop_writing();
         let shared = &self.shared;
-        if (self.options.read || self.options.execute)
-            && shared.get_time() - self.open_time >= use_report::REPORT_PERIOD
-        {
+        if shared.get_time() - self.open_time >= use_report::REPORT_PERIOD {
             shared.service.record_use(shared.inode);
         }
         shared.state.lock().read_ahead.clear();

@@ -215,14 +215,16 @@ fn open_whose_lookup_precedes_the_removal_fails() {
 
 #[test]
 fn file_is_in_use_until_its_close() {
-    let (mut cluster, handle) = start_with_old_file();
-    let file = open_file(&mut cluster);
-    cluster.run_for(2 * AGE);
-    assert_eq!(purge_file(&mut cluster, handle), Err(Errno::ESTALE.into()));
-    cluster.run_for(2 * AGE);
-    close_file(&mut cluster, file);
-    cluster.run_for(AGE - SECOND);
-    assert_eq!(purge_file(&mut cluster, handle), Err(Errno::ESTALE.into()));
+    for options in [OpenOptions::READ, OpenOptions::WRITE] {
+        let (mut cluster, handle) = start_with_old_file();
+        let file = cluster.run_task(READER, async move |it| it.open(PATH, options).await).unwrap();
+        cluster.run_for(2 * AGE);
+        assert_eq!(purge_file(&mut cluster, handle), Err(Errno::ESTALE.into()));
+        cluster.run_for(2 * AGE);
+        close_file(&mut cluster, file);
+        cluster.run_for(AGE - SECOND);
+        assert_eq!(purge_file(&mut cluster, handle), Err(Errno::ESTALE.into()));
+    }
 }
 
 #[test]

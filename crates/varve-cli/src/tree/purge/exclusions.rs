@@ -1,14 +1,18 @@
 //! The patterns of `varve purge --exclude`.
 
-use std::ffi::{CString, OsString};
+use std::ffi::{CString, OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 
 use anyhow::ensure;
+use varve_client::Client;
 
+use super::resolve_directory;
+use crate::client::find_client_error;
+use crate::operand::{CLUSTER_PREFIX, Operand, OperandResolver};
 use crate::text::{VarvePath, escape_bytes};
 use crate::tree::pattern::matches_pattern;
 
-const CLUSTER_PREFIX: &[u8] = b"varve:";
+const SPECIAL_BYTES: &[u8] = b"*?[\\";
 
 pub(super) struct Exclusions {
     name_patterns: Vec<CString>,
@@ -26,42 +30,113 @@ fn normalize_path(path: &[u8]) -> Vec<u8> {
     [root, &Vec::from_iter(components).join(&b'/')].concat()
 }
 
-impl Exclusions {
-    /// Fails if a pattern can match nothing below `top_paths`, because its files would then be removed.
-    pub(super) fn new(patterns: &[OsString], top_paths: &[Vec<u8>]) -> anyhow::Result<Self> {
-        let top_paths = Vec::from_iter(top_paths.iter().map(|it| VarvePath(normalize_path(it))));
-        let (mut name_patterns, mut path_patterns) = (Vec::new(), Vec::new());
-        for text in patterns {
-            let pattern = normalize_path(text.as_bytes());
-            let literal = pattern.split(|byte| b"*?[\\".contains(byte)).next().unwrap_or_default();
-            let is_related = |top: &VarvePath| {
-                top.0.starts_with(literal) || literal.starts_with(&top.join_name(b"").0)
-            };
-            let has_parent = pattern.split(|byte| *byte == b'/').any(|it| it == b"..");
-            ensure!(
-                !pattern.is_empty()
-                    && (!pattern.starts_with(b"/") && !has_parent
-                        || top_paths.iter().any(is_related)),
-                "--exclude '{}' can match nothing in PATH",
-                escape_bytes(text.as_bytes())
-            );
-            let patterns =
-                if pattern.contains(&b'/') { &mut path_patterns } else { &mut name_patterns };
-            patterns.push(CString::new(pattern)?);
+/// Returns the pattern that matches only `text`.
+fn escape_pattern(text: &[u8]) -> Vec<u8> {
+    let escape_byte =
+        |&byte: &u8| SPECIAL_BYTES.contains(&byte).then_some(b'\\').into_iter().chain([byte]);
+    text.iter().flat_map(escape_byte).collect()
+}
+
+/// Returns `pattern` with each leading part that names a directory, from the working directory or
+/// from `top`, replaced by that directory's path in the cluster. So `..` and symbolic links apply.
+async fn resolve_pattern(
+    client: &Client,
+    resolver: &OperandResolver,
+    top: &Operand,
+    pattern: &[u8],
+) -> anyhow::Result<Vec<Vec<u8>>> {
+    let mut patterns = Vec::new();
+    let is_absolute = normalize_path(pattern).starts_with(b"/");
+    for end in (1..=pattern.len()).filter(|&end| pattern.get(end).is_none_or(|it| *it == b'/')) {
+        let (prefix, remainder) = pattern.split_at(end);
+        let below_top = (!is_absolute).then(|| top.0.join_name(prefix));
+        for path in below_top.into_iter().chain([VarvePath(prefix.into())]) {
+            match resolve_directory(client, resolver, &Operand(path)).await {
+                Ok((path, _)) => patterns.extend(
+                    [remainder, &escape_pattern(remainder)]
+                        .map(|remainder| [&escape_pattern(&path.0), remainder].concat()),
+                ),
+                Err(error) if find_client_error(&error).is_some_and(|it| it.is_retryable()) => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
         }
-        Ok(Self { name_patterns, path_patterns, top_paths })
+    }
+    Ok(patterns)
+}
+
+impl Exclusions {
+    fn new(top_paths: &[Vec<u8>]) -> Self {
+        let top_paths = top_paths.iter().map(|it| VarvePath(normalize_path(it))).collect();
+        Self { name_patterns: Vec::new(), path_patterns: Vec::new(), top_paths }
+    }
+
+    /// `top_paths` are the ways to write `top`, the purged directory.
+    pub(super) async fn resolve_patterns(
+        client: &Client,
+        resolver: &OperandResolver,
+        (top, top_paths): (&Operand, &[Vec<u8>]),
+        patterns: &[OsString],
+    ) -> anyhow::Result<Self> {
+        let mut exclusions = Self::new(top_paths);
+        for text in patterns {
+            exclusions.add_pattern(
+                text,
+                resolve_pattern(client, resolver, top, text.as_bytes()).await?,
+            )?;
+        }
+        Ok(exclusions)
+    }
+
+    /// Returns false if `pattern` can match neither the purged directory, nor anything above or below it.
+    fn can_match(&self, pattern: &[u8]) -> bool {
+        let literal = pattern.split(|byte| SPECIAL_BYTES.contains(byte)).next().unwrap_or_default();
+        let is_related = |top: &VarvePath| {
+            top.0.starts_with(literal) || literal.starts_with(&top.join_name(b"").0)
+        };
+        !pattern.is_empty()
+            && pattern.split(|byte| *byte == b'/').all(|component| component != b"..")
+            && (!pattern.starts_with(b"/") || self.top_paths.iter().any(is_related))
+    }
+
+    /// Fails if no form of `text` can match, because the files that it means would then be removed.
+    fn add_pattern(&mut self, text: &OsStr, mut forms: Vec<Vec<u8>>) -> anyhow::Result<()> {
+        forms.extend([text.as_bytes().into(), escape_pattern(text.as_bytes())]);
+        let forms = forms.iter().map(|form| normalize_path(form)).filter(|it| self.can_match(it));
+        let forms = std::collections::BTreeSet::from_iter(forms);
+        ensure!(
+            !forms.is_empty(),
+            "--exclude '{}' can match nothing in PATH",
+            escape_bytes(text.as_bytes())
+        );
+        for form in forms {
+            let patterns = if form.contains(&b'/') {
+                &mut self.path_patterns
+            } else {
+                &mut self.name_patterns
+            };
+            patterns.push(CString::new(form)?);
+        }
+        Ok(())
+    }
+
+    fn matches_name(&self, name: &[u8]) -> bool {
+        self.name_patterns.iter().any(|pattern| matches_pattern(pattern, name))
     }
 
     fn matches_path(&self, path: &[u8]) -> bool {
         self.path_patterns.iter().any(|pattern| matches_pattern(pattern, path))
     }
 
-    /// Returns whether a pattern matches the purged directory's name or path, or an ancestor's path.
+    /// Returns whether a pattern matches the purged directory or an ancestor.
     pub(super) fn excludes_top(&self) -> bool {
         self.top_paths.iter().any(|top| {
             let mut paths = std::iter::successors(Some(top.clone()), |path| path.split_last().0);
-            self.name_patterns.iter().any(|pattern| matches_pattern(pattern, top.split_last().1))
-                || paths.any(|path| self.matches_path(&path.0))
+            paths.any(|path| match path.split_last().1 {
+                b"" | b".." => false,
+                name => self.matches_name(name) || self.matches_path(&path.0),
+            })
         })
     }
 
@@ -71,7 +146,7 @@ impl Exclusions {
         name: &[u8],
         create_path: impl FnOnce() -> Vec<u8>,
     ) -> bool {
-        if self.name_patterns.iter().any(|pattern| matches_pattern(pattern, name)) {
+        if self.matches_name(name) {
             return true;
         } else if self.path_patterns.is_empty() {
             return false;
@@ -88,7 +163,8 @@ mod tests {
 
     fn parse_pattern(pattern: &str) -> anyhow::Result<Exclusions> {
         let top_paths = ["scratch/", "varve:/scratch", "/mnt/varve/scratch"].map(Vec::from);
-        Exclusions::new(&[pattern.into()], &top_paths)
+        let mut exclusions = Exclusions::new(&top_paths);
+        exclusions.add_pattern(pattern.as_ref(), Vec::new()).map(|()| exclusions)
     }
 
     #[test]
@@ -116,7 +192,8 @@ mod tests {
 
     #[test]
     fn pattern_for_the_top_or_an_ancestor_excludes_everything() {
-        for (pattern, expected) in [("scratch", true), ("/mnt/varve", true), ("/scratch/a", false)]
+        for (pattern, expected) in
+            [("scratch", true), ("mnt", true), ("/mnt/varve", true), ("/scratch/a", false)]
         {
             assert_eq!(parse_pattern(pattern).unwrap().excludes_top(), expected, "{pattern}");
         }
