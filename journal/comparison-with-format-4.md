@@ -38,3 +38,21 @@ Commit 4e1cdd2, with late votes turned off, has the state machine and no cached 
 
 A timeout of 40 s ended the run of 613eebc during `diff`. The last row is from a separate comparison, and is **a regression of 9%**, although the mounts' CPU time per operation is the same, about 550 µs.
 Its cause is unknown. `climate` opens files with `O_RDWR`, so compare the requests and waits of an open and a close first.
+
+## File contents at 72125e29
+
+Three alternating runs of `scripts/measure-file-contents --line-count 4000`, with temporary timers in the shared write. In the third run of 613eebc the virtual CPUs waited for 38 s, so the ratios use its fastest run.
+
+| µs | 613eebc | 72125e29 | Speed ratio | Floor |
+|---|---|---|---|---|
+| Random re-read, `O_RDONLY` | 354, 399, 1,549 | 17, 22, 16 | 21 | One request: 12 to 22 |
+| The same, `O_RDWR` | 338, 356, 1,226 | 18, 25, 17 | 19 | The same |
+| Append beside `tail -F` | 3,756, 4,961, 7,185 | 454, 607, 503 | 7.5 | [Four messages and a notification](followed-logs.md#the-floor) |
+| Interleaved shared write | 2,007, 2,349, 1,832 | 1,223, 1,544, 1,396 | 1.3 | [Two durable steps](shared-write-latency.md#ior-hard-on-one-machine) |
+| First open and read | 1,405, 1,676, 1,321 | 1,828, 1,573, 1,708 | **0.77** | A lookup, the subscription's log write of about 1,000, and the read |
+| First sequential read of 1 MiB | 608, 688, 1,466 | 1,106, 1,234, 1,158 | **0.53** | The kernel's allocation of the pages. A read from them takes 431 to 499 |
+
+**Two changes gained nothing measurable.** An open now subscribes while it reads the file's state, and the first open had taken 1,664 µs before. A read-ahead of 4 MiB gave 1,228, 1,226 and 1,092 µs, and one of 16 MiB 1,711, 1,122 and 1,193,
+so the earlier gain of 20% on a loaded machine was noise or CPU contention.
+
+**A warm `import numpy, xarray`** sent about 55,000 requests. 50,000 were LOOKUP and GETATTR, nearly all of path walks. 1,030 files took an OPEN, a FLUSH and a RELEASE each, 920 an `ioctl`, and none a READ. So that row depends on the walks.

@@ -40,6 +40,18 @@ Requests for each write, and CPU time of the mounts and the servers in µs, for 
 | The size in the notice | 4.5 | 1,015 | 1,756 |
 | And the delay | 3.2 | 617 | 976 |
 
+**A read admitted the next one.** Its flush stalls the writer for over 3 ms, which passed for a pause. After eight notices without a READ, a pause now needs 30 ms. A writer that waits for its reader after fewer writes keeps the 3 ms.
+A blocking notification also reports its end through an `eventfd` now, instead of through a second thread. Development builds at a load of 100, for each of 3,000 writes:
+
+| | Mean, µs | Writes of the shard's log | Context switches of the reader's runtime |
+|---|---|---|---|
+| An idle open descriptor, before | 515 | 0 | 5.8 |
+| With the `eventfd` | 403 | 0 | 3.9 |
+| `tail -F`, before | 2,980 | 1.74 | 6.2 |
+| With both changes, two runs | 798, 658 | 0.32, 0.17 | 2.0, 2.8 |
+
+On an idle machine, a release build went from 983 to 503 µs, in separate comparisons.
+
 ## The floor
 
 An append must raise the reader's kernel size before it returns, because `sendfile`, `copy_file_range`, a fault and a `SEEK_END` lock use that size without a request. That takes two requests and

@@ -83,3 +83,20 @@ to both copies, one commit, and one publication. The data servers and the shard 
 | Reply before the commit is durable, and recover sizes and times by a barrier after a failover | Every read of the inode on a new leader would have to wait for that barrier, and so for the data servers. `fsync` would need its own proof of the disk versions. It is the next step |
 | Commit the size while the bytes are written | A reader would see zeros, and a refused write would leave them |
 | Give each writer the exclusive lease in turn | One node's bandwidth is then the limit, and ranks that write in steps would pay three commits for each write |
+
+Timers in a release build gave these medians for 47,008 bytes, in three runs on an idle machine. The kernel's lock admits one write per mount, so the target of 4 times 613eebc needs 2 ms per write on four mounts.
+
+| Step | µs |
+|---|---|
+| Both copies | 2,242, 2,315, 2,386 |
+| The commit | 1,039, 1,104, 1,163 |
+| The publication | 437, 411, 480 |
+| A bare write and `fdatasync` of 48 KiB, for comparison | 324, 204, 256 |
+
+**Wrong guess: that the commit dominates.** Without it a write would still take 2.8 ms, or 2.6 times the rate of 613eebc at best. Only a buffered write meets the target, which needs leases of byte ranges that a strided writer does not
+have to request for each write. Two cheaper designs were estimated from these figures, and not built:
+
+| Option | Estimate |
+|---|---|
+| Send the notices when the shard applies the commit, before it is durable | At most 10%. A failover could then take a size back that `FIONREAD` has shown |
+| After 16 shared writes, a writer takes the exclusive lease for up to 0.2 s | 2.5 times faster on four nodes, no gain on nine, and slower on more. It would tune this benchmark, not a parallel job |

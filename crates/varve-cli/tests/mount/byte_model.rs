@@ -407,6 +407,8 @@ fn check_mounts(
     allows_refusals: bool,
 ) -> anyhow::Result<()> {
     let file_count = if kinds.contains(&Store) { MAPPED_FILE_COUNT } else { FILE_COUNT };
+    let file_count =
+        std::env::var("VARVE_TEST_FILE_COUNT").map_or(file_count, |it| it.parse().unwrap());
     for seed in 0..file_count {
         let paths = [&mounts.first, &mounts.second, third].map(|root| root.join(seed.to_string()));
         let calls = record_history(&paths, seed, kinds, refreshes_sizes, allows_refusals);
