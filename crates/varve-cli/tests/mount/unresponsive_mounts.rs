@@ -215,7 +215,9 @@ def keep_open(names):
     for name in names:
         os.open(f"{SECOND}/{name}", os.O_RDONLY)
     is_open[0] = 1
-    wait_until(lambda: is_open[0] == 2)
+    os.close(end_writer)
+    os.read(end_reader, 1)
+end_reader, end_writer = os.pipe()
 cases, is_open = {"address": protect_second_half, "limit": limit_file_size}, mmap.mmap(-1, 1)
 for name in cases:
     write_file(name, b"x")
@@ -229,7 +231,7 @@ with pause_processes([find_mount_process(SECOND)]):
         assert os.pread(os.open(f"{third}/{name}", os.O_RDWR), 1, 0) == b"x"
     time.sleep(1)
     assert list(map(is_running, appends)) == [True, True]
-is_open[0] = 2
+os.close(end_writer)
 assert {call.wait_for_result() for call in (*appends, subscriber)} == {"ok"}
 subprocess.check_call(["umount", "--lazy", third])
 "#;
