@@ -54,10 +54,10 @@ if [[ -c /dev/fuse ]] && true 2>/dev/null </dev/fuse; then
     mount /run/varve
     echo result >/run/varve/output
     [[ $(varve cat /output) == result ]]
-    mkdir /run/varve/{run,archive}
-    touch /run/varve/run/result
-    /usr/share/doc/varve/examples/publish_run.py /run/varve/{run,archive,index}
-    [[ -f /run/varve/index/run.result ]]
+    mkdir -p /run/varve/python/{run,archive}
+    touch /run/varve/python/run/result
+    /usr/share/doc/varve/examples/publish_run.py /run/varve/python/{run,archive,index}
+    [[ -f /run/varve/python/index/run.result ]]
     mount --all
     [[ $(grep -c ' /run/varve ' /proc/self/mounts) == 1 ]]
     umount /run/varve
