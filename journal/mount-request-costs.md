@@ -46,3 +46,15 @@ queues for its mount's reader and for CPUs. The run is a closed loop, and has no
 So the rate is inversely proportional to the count of requests and to the cost of a wake-up, which is 12 µs for the waker and 7 µs for the woken thread on this machine.
 
 **The regression of 9%** against 613eebc was not in `open` or `close`. Since then, a second reader joined only while cores were idle. A single reader was running or runnable for 970 µs per operation, which is all the time.
+
+## Not built
+
+| Idea | Gain, estimated from the tables above | Why not |
+|---|---|---|
+| No `default_permissions` | 5.6 requests instead of 11.5, no stack reads and no GETXATTR: about twice the rate | The kernel then checks nothing for a FIFO, a socket or a watch, and `..` sends no request in which the mount could correct a moved directory ([mount-permissions](mount-permissions.md)) |
+| [Cached entries](mount-kernel-caching.md#guarded-entries-without-the-two-races) with timeouts of 0.2 to 1 s, from one thread of the mount, whose return proves their start | At most 3.4 requests fewer, less that thread's walks: 16 to 20% | A rename with a cached source still needs stacks to be exact, kernels before 6.2 get nothing, and another node's rename would wait for the timeout |
+| Cached attributes, with the access time kept invalid so that each `stat` asks | The GETATTR of each permission check | Each LOOKUP reply makes all attributes valid again, and `ls -l` does not ask for the access time |
+| `ENOENT` for the target of a `link` without asking its server, which checks the name anyway | 8 of a job's 10 serial lookups | The kernel then makes its later checks first. An existing name could give `EXDEV`, `EROFS`, or `ENOENT` for a trailing slash, depending on a lease and a stack |
+| An alias at the first lookup of a file with several links | The second walk of its `unlink`: 7% of the requests | It detaches a mount on that file, where the call should give `EBUSY` |
+| No exclusive lease for a file that will stay empty | The commit that releases it: 16% of the changes | The open file then needs a subscription, whose end is a logged request too. A pinned lease instead would protect a stalled mount for 1.1 s only. A file with contents has no such commit, because its `close` releases the lease |
+| `MADV_DONTNEED` on the program's code | An idle mount's resident set is 37 MiB, of which 27 are those pages | They are shared and reclaimable, so only the figure would change |
