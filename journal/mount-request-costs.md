@@ -47,6 +47,55 @@ So the rate is inversely proportional to the count of requests and to the cost o
 
 **The regression of 9%** against 613eebc was not in `open` or `close`. Since then, a second reader joined only while cores were idle. A single reader was running or runnable for 970 µs per operation, which is all the time.
 
+## Changes
+
+| Change | Its own gain |
+|---|---|
+| The G and L of an unchanged directory, and the GETXATTR of an absent ACL, need no future | One caller's `stat` at depth 6, on one core with its mount: 150 µs instead of 186, on a loaded machine |
+| The lease table remembers the shard of a key, and the merged attributes of a striped directory | One probe instead of up to 16 for each of about six reads per walk. Those reads were 10% of a reader's time. Not timed alone |
+| A stack is searched, not split | It was 2% of a reader's time. Not timed alone |
+| A backlog brings in all four readers, whether or not a core is idle | Alone on 8318f3ed, as four readers that never park: 8,430 per second, against 6,620 to 7,480 |
+| Polling stops while polls average over 25 µs | The readers' time per call at a fixed rate (below): 379 µs instead of 525, at the same latency |
+
+All of them, on the idle machine. Each figure is one run of 3 s on a new cluster, and the versions alternated.
+
+| | 613eebc | New | Target |
+|---|---|---|---|
+| `climate`, cross-server operations per second | 7,405; 8,117 | 9,019; 9,135; 10,093 | 2.5 times |
+| The same with each mount in a session of its own, as without `--foreground`. The scheduler then gives it a share of its own | 9,517 | 11,635 | |
+| Readers' CPU time per operation, µs | 417; 371 | 305; 340 | |
+| 4,750 calls per second with 5 reads per update, and the mounts and callers on 8 cores: `stat` p50, p99; `rename` p50, ms | 1.8, 11.9; 6.9 | 1.0, 2.2; 4.0 | |
+| `stat` at depth 6, µs | 247; 241 | 204; 241 | A third |
+| Two `ls -lR` of 200 files, ms | 167; 183 | **218; 204** | 2.5 times as fast |
+| `diff -r`, ms | 308; 313 | 150; 131 | 3 times |
+| `tar -x`, ms | 1,200; 1,181 | 993; 948 | 2 times |
+
+**No target is met.** `climate` is at 1.2 times. The floor above is what stands in the way: waking callers is still 32% of a reader's time, and 70% is in the kernel.
+With the mount and its caller confined to one core, so that nothing is woken elsewhere, `stat` took 145 µs, `ls -lR` 129 ms, `diff -r` 73 ms and `tar -x` 905 ms. So only `diff` could reach its target with today's requests.
+
+**ACLs cost requests,** which a benchmark that owns its directories hides. `scripts/measure-mount` counts them as the mount's reads:
+
+| Case | Reads |
+|---|---|
+| Ten `ls -lR`, which walk to each file once more for its ACL. That makes `ls` slower than at 613eebc | 70,400, against 47,400 at 613eebc |
+| One `stat` at depth 6 below another user's directories (`stat-foreign`) | 19, against 14 below one's own |
+
+## Scheduling that did not gain
+
+| Variant | `climate` | Compared with |
+|---|---|---|
+| One reader: as it is; with `nice -15`; `SCHED_BATCH`; `SCHED_FIFO` | 5,620 to 6,440; 6,250; 6,220; 6,280 | 6,620 to 7,480 |
+| No polling; one runtime thread; huge pages, with one reader | 6,910; 6,830; 6,970 | The same |
+| One reader, and each mount on one core; each mount and its callers on two | 8,580; 9,020 | The same. A mount cannot place its callers |
+| `SCHED_IDLE`, so that a woken caller stays on the reader's core: one reader; four | 4,530 to 5,910; 5,340 | 9,020 to 10,090 |
+| `SCHED_IDLE` only during the reply | 6,710 | The same |
+| Eight readers; four that never park; `nice -10`; one runtime thread | 8,950; 9,720; 9,710; 8,620 | The same |
+
+`SCHED_IDLE` was the wrong guess: the wake-ups' share rose to 43%, so callers still went to other cores. A reader that also follows a single caller's core gave 217 to 226 µs per `stat` and 103 to 126 ms for `diff -r`,
+far from the figures on one core, and would need a supervisor. At the fixed rate, one `SCHED_IDLE` reader took 270 µs per call instead of 379. Whether the policy or the count of readers causes that is open.
+
+The first version of the short path skipped a check that the general one had gained meanwhile, the refusal of an ACL on a mount without them. A test found it before the commit.
+
 ## Not built
 
 | Idea | Gain, estimated from the tables above | Why not |
