@@ -108,3 +108,8 @@ while the estimate of the cross-server share settled. A slow call also delayed i
 ## Machine time
 
 245 core-hours: 4 for the rehearsal, 62 for the fill, 150 for the mounts, and 29 for fsck and the rebuild.
+
+## Pacing on separate machines
+
+Question: does the stretch of the servers' period to 4 ms cause the wait at 60,000 per second, and what does a shorter period cost at saturation? Loopback has neither the round trip nor the limit on packets.
+The smallest cluster that has both is the 16 servers, with 3,000 library clients on 12 machines of 4 cores.
