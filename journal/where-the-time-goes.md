@@ -72,7 +72,7 @@ The job is one minute of the lab's load, after 30 s of warm-up: 3.68 million cro
 
 | Observation | Work |
 |---|---|
-| Servers mostly wait. Their event loops run 250 iterations per second and are busy for 39%, because pacing stretches the period to 4 ms on a network with a long round trip. With 80 library clients, the median change still took 48 ms | Change how they coordinate: fewer paced hops |
+| Servers mostly wait. Their event loops run 250 iterations per second and are busy for 39%, because pacing stretches the period to 4 ms on a network with a long round trip. With 80 library clients, the median change still took 48 ms | Shorter periods [gain nothing](#pacing-on-separate-machines) |
 | Client machines compute: 640 µs in the mount per call, 70% of it in the kernel, with much polling and many wake-ups | Fewer FUSE requests, and no polling on busy machines |
 | Mounts send 2.92 requests per cross-server operation, the library 1.9 in [earlier runs](lab-run.md). Servers counted one more change per create, probably for its close | Remove those requests |
 
@@ -113,3 +113,19 @@ while the estimate of the cross-server share settled. A slow call also delayed i
 
 Question: does the stretch of the servers' period to 4 ms cause the wait at 60,000 per second, and what does a shorter period cost at saturation? Loopback has neither the round trip nor the limit on packets.
 The smallest cluster that has both is the 16 servers, with 3,000 library clients on 12 machines of 4 cores.
+
+Commit 8318f3ed with switches, 20 million files, the lab's reads. One load ran throughout, and the variants alternated every 14 s; each figure covers the last 11 s. No call failed, and fsck was clean.
+
+| Variant | At 60,000: median / p99 of changes from the call, ms, in three rounds | Iterations; TCP segments sent per server and second | At 240,000 offered, two rounds |
+|---|---|---|---|
+| **Unchanged** | 37 / 90, 31 / 66, 30 / 70 | 380; 55,000 | 200,000, 214,000 |
+| No stretch: periods of 1 ms | 37 / 164, 35 / 295, 35 / 344 | 1,470; 82,000 | 186,000, 198,000 |
+| That, with 10 µs per system call and a queue of log batches | 51 / 279, 37 / 360, 31 / 377 | 1,840; 86,000 | 167,000, 196,000 |
+| Peers every 1 ms, clients every 4 ms | 47 / 279, 39 / 311, 39 / 377 | 87,000 segments | 183,000, 166,000 |
+| 10 µs per call, and a stretch by the round trip's excess alone | 45 / 131, 32 / 106, 33 / 111 | 1,440; 80,000 | 217,000, 222,000 |
+| That, and clients never space their packets | 35 / 119, 32 / 197, 32 / 86 | 1,550; 80,000 | 201,000, 223,000 |
+
+**The guess was wrong.** We had counted a peer's packets as few beside the clients'. Shorter periods add half as many packets again, the tunnel queues them, and the median stays where it was while the p99 rises up to fivefold.
+The stretch stays. What stands in the way on this network is the cost of a packet: the median is 10 to 12 round trips of the idle network, and no variant moved it. A physical network may answer differently.
+
+The same servers carry twice as much from library clients as from mounts. The runs also differ in their hosts, and in a hundredfold count of files, so we do not know each cause's share. This run took 32 core-hours.
