@@ -182,6 +182,20 @@ impl Context {
         self.start_load(key, Some(waiter));
     }
 
+    /// Reads `first_key` and `further_keys` together, and suspends `task` until the last has arrived.
+    pub(crate) fn wait_for_loads(
+        &mut self,
+        task: Task,
+        first_key: StoreKey,
+        further_keys: Vec<StoreKey>,
+    ) {
+        let mut last_key = first_key;
+        for key in further_keys {
+            self.start_load(std::mem::replace(&mut last_key, key), None);
+        }
+        self.wait_for_load(task, last_key);
+    }
+
     /// Reads `key` from the store, unless that is in progress. The completion wakes `waiter`.
     pub(crate) fn start_load(&mut self, key: StoreKey, waiter: Option<WaiterId>) {
         if self.tasks.register_load(&key, waiter) {

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use varve_namespace::{
-    Action, Plan, PlanContext, PlanError, PreconditionFailure, RemoteStateHints, Step,
+    Action, Plan, PlanContext, PlanError, PreconditionFailure, RemoteStateHints, Step, StoreKey,
     ValidationContext, plan_change,
 };
 use varve_proto::{
-    ChangeBody, ChangeOutput, ChangeReply, Errno, LeaseRequest, LeaseScope, MonotonicTime, Refusal,
-    RequestId, ShardId, ShardMessage, ShardSet, Timestamp, TransactionId,
+    Change, ChangeBody, ChangeOutput, ChangeReply, Errno, LeaseRequest, LeaseScope, MonotonicTime,
+    Refusal, RequestId, ShardId, ShardMessage, ShardSet, Timestamp, TransactionId,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Conflict, Decision, Header, LockSet, Outcome, PrefetchStage, SendPolicy, SlabMap};
@@ -511,7 +511,10 @@ impl Coordinator {
         let mut result = match result {
             Ok(output) => Ok(output),
             Err(PlanError::Errno(errno)) => Err(errno),
-            Err(PlanError::Miss(key)) => return context.wait_for_load(Task::Change(task), key),
+            Err(PlanError::Miss(key)) => {
+                let further_keys = list_missing_batch_keys(context, &task.body.change);
+                return context.wait_for_loads(Task::Change(task), key, further_keys);
+            }
             Err(PlanError::Unavailable(shard)) => {
                 return self.wait_for_failover(context, task, shard);
             }
@@ -715,6 +718,16 @@ impl Coordinator {
             context.now.monotonic + backoff.mul_f32(0.5 + self.random.f32()),
         );
     }
+}
+
+/// A plan stops at its first missing key, so a batch would read its keys one after another.
+fn list_missing_batch_keys(context: &mut Context, change: &Change) -> Vec<StoreKey> {
+    let Change::RemoveFiles { parent, names, .. } = change else { return Vec::new() };
+    let (namespace, shard) = (&mut context.database.namespace, context.id);
+    names
+        .iter()
+        .filter_map(|name| namespace.find_missing_removal_key(shard, parent, name))
+        .collect()
 }
 
 /// Keeps a participant's `update` until the outcome of transaction `id`.

@@ -52,7 +52,8 @@ impl ForwardedLeaseRequests {
 /// Why a record cannot be prepared now.
 enum PrepareError {
     Lock(Conflict, MonotonicTime),
-    Load(StoreKey),
+    /// The first missing key, and those of later steps.
+    Load(StoreKey, Vec<StoreKey>),
     Revocation(RevocationWait),
     Abort(AbortReason),
 }
@@ -123,8 +124,8 @@ impl PrepareTask {
             Err(PrepareError::Lock(conflict, deadline)) => {
                 context.wait_for_lock(Task::Prepare(Box::new(self)), &conflict, deadline)
             }
-            Err(PrepareError::Load(key)) => {
-                context.wait_for_load(Task::Prepare(Box::new(self)), key)
+            Err(PrepareError::Load(key, further_keys)) => {
+                context.wait_for_loads(Task::Prepare(Box::new(self)), key, further_keys)
             }
             Err(PrepareError::Revocation(wait)) => {
                 context.wait_for_revocation(Task::Prepare(Box::new(self)), &wait)
@@ -214,8 +215,13 @@ impl PrepareTask {
             is_repair: false,
         };
         let namespace = &mut context.database.namespace;
-        for (step_index, step) in self.record.iterate_steps(context.id) {
-            let failure = namespace.validate_step(step, validation).map_err(PrepareError::Load)?;
+        let mut steps = self.record.iterate_steps(context.id);
+        while let Some((step_index, step)) = steps.next() {
+            let failure = namespace.validate_step(step, validation).map_err(|key| {
+                let errors =
+                    steps.by_ref().map(|(_, step)| namespace.validate_step(step, validation).err());
+                PrepareError::Load(key, errors.flatten().collect())
+            })?;
             if let Some(failure) = failure {
                 return Err(create_error(step_index, failure));
             }

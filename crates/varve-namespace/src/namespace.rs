@@ -192,6 +192,25 @@ impl Namespace {
         Ok((node, permissions))
     }
 
+    /// Returns the next key to load before the removal of `name` on `shard` can be planned.
+    pub fn find_missing_removal_key(
+        &mut self,
+        shard: ShardId,
+        parent: &DirectoryHandle,
+        name: &Name,
+    ) -> Option<StoreKey> {
+        let error = match self.find_checked_entry(parent, name, |_| Ok(())) {
+            Ok((Some(Node::File(file)), _)) if file.inode.get_owner_shard() == shard => {
+                self.get_inode(file).err()
+            }
+            result => result.err(),
+        };
+        match error? {
+            ReadError::Miss(key) => Some(key),
+            ReadError::Errno(_) => None,
+        }
+    }
+
     /// Captures a stripe that is not inline. The caller takes a store snapshot in the same step.
     pub fn create_stripe_snapshot(&mut self, directory: InodeId) -> StripeSnapshot {
         StripeSnapshot::new(directory, self.cache.copy_unwritten_entries(directory))

@@ -1,7 +1,8 @@
 //! `Change::RemoveFiles`, which removes all its names or none.
 
 use varve_proto::limits::MAX_REMOVED_FILE_COUNT;
-use varve_proto::{Change, DirectoryHandle, Errno, Name};
+use varve_proto::{Change, DirectoryHandle, Errno, MetadataServerId, Name, ShardId};
+use varve_sim::Fault;
 
 use crate::support::*;
 
@@ -51,4 +52,38 @@ fn batch_removes_all_its_names_or_none() {
     cluster.run_change(create_batch(parent, &names[1..], "run")).unwrap();
     assert_eq!(cluster.read_tree().len(), tree.len() - MAX_REMOVED_FILE_COUNT);
     cluster.finish_scenario();
+}
+
+#[test]
+fn batch_reads_its_uncached_keys_together() {
+    for owner_shard in [1, 2] {
+        let mut cluster = start_cluster(4);
+        let root = cluster.run_task(0, async |client| client.get_root());
+        let parent = cluster.create_directory("/run", &[1]);
+        let source = cluster.create_directory("/source", &[owner_shard]);
+        let names = Vec::from_iter((0..MAX_REMOVED_FILE_COUNT).map(|index| index.to_string()));
+        for name in &names {
+            cluster.create_file(&format!("/source/{name}"));
+            cluster.run_change(build_rename((source, name), (parent, name))).unwrap();
+        }
+        for index in [1, 2] {
+            cluster.write_checkpoint(ShardId(index));
+            cluster.apply_fault(Fault::KillServer(MetadataServerId(index)));
+            cluster.apply_fault(Fault::StartServer(MetadataServerId(index)));
+            cluster.run_for(3 * SECOND);
+        }
+        cluster.create_file("/run/reconnection");
+
+        let count_reads = |cluster: &varve_sim::Cluster| {
+            cluster.get_status(ShardId(owner_shard)).counters.store_read_count
+        };
+        let read_count = count_reads(&cluster);
+        let names = names.iter().map(|name| create_name(name)).collect();
+        let path = vec![(root, create_name("run"))];
+        let duration =
+            cluster.time_change(Change::RemoveFiles { parent, names, path, unused_since: None });
+        assert!(count_reads(&cluster) - read_count >= MAX_REMOVED_FILE_COUNT as u64);
+        assert!(duration < 30 * cluster.get_config().disk_latency, "{owner_shard}: {duration:?}");
+        cluster.finish_scenario();
+    }
 }
