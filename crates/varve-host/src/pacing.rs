@@ -5,8 +5,9 @@ use std::time::Duration;
 
 /// An iteration with this many socket reads and writes, or fewer, is never followed by a pause.
 const UNPACED_SYSTEM_CALL_COUNT: u32 = 8;
-/// Several times the cost of a socket call. Pauses grow until calls are at most this frequent.
-const PERIOD_PER_SYSTEM_CALL: Duration = Duration::from_micros(25);
+/// About the cost of a socket call. Pauses grow until calls are at most this frequent. A longer one
+/// slows every commit, and saves no CPU time per operation: see `journal/commit-tail.md`.
+const PERIOD_PER_SYSTEM_CALL: Duration = Duration::from_micros(10);
 /// A cross-server operation waits for about four iterations.
 const MAX_PERIOD: Duration = Duration::from_micros(1000);
 /// The limit grows by `MAX_PERIOD` per this many peers, or packets would grow with the cluster.
@@ -146,12 +147,12 @@ mod tests {
     #[test]
     fn long_round_trip_lengthens_the_period_only_under_load() {
         let measure_period = |(round_trip, elapsed_seconds)| {
-            let mut pacer = run_iterations(0, 100, 15);
+            let mut pacer = run_iterations(0, 110, 15);
             pacer.set_round_trip(
                 Duration::from_millis(round_trip),
                 Duration::from_secs(elapsed_seconds),
             );
-            pacer.end_iteration(Duration::ZERO, 100, 15)
+            pacer.end_iteration(Duration::ZERO, 110, 15)
         };
         let periods = [(1, 1), (6, 1), (40, 1), (40, 10)].map(measure_period);
         assert_eq!(periods, [1, 3, 4, 1].map(Duration::from_millis));
