@@ -93,8 +93,8 @@ impl Database {
         // First, because RocksDB may need the space.
         let archived_log = ArchivedLog::open(directory)?;
         let is_default_deleted = directory.join(DELETED_DEFAULT_FILE_NAME).try_exists()?;
-        let families = names.iter().map(|name| {
-            let mut options = options.clone();
+        let families = names.iter().enumerate().map(|(index, name)| {
+            let mut options = options::create_store_options(options, index);
             options.set_disable_auto_compactions(
                 is_default_deleted && name == DEFAULT_COLUMN_FAMILY_NAME,
             );
@@ -137,7 +137,8 @@ impl Database {
     pub(crate) fn create_store(self: &Arc<Self>, id: StoreId) -> io::Result<Store> {
         let store = self.get_store(id);
         if self.rocksdb.cf_handle(&store.family_name).is_none() {
-            self.rocksdb.create_cf(&store.family_name, &self.options).map_err(convert_error)?;
+            let options = options::create_store_options(&self.options, self.stores.lock().len());
+            self.rocksdb.create_cf(&store.family_name, &options).map_err(convert_error)?;
             self.stores.lock().push(id);
         }
         Ok(store)

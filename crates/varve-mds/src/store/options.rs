@@ -1,5 +1,7 @@
 //! RocksDB's settings. `journal/store.md` has the measurements behind them.
 
+use std::ops::Range;
+
 use anyhow::{Result, anyhow};
 use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options};
 
@@ -13,6 +15,9 @@ const TABLE_BYTES: u64 = 32 << 20;
 /// Part of the disk format, and of the wire format, because replicas exchange tables. RocksDB's
 /// default rises with its releases.
 const TABLE_FORMAT_VERSION: i32 = 7;
+/// The counts of unmerged files at which a store is compacted. Each replica then rewrites its whole
+/// base level, however small those files are, while only the leader's reads probe them.
+const COMPACTION_FILE_COUNTS: Range<usize> = 13..20;
 const COMPACTION_THREAD_COUNT: i32 = 2;
 /// Compaction yields to request processing, but keeps a share of a saturated CPU.
 const COMPACTION_NICE_VALUE: i32 = 5;
@@ -47,7 +52,6 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     options.set_max_write_buffer_number(3);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_level_compaction_dynamic_level_bytes(true);
-    options.set_level_zero_file_num_compaction_trigger(8);
     options.set_target_file_size_base(TABLE_BYTES);
     options.set_max_bytes_for_level_base(64 << 20);
     // One job is reserved for memtable flushes, which only a damaged store needs.
@@ -68,6 +72,15 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     Ok(options)
+}
+
+/// Returns `options` for the `index`th store of a database. All stores get checkpoints equally often,
+/// so with one file count, their compactions would coincide and delay the log's syncs.
+pub(super) fn create_store_options(options: &Options, index: usize) -> Options {
+    let file_count = COMPACTION_FILE_COUNTS.start + index % COMPACTION_FILE_COUNTS.len();
+    let mut options = options.clone();
+    options.set_level_zero_file_num_compaction_trigger(file_count as i32);
+    options
 }
 
 /// Fills the process-wide pool from a thread with a raised nice value, which its threads inherit.

@@ -25,7 +25,7 @@ use crate::recovery::replay_log;
 
 /// Each unmerged file costs every read a filter probe. Above this count a checkpoint waits, and
 /// the state machine in turn slows its clients.
-const MAX_UNMERGED_FILE_COUNT: u64 = 24;
+const MAX_UNMERGED_FILE_COUNT: u64 = 32;
 /// Bounds that wait, because the compaction may be failing.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
