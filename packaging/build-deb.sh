@@ -7,10 +7,8 @@ cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh dpkg-dev >&2
 if [[ -z ${VARVE:-} ]]; then
-    scripts/build-optimized.sh >&2 || {
-        echo "The profile-guided build has failed, so the package gets an ordinary release build." >&2
-        cargo build --release --locked
-    }
+    scripts/build-rocksdb.sh >&2
+    cargo build --release --locked
     VARVE=${CARGO_TARGET_DIR:-target}/release/varve
 fi
 

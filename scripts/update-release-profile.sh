@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds target/release/varve with profile-guided optimization. It trains on a one-machine cluster
-# with a mount, on the ports from BASE_PORT (default 17000).
+# Records packaging/release.profdata, which guides the optimization of release builds. It runs an
+# instrumented build as a one-machine cluster with a mount, on the ports from BASE_PORT (default 17000).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -9,17 +9,12 @@ llvm_version=$(rustc --version --verbose | sed -n 's/^LLVM version: \([0-9]*\).*
 scripts/install-packages.sh fuse3 "llvm-$llvm_version"
 scripts/build-rocksdb.sh >/dev/null
 
-target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
-host=$(rustc --print host-tuple)
+target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")/instrumented
+VARVE_PROFILE_OPTION=-Cprofile-generate cargo build --release --locked --package varve-cli \
+    --target-dir "$target_directory"
+varve=$target_directory/release/varve
 
-# Usage: build_binary RUSTC_OPTION. Prints the binary's path. With --target, build scripts omit the option.
-build_binary() {
-    RUSTFLAGS="${RUSTFLAGS:-} $1" cargo build --release --locked --package varve-cli --target "$host" \
-        --target-dir "$target_directory/profile-guided"
-    echo "$target_directory/profile-guided/$host/release/varve"
-}
-
-# The compiler optimizes code that has not run for size, so this covers each common kind of call.
+# The compiler optimizes the branches that have not run for size, so this covers each common kind of call.
 run_workloads() {
     local workload mount=$work_directory/mount options=(--duration 1 --warm-up 0 --threads 2 --clients 16)
     mkdir "$mount"
@@ -46,13 +41,13 @@ run_workloads() {
     "$varve" cluster stop --dir "$work_directory/cluster"
 }
 
-varve=$(build_binary -Cprofile-generate)
 work_directory=$(mktemp --directory)
 export LLVM_PROFILE_FILE=$work_directory/profiles/%m.profraw VARVE_CONFIG=$work_directory/cluster/cluster.toml
 trap '"$varve" cluster stop --dir "$work_directory/cluster" >/dev/null; rm -rf --one-file-system "$work_directory"' EXIT
 run_workloads >/dev/null
 
-# Cargo does not read the profile, so only a new path makes it compile again.
-"llvm-profdata-$llvm_version" merge --output "$work_directory/merged.profdata" "$work_directory/profiles"
-varve=$(build_binary "-Cprofile-use=$work_directory/merged.profdata")
-install -D "$varve" "$target_directory/release/varve"
+# A function whose counts are all below 1,000 is omitted, so it is optimized as without a profile.
+profdata=llvm-profdata-$llvm_version
+"$profdata" merge --text "$work_directory/profiles" |
+    awk -v RS= -v ORS='\n\n' 'NR == 1 || /# Counter Values:\n([0-9]+\n)*[0-9][0-9][0-9][0-9]/' >"$work_directory/text"
+"$profdata" merge --output packaging/release.profdata "$work_directory/text"
