@@ -98,6 +98,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [admission](admission.md) | What keeps overload from becoming a collapse? |
 | | [direct-acknowledgements](direct-acknowledgements.md) | What do six hops instead of eight gain? |
 | | [late-votes](late-votes.md) | How do the appends of a change overlap without weakening failure isolation? |
+| | [commit-tail](commit-tail.md) | What sets the p99 of `climate`, and which pacing is best? |
 | | [frames-and-acknowledgements](frames-and-acknowledgements.md) | What do shared frames and delayed TCP acknowledgements save? |
 | | [comparison-with-0.1](comparison-with-0.1.md) | What became faster or slower since 0.1, and what do three replicas cost? |
 | | [comparison-with-format-2](comparison-with-format-2.md) | What do the defaults of format 3 cost on one machine? |

@@ -37,4 +37,4 @@ so an unresponsive client can delay the replacements of one name by a lease term
 ## Real processes
 
 Four servers with three replicas, 200 clients and 1,000 renames, one run of a debug build at a load average of 140 on 32 cores: 5.8 s and 1,618 aborts in a striped directory, and 0.6 s in a single one.
-Three runs of a release build on an idle machine took 1.9, 2.0 and 2.5 s, and 0.5 to 0.6 s. 10,000 renames have not been run.
+Three runs of a release build on an idle machine took 1.9, 2.0 and 2.5 s, and 0.5 to 0.6 s. In one later run with serial appends, 1,000, 3,000 and 10,000 renames in the striped directory took 1.5, 4.2 and 12.9 s.

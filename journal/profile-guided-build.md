@@ -17,3 +17,24 @@ The closed loop gains 20% in the median, and its ranges overlap. The p99 follows
 
 **Rejected: a committed profile,** which would make `cargo build --release` profile-guided. It is a large binary file that each change outdates. Also, rustc resolves its path against each crate's
 own directory, and stable Cargo has no flags per package.
+
+## A committed profile after all
+
+Users run `cargo build --release`, and got none of this gain. A wrapper of rustc in `.cargo/config.toml` solves the path, and `scripts/update-release-profile.sh` replaces the script above.
+Two things would have made each change outdate the whole profile:
+
+- Symbols hash Cargo's `-C metadata`, which depends on every setting and dependency. The wrapper replaces it with the package's name.
+- A private function's key has the name of its codegen unit, whose number changes with the crate's contents. So a crate is one unit.
+
+The profile omits functions whose counts are all below 1,000: 5,252 of 11,737 remain, in 2.8 MB, or 0.6 MB compressed. Recovery and copies are therefore no longer optimized for size.
+
+16 servers, 3 million files, windows of 5 s, late votes off. One run each, in which the virtual CPUs waited for 2 to 8 s of 75. Three earlier runs on a busy host had 167,000 (613eebc), 209,000 (ordinary) and 212,000 (with the profile).
+
+| Build | Closed loop, thousands per second | Rename p50 / p99 of all at 150,000 per second, ms | Four builds at once, s |
+|---|---|---|---|
+| 613eebc | 245 | 18.8 / 38.7 | 153 |
+| Ordinary | 236 | 15.9 / 28.8 | 176 |
+| One codegen unit | 221 | 15.4 / 28.3 | 363 |
+| With the profile | 262 | 12.3 / 22.5 | 379 |
+
+One unit gains nothing by itself, and doubles the time of a build. So only the wrapper selects it, and a build without the profile is as fast as before.

@@ -17,4 +17,10 @@ Since [commands-23](bug-commands-23-removals-after-a-move.md), each removal of `
 The CPU time meets the goal of twice an unlink's, and the log bytes do not. Every participant logs the whole record, and each file's two steps repeat the directory's handle and the inode.
 One action with a list of names would need about a third of that (estimated), but also its own case wherever actions are applied, locked, revoked or replayed.
 
+Even the names alone, about 40 bytes on each of about five participants, would nearly use up twice an unlink's 122 bytes per copy. So the goal needs shorter records for the shards that only check the path,
+which gives up the rule that every participant logs the whole transaction. That was not built.
+
+**Uncached keys.** A plan stops at its first missing key. So a batch read its up to 128 keys one after another, and planned again after each. `rm -r` of 200,000 files took 1.9 s in a debug build, and of 800,000 over a minute,
+which is probably this. The coordinator and each participant now start all reads of a batch together.
+
 `find --delete` still removes singly: it prints each name, and its filters are per file.

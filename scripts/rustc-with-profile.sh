@@ -1,7 +1,7 @@
 #!/bin/bash
 # Cargo runs rustc through this script, which makes the release build profile-guided.
 # Usage: rustc-with-profile.sh RUSTC ARGUMENT...
-# VARVE_PROFILE_OPTION replaces the option that names the committed profile; it may be empty.
+# VARVE_PROFILE_OPTION replaces the option that names the committed profile.
 set -eu
 [[ " $* " == *" opt-level=3 "*"/release/deps "* ]] || exec "$@"
 
@@ -14,5 +14,6 @@ for argument; do
     [[ $argument != metadata=* ]] || argument=metadata=$crate_id
     arguments+=("$argument")
 done
-option=${VARVE_PROFILE_OPTION--Cprofile-use=$(dirname "$0")/../packaging/release.profdata}
-exec "${arguments[@]}" ${option:+"$option"}
+option=${VARVE_PROFILE_OPTION:--Cprofile-use=$(dirname "$0")/../packaging/release.profdata}
+# The profile names a private function by its codegen unit too, so each crate has only one.
+exec "${arguments[@]}" -Ccodegen-units=1 "$option"
