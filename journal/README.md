@@ -27,6 +27,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | Clients and data | [client-engine](client-engine.md) | How do the library and the simulator share one client? |
 | | [client-overload](client-overload.md) | How do clients wait and renew without adding load, and what does each rule gain? |
 | | [client-cost](client-cost.md) | What does a call cost in CPU? |
+| | [python](python.md) | How does a script share a mount's client across `fork`? |
 | | [file-data](file-data.md) | How are small and large writes made durable? |
 | | [mount-kernel-caching](mount-kernel-caching.md) | What may the kernel cache? |
 | | [mount-speed](mount-speed.md) | What limits a system call on a mount? |

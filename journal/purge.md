@@ -46,3 +46,24 @@ The plan scanned all inodes, and joined the matches with all entries. But most m
 The walk costs in proportion to PATH, prunes excluded and moved trees, and works for ordinary users. Only `varve usage` scans sequentially.
 
 The reference model has no times that shards choose, so it does not cover `unused_since`. The simulator's `purge::*` does, with random faults.
+
+## Cost
+
+A release build on 32 cores at a load of 140 to 180, so times are high. Instructions are from callgrind on one server with 200,000 empty files of `populate`, in directories of 22, and 70,000 files of `/usr/share`.
+
+| Per file | Instructions | CPU time |
+|---|---|---|
+| `usage`, scan threads | 5,600, for pages with many inline contents | 0.5 µs, for 2 million empty files |
+| `purge`, one walk: scan threads | 11,800 | 3.6 µs |
+| The threads that read listings | 2,500 | 0.75 µs |
+| The shard's thread | 1,300 | 1.0 µs |
+| The command, with a dry run's output | 5,500 | 3.5 µs |
+
+`usage` summed 2 million files on four servers in 0.40 s. By extrapolation, 10 million files per second on 16 servers take 0.3 to 1.2 cores of each for `usage`. A walk of `purge` takes 3.4 cores of each, and 35 in the command,
+so it misses that rate on any but a large node; a purge that removes files walks twice. It reached 470,000 files per second here, with 8 workers, like `find` with 720,000.
+Nearly all of the 11,800 are RocksDB's `MultiGet`. An iterator would be cheaper only for consecutive inodes, which concurrent jobs do not create. Not tried: a sequential scan into a Bloom filter per shard, for a PATH that has most of the files.
+
+The first counts were twice as high, because the client resent queries that callgrind had delayed for over 15 s.
+
+`climate` through a mount logged no use among 181,769 records; its instructions were not compared. A purge of 200,000 files beside `climate`, with a server killed after the first removal, removed all but an open one in 76 s,
+of which the term after the failover was 70. `climate` had no wrong answer, and its slowdown was not measured.
