@@ -138,17 +138,28 @@ async fn overwrite_without_space_for_its_clone_fails_and_changes_neither_version
     let snapshot = client.open_snapshot(&name).await.unwrap();
 
     let file = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
-    assert_eq!(file.write_at(0, &[0]).await, Err(Errno::ENOSPC.into()));
     assert_eq!(file.truncate(1).await.unwrap_err(), Errno::ENOSPC);
     // The unfinished clones take no space from an append.
     file.write_at(contents.len() as u64, &[1; 8 * MIB]).await.unwrap();
+    let mut expected_contents = [&contents[..], &[1; 8 * MIB]].concat();
+    // Each overwrite clones at least its own unit, and the disk cannot hold all units twice.
+    let mut offset = 0;
+    let error = loop {
+        let byte = !contents[offset];
+        match file.write_at(offset as u64, &[byte]).await {
+            Ok(_) => expected_contents[offset] = byte,
+            Err(error) => break error,
+        }
+        offset += MIB;
+    };
+    assert_eq!(error, Errno::ENOSPC);
     file.close().await.unwrap();
-    let live_contents = read_file(&client, "/file").await.unwrap();
-    assert_same_bytes(&live_contents, &[&contents[..], &[1; 8 * MIB]].concat(), "live");
+    assert_same_bytes(&read_file(&client, "/file").await.unwrap(), &expected_contents, "live");
     assert_same_bytes(&read_file(&snapshot, "/file").await.unwrap(), &contents, "snapshot");
 
     client.delete_snapshot(&name).await.unwrap();
     let file = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
-    wait_until("an overwrite needs no clone", async || file.write_at(0, &[0]).await.is_ok()).await;
+    let can_overwrite = async || file.write_at(offset as u64, &[0]).await.is_ok();
+    wait_until("an overwrite needs no clone", can_overwrite).await;
     file.close().await.unwrap();
 }
