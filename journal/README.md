@@ -59,6 +59,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [mapped-pages](mapped-pages.md) | How do mappings keep their stores and follow other nodes? |
 | | [reads-during-resizing](reads-during-resizing.md) | What does a cached read return while another node changes the size? |
 | | [mount-crashes-and-metrics](mount-crashes-and-metrics.md) | Who mounts again after a crash, and what does a mount measure? |
+| | [mount-restart](mount-restart.md) | How does a new binary take over a mount under running jobs? |
 | | [mount-waiting](mount-waiting.md) | Which calls of a mount wait for a server? |
 | | [linux-6.1](linux-6.1.md) | Does the mount work on an older kernel? |
 | | [access-without-credentials](access-without-credentials.md) | How do users reach the library? |

@@ -71,6 +71,9 @@ enum Command {
     /// The parent process of a background mount
     #[command(hide = true)]
     SuperviseMount(varve_fuse::MountArgs),
+    /// Check that this binary can continue the mount whose state is on stdin
+    #[command(hide = true)]
+    CheckMountState(varve_fuse::MountArgs),
     #[command(flatten)]
     File(file::FileCommand),
     /// Copy files into, out of or within the cluster
@@ -176,6 +179,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Chaos(args) => varve_bench::run_chaos(args),
         Command::Mount(args) => varve_fuse::run_mount(args),
         Command::SuperviseMount(args) => varve_fuse::run_supervisor(args),
+        Command::CheckMountState(args) => varve_fuse::run_state_check(args),
         Command::Completions(args) => manual::run_completions(args, Command::command()),
         Command::Manual(args) => manual::run_manual(args, Command::command()),
     };

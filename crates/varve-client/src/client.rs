@@ -36,6 +36,8 @@ pub struct ClientOptions {
     /// from this client in progress. It waits over 2 ms only if all replies of that server are
     /// slow. Zero sends every call at once, at a higher CPU cost, unless the network is congested.
     pub max_frame_delay: Duration,
+    #[doc(hidden)]
+    pub succession: Option<crate::handover::Succession>,
 }
 
 impl Default for ClientOptions {
@@ -46,6 +48,7 @@ impl Default for ClientOptions {
             silence_timeout: Duration::from_secs(3),
             cache_capacity: 1 << 16,
             max_frame_delay: Duration::from_millis(32),
+            succession: None,
         }
     }
 }

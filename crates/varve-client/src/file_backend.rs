@@ -9,7 +9,7 @@ use varve_proto::{ContentState, Credentials, Errno, FileHandle, FileLock, LockCl
 
 use crate::Error;
 use crate::data_engine::split_into_units;
-use crate::file::{CommitTime, FileLocks, PageLease};
+use crate::file::{CommitTime, FileLocks, InProcessFile, PageLease};
 
 /// Implements [`File`]. The defaults suit a backend without buffers, leases and locks of its own.
 #[async_trait]
@@ -36,6 +36,10 @@ pub(crate) trait FileBackend: Send + Sync {
             return Err(Errno::EOPNOTSUPP.into());
         };
         self.write_at(offset, data).await.map(|()| data.len())
+    }
+
+    fn find_in_process_file(&self) -> Option<&InProcessFile> {
+        None
     }
 
     fn try_write_at(&self, _offset: u64, _data: &[u8]) -> Result<bool, Error> {
@@ -117,6 +121,10 @@ impl fmt::Debug for File {
 impl File {
     pub(crate) fn new(backend: impl FileBackend + 'static) -> Self {
         Self(Box::new(backend))
+    }
+
+    pub(crate) fn find_in_process_file(&self) -> Option<&InProcessFile> {
+        self.0.find_in_process_file()
     }
 
     pub fn get_handle(&self) -> FileHandle {

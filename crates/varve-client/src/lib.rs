@@ -53,11 +53,11 @@ mod walk;
 pub use cache::{EntryRevocationListener, InodeLease, PermissionPin};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
-#[doc(hidden)]
-pub use file::internal;
 pub use file::{
     ChangeListener, ChangeOutcome, FileChange, FileSubscription, OpenOptions, PageLease,
 };
+#[doc(hidden)]
+pub use file::{handover, internal};
 pub use file_backend::File;
 pub use file_calls::DataSpace;
 pub use listing::DirectoryReader;

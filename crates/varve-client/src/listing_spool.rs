@@ -85,12 +85,25 @@ impl ListingSpool {
         loop {
             let entries: Vec<_> =
                 reader.by_ref().take(Self::BATCH_ENTRY_COUNT).try_collect().await?;
-            let Some(last_hash) = entries.last().map(|entry| entry.name.get_hash()) else {
+            if entries.is_empty() {
                 return Ok(spool);
-            };
-            let batch = spool.store_batch(entries, temporary_directory, try_reserve)?;
-            spool.batches.push((last_hash, batch));
+            }
+            spool.append_batch(entries, temporary_directory, try_reserve)?;
         }
+    }
+
+    /// Appends a result of [`Self::read_batch`].
+    #[doc(hidden)]
+    pub fn append_batch(
+        &mut self,
+        entries: Vec<DirectoryEntry>,
+        temporary_directory: &Path,
+        try_reserve: &mut impl FnMut(SpoolSize) -> bool,
+    ) -> Result<(), Errno> {
+        let last_hash = entries.last().ok_or(Errno::EINVAL)?.name.get_hash();
+        let batch = self.store_batch(entries, temporary_directory, try_reserve)?;
+        self.batches.push((last_hash, batch));
+        Ok(())
     }
 
     fn store_batch(

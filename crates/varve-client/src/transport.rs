@@ -119,7 +119,7 @@ impl Connector {
             root_squash: cluster.root_squash,
             has_kernel_acls: cluster.acls != Some(false),
             lease_term: cluster.get_lease_term(),
-            seed: ClusterId::generate_random().0,
+            seed: options.succession.map_or(ClusterId::generate_random().0, |it| it.client_id.0),
             client_name: format!("{host_name} (process {})", std::process::id()).into(),
             options: options.clone(),
         };

@@ -35,8 +35,13 @@ use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
 use crate::own_thread::is_own_thread;
-use crate::page_cache::{AttributeRequest, InodeDirectory, OWN_HANDLE, OwnEntry, RequestType};
+use crate::page_cache::{
+    AttributeRequest, InodeDirectory, MappingMode, OWN_HANDLE, OwnEntry, RequestType,
+};
 use crate::reply::{Opened, PermanentEntryReply, Reply, XattrReply};
+use crate::restart::connection::record_negotiation;
+use crate::restart::control::answer_xattr;
+use crate::restart::lock_waits::LockWait;
 use crate::socket::connect_caller;
 use crate::usage::{read_usage, wait_for_usage};
 use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
@@ -60,6 +65,18 @@ const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
 pub(crate) struct Adapter {
     pub(crate) file_system: &'static FileSystem,
     pub(crate) dispatcher: Dispatcher,
+}
+
+pub(crate) fn choose_capabilities(
+    client: &Client,
+    mapping_mode: MappingMode,
+    abi: fuser::Version,
+    offered_flags: InitFlags,
+) -> io::Result<InitFlags> {
+    let optional_flags = OPTIONAL_CAPABILITIES & offered_flags;
+    let mut flags = REQUIRED_CAPABILITIES | mapping_mode.get_capabilities(abi)? | optional_flags;
+    flags.set(InitFlags::FUSE_POSIX_ACL, client.get_config().has_kernel_acls);
+    Ok(flags)
 }
 
 fn create_key(parent: INodeNo, name: &OsStr) -> Result<DentryKey, Errno> {
@@ -148,11 +165,14 @@ impl Adapter {
     ) {
         let files = &self.file_system.files;
         if is_blocking && lock.mode.is_some() {
+            let (request_id, thread_id) = (request.request_id().0, request.pid());
+            let wait = LockWait { request_id, handle, thread_id, lock };
             self.dispatcher.run_interruptible(request, Lock, reply, |interrupt| {
-                files.set_lock(handle, request.pid(), lock, Some(interrupt))
+                wait.wait_for_lock(files, interrupt.wait_for_signal())
             });
         } else {
-            let operation = files.set_lock(handle, request.pid(), lock, None);
+            let operation =
+                files.set_lock(handle, request.pid(), lock, None::<std::future::Pending<()>>);
             self.dispatcher.run_operation(request, Lock, reply, operation);
         }
     }
@@ -163,10 +183,8 @@ impl Adapter {
 impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let mapping_mode = self.file_system.files.page_cache.context.mapping_mode;
-        let mut capabilities = REQUIRED_CAPABILITIES
-            | mapping_mode.get_capabilities(config.kernel_abi())?
-            | OPTIONAL_CAPABILITIES & config.capabilities();
-        capabilities.set(InitFlags::FUSE_POSIX_ACL, self.file_system.client.get_config().has_kernel_acls);
+        let capabilities = choose_capabilities(&self.file_system.client, mapping_mode, config.kernel_abi(), config.capabilities())?;
+        record_negotiation(config, capabilities);
         config.add_capabilities(capabilities).map_err(|missing| {
             io::Error::other(format!("the kernel lacks {missing:?}; Linux 5.11 or later is needed"))
         })?;
@@ -362,7 +380,9 @@ impl Filesystem for Adapter {
         let caller = Caller::from(request);
         let reply = XattrReply { reply, buffer_size };
         let name = name.as_bytes().to_vec();
-        if is_acl_xattr(&name) && client.get_config().has_kernel_acls {
+        if let Some(result) = answer_xattr(caller, &name) {
+            return reply.send_result(MetadataRead, result.map_err(Into::into));
+        } else if is_acl_xattr(&name) && client.get_config().has_kernel_acls {
             let find_error = || namespace.find_acl_error(caller, number, &name).map(|it| Err(it.into()));
             let Some(reply) = self.dispatcher.try_walk_step(request, reply, find_error) else { return };
             let classifier = &self.file_system.classifier;

@@ -7,6 +7,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::OnceLock;
 
 use anyhow::{Context, anyhow};
 
@@ -22,6 +23,13 @@ pub(crate) fn find_start_directory() -> Option<PathBuf> {
     std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from)
 }
 
+/// Returns the path that this process's binary had at the first call, which a new version may have now.
+pub(crate) fn get_program_path() -> io::Result<&'static Path> {
+    static PATH: OnceLock<PathBuf> = OnceLock::new();
+    let path = std::env::current_exe()?;
+    Ok(PATH.get_or_init(|| path))
+}
+
 /// Returns this process's command line with another `subcommand`, for a background process.
 pub(crate) fn create_command(subcommand: &str) -> io::Result<Command> {
     let mut arguments = Vec::from_iter(std::env::args_os().skip(1));
@@ -34,7 +42,7 @@ pub(crate) fn create_command(subcommand: &str) -> io::Result<Command> {
     arguments[index] = subcommand.into();
     // Absolute paths need no working directory.
     let directory = find_start_directory().or(std::env::current_dir().ok()).unwrap_or("/".into());
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = Command::new(get_program_path()?);
     command.args(arguments).env(DIRECTORY_VARIABLE, directory);
     command.stdin(Stdio::null()).stdout(Stdio::piped());
     Ok(command)

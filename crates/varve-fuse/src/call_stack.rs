@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 use memchr::memmem;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::verification::{observe_request, verify_symbols};
+pub(crate) use self::verification::{is_verified, observe_request, set_verified, verify_symbols};
 use crate::system_call::{RenameKind, SystemCall};
 
 /// Holds the innermost frames, of which about ten matter.

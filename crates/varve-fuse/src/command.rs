@@ -1,22 +1,28 @@
 //! `varve mount`: options, and the mount's life cycle.
 
-use std::path::PathBuf;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use fuser::MountOption;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
+use varve_client::handover::Succession;
 use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::{Errno, Node, SnapshotName};
 
 use crate::background::{
-    create_command, detach_process, find_start_directory, open_log, start_process,
+    create_command, detach_process, find_start_directory, get_program_path, open_log, start_process,
 };
 use crate::durability::Buffering;
 use crate::metrics::start_metrics;
 use crate::mount_point::is_disconnected_mount;
 use crate::page_cache::MappingMode;
+use crate::restart::CHECK_OUTPUT;
+use crate::restart::control::request_restart;
+use crate::restart::saved_mount::SavedMount;
 use crate::session::{Session, SessionOptions, join_session, start_snapshot_session};
 use crate::snapshots::SnapshotTrees;
 use crate::supervisor::{disable_oom_kill, supervise_mount};
@@ -38,8 +44,14 @@ const CACHE_CAPACITY: usize = 1 << 19;
 #[derive(Debug, clap::Args)]
 pub struct MountArgs {
     /// The cluster file
-    #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
-    config: PathBuf,
+    #[arg(long, env = "VARVE_CONFIG", value_name = "FILE", required_unless_present = "restart")]
+    config: Option<PathBuf>,
+    /// Let the installed binary take over the mount at PATH, under running jobs
+    #[arg(long, conflicts_with_all = [
+        "timeout", "sync", "buffer_writes", "writable_mappings", "foreground", "log_file",
+        "metrics_address", "allow_other", "read_only", "snapshot", "noexec",
+    ])]
+    restart: bool,
     /// Fail calls once their server has been unreachable for this long, or `never` [default: wait,
     /// except in calls that would block the use of other servers]
     #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
@@ -96,10 +108,25 @@ fn parse_timeout(text: &str) -> Result<Timeout, &'static str> {
 }
 
 impl MountArgs {
+    fn get_config_path(&self) -> anyhow::Result<&Path> {
+        self.config.as_deref().context("--config is missing")
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.read_only || self.snapshot.is_some()
+    }
+
+    fn get_mapping_mode(&self) -> MappingMode {
+        match self.writable_mappings && !self.is_read_only() {
+            true => MappingMode::Writable,
+            false => MappingMode::ReadOnly,
+        }
+    }
+
     /// A replacement process does not start in the directory of the command.
     fn resolve_paths(&mut self) {
         let Some(directory) = find_start_directory() else { return };
-        let paths = [Some(&mut self.config), Some(&mut self.mount_point), self.log_file.as_mut()];
+        let paths = [self.config.as_mut(), Some(&mut self.mount_point), self.log_file.as_mut()];
         paths.into_iter().flatten().for_each(|path| *path = directory.join(&path));
     }
 }
@@ -107,7 +134,11 @@ impl MountArgs {
 /// Mounts the file system. Without `--foreground`, it runs this process's command line again in
 /// the background, and returns when the mount is ready.
 pub fn run_mount(mut args: MountArgs) -> anyhow::Result<()> {
-    if !args.foreground && find_start_directory().is_none() {
+    get_program_path()?;
+    if args.restart {
+        let path = &args.mount_point;
+        return request_restart(path).with_context(|| format!("cannot restart {path:?}"));
+    } else if !args.foreground && find_start_directory().is_none() {
         // Another user cannot replace a mount without exposing the directory below it.
         let is_root = rustix::process::geteuid().is_root();
         let subcommand = if is_root { "supervise-mount" } else { "mount" };
@@ -123,12 +154,27 @@ pub fn run_supervisor(mut args: MountArgs) -> anyhow::Result<()> {
     supervise_mount(&args.mount_point, args.log_file.as_deref())
 }
 
+/// Does what may fail when this binary continues the mount whose state is on stdin.
+pub fn run_state_check(mut args: MountArgs) -> anyhow::Result<()> {
+    args.resolve_paths();
+    let saved = SavedMount::read_state(std::io::stdin())?;
+    let runtime = create_runtime("request", REQUEST_THREAD_COUNT)?;
+    let (client, _) = runtime.block_on(connect_client(&args, None))?;
+    runtime.block_on(client.close());
+    saved.negotiation.check_capabilities(&client, args.get_mapping_mode())?;
+    print!("{CHECK_OUTPUT}");
+    Ok(())
+}
+
 fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
+    let (saved, config_path) = (SavedMount::read_inherited_state()?, args.get_config_path()?);
+    let is_restart = saved.is_some();
     let is_root = rustix::process::geteuid().is_root();
-    if !is_root || !is_disconnected_mount(&args.mount_point) {
+    if !is_restart && (!is_root || !is_disconnected_mount(&args.mount_point)) {
         ensure!(std::fs::metadata(&args.mount_point)?.is_dir(), "it is not a directory");
     }
-    let log = (!args.foreground).then(|| open_log(args.log_file.as_deref())).transpose()?;
+    let detaches = !args.foreground && !is_restart;
+    let log = detaches.then(|| open_log(args.log_file.as_deref())).transpose()?;
     let oom_result = disable_oom_kill();
 
     // The usual soft limit of 1,024 is below one descriptor per server.
@@ -141,8 +187,9 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     if let Some(address) = &args.metrics_address {
         start_metrics(address).with_context(|| format!("cannot listen on {address:?}"))?;
     }
-    let (client, connector) = runtime.block_on(connect_client(args))?;
-    let is_read_only = args.read_only || args.snapshot.is_some();
+    let succession = saved.as_ref().map(|saved| saved.files.client.succession);
+    let (client, connector) = runtime.block_on(connect_client(args, succession))?;
+    let is_read_only = args.is_read_only();
     let flags =
         [is_read_only.then_some(MountOption::RO), args.noexec.then_some(MountOption::NoExec)];
     let options = SessionOptions {
@@ -153,16 +200,17 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
             (_, true) => Buffering::Requested,
             _ => Buffering::Default,
         },
-        mapping_mode: match args.writable_mappings && !is_read_only {
-            true => MappingMode::Writable,
-            false => MappingMode::ReadOnly,
-        },
+        mapping_mode: args.get_mapping_mode(),
         flags: flags.into_iter().flatten().collect(),
     };
-    let mount_point = &args.mount_point.canonicalize()?;
+    let mount_point = &match &saved {
+        Some(saved) => OsStr::from_bytes(&saved.mount_path).into(),
+        None => args.mount_point.canonicalize()?,
+    };
     let report_readiness = || {
         log.as_ref().map(detach_process).transpose()?;
-        tracing::info!(path = ?mount_point, version = env!("CARGO_PKG_VERSION"), "mounted");
+        let message = if is_restart { "restarted" } else { "mounted" };
+        tracing::info!(path = ?mount_point, version = env!("CARGO_PKG_VERSION"), "{message}");
         if let (true, Err(error)) = (is_root, oom_result) {
             tracing::warn!(%error, "cannot exempt the mount from the OOM killer");
         }
@@ -170,13 +218,13 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     };
     if let Some(name) = &args.snapshot {
         let trees = runtime.block_on(open_snapshot(&client, name))?;
-        let thread = start_snapshot_session(trees, &args.config, mount_point, options)?;
+        let thread = start_snapshot_session(trees, config_path, mount_point, options)?;
         report_readiness()?;
         let result = join_session(thread);
         runtime.block_on(client.close());
         return result;
     }
-    let session = Session::start(client, connector, &args.config, mount_point, options)?;
+    let session = Session::start(client, connector, config_path, mount_point, options, saved)?;
     if args.buffer_writes && !session.file_system.files.durability.receives_sync() {
         tracing::warn!("ignoring --buffer-writes, because `syncfs` does not reach this mount");
     }
@@ -210,21 +258,27 @@ fn create_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<&'s
     Ok(Box::leak(Box::new(builder.build()?)))
 }
 
-/// Returns a client that has reached the root directory.
-async fn connect_client(args: &MountArgs) -> anyhow::Result<(Client, Connector)> {
+/// Returns a client that has reached the root directory, or that continues another and has sent nothing.
+async fn connect_client(
+    args: &MountArgs,
+    succession: Option<Succession>,
+) -> anyhow::Result<(Client, Connector)> {
     let unreachable_timeout = args.timeout.and_then(|Timeout(duration)| duration);
     let options = ClientOptions {
         timeout: None,
         unreachable_timeout,
         cache_capacity: CACHE_CAPACITY,
+        succession,
         ..Default::default()
     };
     let data_runtime = create_runtime("data", DATA_THREAD_COUNT)?.handle().clone();
-    let connector = Connector::from_cluster_file(&args.config)?
+    let connector = Connector::from_cluster_file(args.get_config_path()?)?
         .with_data_runtime(data_runtime)
         .with_direct_sends();
     let client = connector.create_client(options);
     let root = Node::Directory(client.get_root());
-    client.with_timeout(TRANSITION_TIMEOUT).get_permissions_of(root).await?;
+    if succession.is_none() {
+        client.with_timeout(TRANSITION_TIMEOUT).get_permissions_of(root).await?;
+    }
     Ok((client, connector))
 }

@@ -24,7 +24,7 @@ const DEEP_ANCESTOR_COUNT: usize = 64;
 
 type DentryIndex = (u64, u64);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum DentryState {
     Attached,
     /// The dentry has its parent, but may be unhashed, which makes `getcwd` fail.
@@ -35,6 +35,7 @@ pub(crate) enum DentryState {
     Removed,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct Dentry {
     inode: InodeId,
     pub(crate) key: DentryKey,
@@ -46,6 +47,7 @@ pub(crate) struct Dentry {
     /// The threads that may not yet have applied such a reply.
     pub(crate) pending_threads: Vec<u32>,
     /// `key` was the true position at some instant after this one.
+    #[serde(skip)]
     pub(crate) confirmation_time: Option<Instant>,
 }
 
@@ -68,7 +70,7 @@ pub(crate) struct OwnMove {
     version: Option<u64>,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct DentryTable {
     /// All cached directories but the root.
     dentries: FxHashMap<INodeNo, Dentry>,

@@ -3,6 +3,7 @@
 //! The offset after an entry is its name's hash plus a constant. It stays valid when other entries
 //! change. A listing is read completely before its first reply, so no failover can interrupt it.
 
+mod saved;
 mod snapshot;
 mod spool_quota;
 
@@ -15,6 +16,7 @@ use fuser::{FileHandle as HandleNumber, FileType, FopenFlags, INodeNo};
 use varve_client::{Client, Error, ListingSpool};
 use varve_proto::{ACCESS_READ, DirectoryEntry, DirectoryHandle, Errno, Node};
 
+pub(crate) use self::saved::SavedDirectories;
 use self::snapshot::{SPOOL_DIRECTORY, Snapshot, SnapshotTable};
 use crate::convert::{convert_inode, get_file_type};
 use crate::handle_table::HandleTable;
@@ -55,7 +57,7 @@ struct OpenDirectory {
     /// Acts as the process that opened the directory.
     client: Client,
     directory: DirectoryHandle,
-    _owner_watch: Option<OwnerWatch>,
+    owner_watch: Option<OwnerWatch>,
     snapshot: Option<Arc<Snapshot>>,
     /// The entries of one batch that follow `window`.
     unread_entries: VecDeque<DirectoryEntry>,
@@ -68,6 +70,20 @@ struct OpenDirectory {
 }
 
 impl OpenDirectory {
+    fn new(client: Client, directory: DirectoryHandle, owner_watch: Option<OwnerWatch>) -> Self {
+        Self {
+            client,
+            directory,
+            owner_watch,
+            snapshot: None,
+            unread_entries: VecDeque::new(),
+            next_batch_index: 0,
+            window: VecDeque::new(),
+            start_offset: 0,
+            end_offset: 0,
+        }
+    }
+
     /// Moves the window's start to `offset`. Offset 0 takes a new snapshot.
     async fn seek_to_offset(
         &mut self,
@@ -168,17 +184,7 @@ impl OpenDirectories {
             Err(error) if error == Errno::ENOENT => {}
             result => result?,
         }
-        let directory = OpenDirectory {
-            client: client.clone(),
-            directory,
-            _owner_watch: watch_owner.await?,
-            snapshot: None,
-            unread_entries: VecDeque::new(),
-            next_batch_index: 0,
-            window: VecDeque::new(),
-            start_offset: 0,
-            end_offset: 0,
-        };
+        let directory = OpenDirectory::new(client.clone(), directory, watch_owner.await?);
         let handle = self.handles.insert_handle((directory.into(), client, call_label));
         Ok(Opened { handle, flags: FopenFlags::empty() })
     }

@@ -23,6 +23,7 @@ use crate::errno::RequestKind;
 use crate::metrics::RequestTimer;
 use crate::reader_pool::{ReaderPool, RequestEnd};
 use crate::reply::Reply;
+use crate::restart::gate::Activity;
 
 /// How long a call continues after a signal that the caller handles. The kernel reports every
 /// `SIGCHLD` and timer, and programs expect no `EINTR` from a file system that is merely busy.
@@ -92,6 +93,11 @@ impl Dispatcher {
         task: impl Future<Output = ()> + Send + 'static,
     ) {
         self.readers.begin_background_request();
+        let activity = Activity::begin();
+        let task = async move {
+            task.await;
+            drop(activity);
+        };
         start_task(&self.runtime, Box::pin(task));
         reply.ok();
         self.readers.end_request(RequestEnd::Reply);
@@ -175,10 +181,12 @@ impl Dispatcher {
         let interrupt_senders = self.interrupt_senders.clone();
         interrupt_senders.lock().insert(request_id, sender);
         let operation = create_operation(Interrupt(receiver));
+        let activity = Activity::begin();
         let task = async move {
             let result = operation.await;
             interrupt_senders.lock().remove(&request_id);
             timer.send_result(reply, kind, result);
+            drop(activity);
         };
         start_task(&self.runtime, Box::pin(task));
     }

@@ -79,6 +79,10 @@ impl Durability {
         }
     }
 
+    pub(crate) fn has_barrier(&self) -> bool {
+        self.barrier.is_some()
+    }
+
     /// Notes that the kernel has promised to send SYNCFS.
     pub(crate) fn record_syncfs_capability(&self) {
         self.receives_sync.store(true, Relaxed);

@@ -58,4 +58,9 @@ impl ExitWatchdog {
         move_to_own_thread(pipe.into(), move |_pipe| end_receiver.recv())?;
         Ok(Self { shell, end_sender })
     }
+
+    /// Ends the shell, and leaves the connection intact.
+    pub(crate) fn cancel_abort(mut self) {
+        _ = self.shell.kill().and_then(|()| self.shell.wait());
+    }
 }

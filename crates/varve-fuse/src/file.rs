@@ -1,5 +1,7 @@
 //! Open files and their data.
 
+mod saved;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,6 +16,7 @@ use varve_proto::{
     FileHandle, FileKind, MonotonicTime, Name, Node, TimeChange,
 };
 
+pub(crate) use self::saved::SavedFiles;
 use crate::attributes::read_attributes;
 use crate::caller::Caller;
 use crate::convert::convert_inode;

@@ -32,6 +32,22 @@ impl<T> HandleTable<T> {
         self.handles.lock().remove(&number.0)
     }
 
+    /// Also returns the next number.
+    pub(crate) fn list_handles(&self) -> (Vec<(HandleNumber, Arc<T>)>, u64) {
+        let handles = self.handles.lock();
+        let handles =
+            handles.iter().map(|(number, handle)| (HandleNumber(*number), handle.clone()));
+        (handles.collect(), self.next_number.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn restore_handle(&self, number: HandleNumber, handle: T) {
+        self.handles.lock().insert(number.0, Arc::new(handle));
+    }
+
+    pub(crate) fn set_next_number(&self, number: u64) {
+        self.next_number.store(number, Ordering::Relaxed);
+    }
+
     pub(crate) fn list_numbers(&self) -> Vec<HandleNumber> {
         self.handles.lock().keys().copied().map(HandleNumber).collect()
     }

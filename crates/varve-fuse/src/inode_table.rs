@@ -23,13 +23,14 @@ use crate::namespace::PendingRefresh;
 const FIRST_ALIAS: u64 = 1 << 63;
 
 /// A name in a directory that the kernel has cached.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct DentryKey {
     /// The directory's node number.
     pub parent: INodeNo,
     pub name: Name,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 struct CachedInode {
     node: Node,
     /// Entry replies that the kernel has not yet forgotten.
@@ -37,6 +38,7 @@ struct CachedInode {
     /// From the latest read. Their permissions never return to those of an earlier read.
     attributes: Option<Attributes>,
     /// When those permissions were first recorded.
+    #[serde(skip)]
     permissions_time: Option<Instant>,
     link_target: Option<Bytes>,
     /// Since the latest read, a reply has repeated old permissions or a placeholder.
@@ -81,6 +83,7 @@ impl CachedInode {
 
 /// A regular file's handle is its inode number, so regular files take no memory here. The kernel
 /// never names an inode that it has forgotten, so each absent number is a regular file.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct InodeTable {
     inodes: FxHashMap<INodeNo, Box<CachedInode>>,
     pub(crate) dentries: DentryTable,

@@ -11,16 +11,16 @@ use varve_client::Error;
 use varve_proto::{FileLock, LockClass, LockMode, LockRequest};
 
 pub(crate) use self::close_tracking::track_close;
-use crate::dispatch::Interrupt;
 use crate::file::OpenFiles;
 use crate::page_cache::WriteBackMode;
 use crate::system_call::SystemCall;
 
 /// The READs of a handle that fill pages. The kernel sends RELEASE, which ends the handle's own locks,
 /// only after them, and `close` does not wait for a read-ahead.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ReleaseDelay {
     /// Each READ that has started since the last `close` has a receiver.
+    #[serde(skip)]
     page_reads: Mutex<watch::Sender<()>>,
     has_had_lock: AtomicBool,
 }
@@ -77,13 +77,13 @@ impl OpenFiles {
         self.handles.get_handle(handle)?.file.find_lock_conflict(request).await
     }
 
-    /// Locks or unlocks. With `interrupt`, waits until the lock is free or a signal arrives.
+    /// Locks or unlocks. With `interrupt`, waits until the lock is free or that completes.
     pub(crate) async fn set_lock(
         &self,
         handle: HandleNumber,
         thread_id: u32,
         mut request: LockRequest,
-        interrupt: Option<Interrupt>,
+        interrupt: Option<impl Future<Output = ()> + Send>,
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
         let may_belong_to_handle =
@@ -100,12 +100,9 @@ impl OpenFiles {
         match interrupt {
             // Another thread can release the locks of an open file, so its wait proves no deadlock.
             Some(interrupt) if may_belong_to_handle => {
-                let cancel = interrupt.wait_for_signal();
-                open_file.file.wait_for_lock_without_detection(request, cancel).await?
+                open_file.file.wait_for_lock_without_detection(request, interrupt).await?
             }
-            Some(interrupt) => {
-                open_file.file.wait_for_lock(request, interrupt.wait_for_signal()).await?
-            }
+            Some(interrupt) => open_file.file.wait_for_lock(request, interrupt).await?,
             None => open_file.file.set_lock(request).await?,
         }
         // Unlike reads, mappings and `splice` would otherwise not show what earlier holders wrote.

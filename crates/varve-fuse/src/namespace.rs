@@ -9,6 +9,7 @@ mod permission_refresh;
 mod rename_checks;
 mod replaced_file;
 mod root_squash;
+mod saved;
 mod unchanged_directories;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -27,6 +28,7 @@ use varve_proto::{
 pub(crate) use self::acl_reads::create_acl_refusal;
 pub(crate) use self::owner_watch::OwnerWatch;
 pub(crate) use self::permission_refresh::PendingRefresh;
+pub(crate) use self::saved::SavedNamespace;
 use crate::attributes::{
     ReplyAttributes, create_partial_attributes, create_placeholder, read_directory_permissions,
 };

@@ -15,6 +15,7 @@ use std::thread::JoinHandle;
 use parking_lot::Mutex;
 
 pub(crate) use self::pool::OwnThreadPool;
+use crate::restart::gate::begin_own_call;
 
 static THREAD_IDS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
@@ -84,6 +85,7 @@ pub(crate) fn run_with_descriptor<T: Send>(
     descriptor: Option<RawFd>,
     call: impl FnOnce(u32) -> T + Send,
 ) -> io::Result<T> {
+    let _own_call = begin_own_call();
     let run_call = || {
         unshare_descriptors(descriptor.as_slice())?;
         let thread_id = get_thread_id();

@@ -26,6 +26,7 @@ mod read_pacing;
 mod reading_threads;
 mod remaining_pages;
 mod request_limit;
+mod saved;
 mod truncation;
 mod write_back;
 mod write_call;
@@ -47,14 +48,17 @@ pub(crate) use self::attribute_replies::{AttributeRequest, RequestType};
 pub(crate) use self::cached_file::CachedFile;
 use self::closed_files::ClosedFiles;
 pub(crate) use self::inode_directory::{InodeDirectory, OwnEntry};
-use self::inode_state::{ALL_PAGES, Call, HandleKind, Sequence};
+pub(crate) use self::inode_state::HandleKind;
+use self::inode_state::{ALL_PAGES, Call, Sequence};
 pub(crate) use self::mapping_mode::MappingMode;
 use self::notifier::KernelNotifier;
 pub(crate) use self::request_limit::RequestLimit;
+pub(crate) use self::saved::SavedPageCache;
 pub(crate) use self::truncation::TruncationEffect;
 pub(crate) use self::write_back::{OWN_HANDLE, WriteBackMode};
 pub(crate) use self::write_call::{WriteCall, WriteRequest, WrittenBytes};
 use crate::attributes::ReplyAttributes;
+use crate::restart::gate::wait_for_gate;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -324,6 +328,7 @@ impl PageCache {
         let mut settlement = tokio::spawn(async {});
         loop {
             tokio::time::sleep(REFRESH_INTERVAL).await;
+            wait_for_gate(false).await;
             let (files, has_changes) = {
                 let table = &mut *self.table.lock();
                 let closed = table

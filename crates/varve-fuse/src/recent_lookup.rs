@@ -15,7 +15,7 @@ const GENERATION_CAPACITY: usize = 1 << 13;
 const MAX_ENTRY_COUNT: usize = 2;
 
 /// An entry that a lookup found.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct FoundEntry {
     pub(crate) parent: DirectoryHandle,
     pub(crate) key: DentryKey,
@@ -25,21 +25,23 @@ pub(crate) struct FoundEntry {
     /// `None` if the reply had a placeholder.
     pub(crate) attributes: Option<Attributes>,
     /// The start of the lookup.
+    #[serde(with = "varve_client::handover::SavedMonotonicTime")]
     pub(crate) link_time: MonotonicTime,
 }
 
 /// The inode in a thread's latest entry reply.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct RecentInode {
     pub(crate) attributes: Attributes,
     /// The inode had a link at some later instant.
+    #[serde(with = "varve_client::handover::SavedMonotonicTime")]
     pub(crate) link_time: MonotonicTime,
     /// Set from a CREATE until the permission check that ends the same `open` call.
     pub(crate) awaits_creation_check: bool,
 }
 
 /// What a thread's requests imply for its later ones, until one that is no LOOKUP or GETATTR.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct WalkState {
     /// The thread has sent a GETATTR. Before its first, it holds no lock.
     pub(crate) has_started: bool,
@@ -47,6 +49,7 @@ pub(crate) struct WalkState {
     /// The thread may repeat its walk after `ESTALE`, and must first wait for this dentry's move.
     pub(crate) awaited_move: Option<INodeNo>,
     /// The end of that wait. The kernel does not repeat an `open` a second time.
+    #[serde(skip)]
     pub(crate) retry_time: Option<Instant>,
     /// The thread repeats a removal or rename, in which these entries need an alias.
     pub(crate) contended_entries: Vec<(DirectoryHandle, Name)>,
@@ -54,7 +57,7 @@ pub(crate) struct WalkState {
     pub(crate) has_parent_link: bool,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ThreadRecord {
     pub(crate) walk: WalkState,
     /// The entry for which the thread's latest SETATTR has made the kernel repeat the call.
@@ -124,7 +127,7 @@ impl ThreadRecord {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct RecentLookups {
     current: FxHashMap<u32, ThreadRecord>,
     previous: FxHashMap<u32, ThreadRecord>,

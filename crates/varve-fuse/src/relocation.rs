@@ -67,6 +67,8 @@ pub(crate) struct Relocator {
     cached_walks: Mutex<FxHashMap<u32, CachedPath>>,
     /// A task holds this exclusively to pause other path walks.
     walk_gate: RwLock<()>,
+    /// Starts a check of the working directories.
+    pub(crate) revocation_signal: Arc<Notify>,
 }
 
 impl Relocator {
@@ -84,12 +86,13 @@ impl Relocator {
             own_walks: Mutex::default(),
             cached_walks: Mutex::default(),
             walk_gate: RwLock::default(),
+            revocation_signal: Arc::default(),
         })
     }
 
     /// Checks the working directories whenever the entry of a cached directory loses its lease.
     pub(crate) async fn follow_revocations(self: Arc<Self>) {
-        let signal = Arc::new(Notify::new());
+        let signal = self.revocation_signal.clone();
         let listener_signal = signal.clone();
         let inodes = self.inodes.clone();
         self.client.set_entry_revocation_listener(Box::new(move |parent, name_hash| {

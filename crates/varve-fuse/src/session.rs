@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
@@ -29,9 +30,13 @@ use crate::file_system::FileSystem;
 use crate::mount_point::{MountPoint, is_disconnected_mount};
 use crate::namespace::Namespace;
 use crate::outage::OutageMonitor;
-use crate::own_thread::run_on_own_thread;
+use crate::own_thread::{hold_mount_namespace, run_on_own_thread};
 use crate::page_cache::MappingMode;
 use crate::reader_pool::{ReaderPool, SESSION_THREAD_COUNT};
+use crate::restart::Restarter;
+use crate::restart::control::enable_restarts;
+use crate::restart::gate::Activity;
+use crate::restart::saved_mount::{SavedMount, adopt_descriptor};
 use crate::snapshots::{Router, SnapshotAdapter, SnapshotTrees};
 use crate::supervisor::is_replacement_process;
 
@@ -50,11 +55,11 @@ pub(crate) struct SessionOptions {
 pub(crate) struct Session {
     pub(crate) file_system: &'static FileSystem,
     thread: JoinHandle<io::Result<()>>,
-    _exit_watchdog: Option<ExitWatchdog>,
+    restarter: &'static Restarter,
 }
 
 impl Session {
-    /// Mounts `client`'s cluster on the absolute path `mount_point`.
+    /// Mounts `client`'s cluster on the absolute path `mount_point`, or continues the `saved` mount.
     /// Requests that wait run on the current runtime.
     pub(crate) fn start(
         client: Client,
@@ -62,12 +67,17 @@ impl Session {
         config_path: &Path,
         mount_point: &Path,
         options: SessionOptions,
+        saved: Option<SavedMount>,
     ) -> anyhow::Result<Self> {
         let SessionOptions { is_shared, has_explicit_timeout, buffering, mapping_mode, ref flags } =
             options;
         let root_client = client.with_timeout(TRANSITION_TIMEOUT);
-        let has_catalog =
-            !futures::executor::block_on(SnapshotTrees::is_catalog_name_taken(&root_client))?;
+        let has_catalog = match &saved {
+            Some(saved) => saved.has_catalog,
+            None => {
+                !futures::executor::block_on(SnapshotTrees::is_catalog_name_taken(&root_client))?
+            }
+        };
         if !has_catalog {
             tracing::warn!("the root has an entry `.snapshots`, which hides the list of snapshots");
         }
@@ -75,9 +85,16 @@ impl Session {
         mapping_mode.check_privileges(is_shared)?;
         let classifier = Arc::new(StackClassifier);
         let source = config_path.canonicalize()?;
-        let block_mount = create_block_mount(&source, flags);
+        let block_mount = saved.is_none().then(|| create_block_mount(&source, flags)).flatten();
         let durability = Durability::new(block_mount.as_ref(), buffering);
-        let files = OpenFiles::new(client.clone(), durability, mapping_mode);
+        let mut files = OpenFiles::new(client.clone(), durability, mapping_mode);
+        if let Some(saved) = &saved {
+            files.page_cache.restore_context(&saved.files.page_cache);
+            if saved.receives_sync {
+                files.durability.record_syncfs_capability();
+                hold_mount_namespace()?;
+            }
+        }
         let page_cache = files.page_cache.clone();
         let write_listener: WriteListener = Box::new(move |inode, action| {
             Box::pin(page_cache.clone().begin_socket_call(convert_inode(inode), action))
@@ -97,6 +114,7 @@ impl Session {
         }));
         file_system.client.set_change_listener(Box::new(move |change| {
             Box::pin(async move {
+                let _activity = Activity::begin_when_open().await;
                 let page_cache = file_system.files.page_cache.clone();
                 let outcome = page_cache.apply_foreign_change(&change).await;
                 file_system.namespace.refresh_directory(change.inode).await;
@@ -106,7 +124,7 @@ impl Session {
         file_system.attach_barrier();
         let readers = Arc::new(ReaderPool::default());
         let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);
-        let trees = Box::leak(Box::new(SnapshotTrees::new(file_system.client.clone())));
+        let trees = &*Box::leak(Box::new(SnapshotTrees::new(file_system.client.clone())));
         let adapter = Router {
             live: Adapter { file_system, dispatcher },
             snapshots: create_snapshot_adapter(
@@ -118,36 +136,69 @@ impl Session {
             has_catalog,
         };
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-        let (session, unmounter) =
-            open_session(adapter, block_mount, mount_point, (&source, "varve"), &options)?;
+        let (session, unmounter, mount_point) = match &saved {
+            Some(saved) => {
+                let config = create_config(source, "varve", is_shared)?;
+                let session = saved.negotiation.resume_session(
+                    adapter,
+                    adopt_descriptor(saved.device)?,
+                    config,
+                )?;
+                let mount_point =
+                    MountPoint { path: mount_point.into(), device: saved.device_number };
+                (session, create_unmounter(mount_point.path.clone()), mount_point)
+            }
+            None => {
+                let (session, unmounter) =
+                    open_session(adapter, block_mount, mount_point, (&source, "varve"), &options)?;
+                (session, unmounter, MountPoint::new(mount_point)?)
+            }
+        };
         readers.set_device(session.as_fd().try_clone_to_owned()?);
-        let mount_point = MountPoint::new(mount_point)?;
         let page_cache = &file_system.files.page_cache;
         page_cache.context.notifier.attach_mount(session.notifier(), session.as_fd().as_raw_fd());
         page_cache.context.inode_directory.attach_mount(mount_point.clone());
         let exit_watchdog = ExitWatchdog::start(mount_point.device).inspect_err(|error| {
             tracing::warn!(%error, "cannot use fusectl: a killed mount may need `umount -f` to exit");
         });
-        tokio::spawn(page_cache.clone().refresh_open_files());
         mount_point.raise_read_ahead();
         file_system.namespace.attach_mount(mount_point.clone(), session.notifier());
+        let restarter = &*Box::leak(Box::new(Restarter {
+            file_system,
+            trees,
+            has_catalog,
+            mount_point: mount_point.clone(),
+            device: session.as_fd().try_clone_to_owned()?,
+            runtime: Handle::current(),
+            exit_watchdog: exit_watchdog.ok().into(),
+        }));
+        let is_new_mount = saved.is_none();
+        if let Some(saved) = saved {
+            saved.restore_mount(restarter)?;
+        }
+        tokio::spawn(page_cache.clone().refresh_open_files());
         let thread = std::thread::spawn(move || session.run());
-        page_cache.context.inode_directory.cache_entry();
-        futures::executor::block_on(page_cache.context.measure_request_limit());
+        if is_new_mount {
+            page_cache.context.inode_directory.cache_entry();
+            futures::executor::block_on(page_cache.context.measure_request_limit());
+        }
         tokio::spawn(file_system.run_loss_reporter());
-        if !verify_symbols(&mount_point.path) {
+        if is_new_mount && !verify_symbols(&mount_point.path) {
             tracing::warn!(
                 "cannot recognize permission checks in /proc/TID/stack, which needs CAP_SYS_ADMIN: \
                  path walks will be slow, and need every stripe of each directory"
             );
         }
         tokio::spawn(unmount_on_signal(mount_point, unmounter, signals));
-        Ok(Self { file_system, thread, _exit_watchdog: exit_watchdog.ok() })
+        enable_restarts(restarter);
+        Ok(Self { file_system, thread, restarter })
     }
 
     /// Returns when the file system is unmounted and its last file is closed.
     pub(crate) fn wait_for_end(self) -> anyhow::Result<()> {
-        join_session(self.thread)
+        let result = join_session(self.thread);
+        self.restarter.exit_watchdog.lock().take();
+        result
     }
 }
 
@@ -233,13 +284,23 @@ fn open_session<F: fuser::Filesystem>(
         }
     };
     let connection = mount.attach(path, replaces_mount)?;
-    let path = path.to_owned();
-    let unmount =
-        move || Ok(run_on_own_thread(|_| rustix::mount::unmount(&path, UnmountFlags::DETACH))??);
+    let unmount = create_unmounter(path.into());
     match fuser::Session::from_fd(adapter, connection, config.acl, config) {
-        Ok(session) => Ok((session, Box::new(unmount))),
+        Ok(session) => Ok((session, unmount)),
         Err(error) => Ok(unmount().and(Err(error))?),
     }
+}
+
+fn create_unmounter(path: PathBuf) -> Unmounter {
+    Box::new(move || {
+        if rustix::process::geteuid().is_root() {
+            return Ok(run_on_own_thread(|_| {
+                rustix::mount::unmount(&path, UnmountFlags::DETACH)
+            })??);
+        }
+        // It logs its own error.
+        Command::new("fusermount3").arg("-uz").arg(path).status().map(drop)
+    })
 }
 
 fn create_config(

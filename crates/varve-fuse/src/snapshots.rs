@@ -6,6 +6,7 @@
 mod adapter;
 mod node_table;
 mod router;
+mod saved;
 
 use std::ffi::OsStr;
 use std::sync::{Arc, Weak};
@@ -25,6 +26,7 @@ use varve_proto::{
 pub(crate) use self::adapter::SnapshotAdapter;
 use self::node_table::{CATALOG_NUMBER, NodeTable, SnapshotNode, compute_number};
 pub(crate) use self::router::Router;
+pub(crate) use self::saved::SavedNode;
 use crate::attributes::create_internal_attributes;
 use crate::call_stack::{CallClassifier, KernelCall, StackClassifier};
 use crate::caller::Caller;
@@ -90,24 +92,26 @@ impl SnapshotTrees {
         }
     }
 
+    fn get_view(&self, epoch: SnapshotEpoch) -> Result<Arc<View>, Error> {
+        let mut views = self.views.lock();
+        views.retain(|_, view| view.strong_count() > 0);
+        let view = match views.get(&epoch).and_then(Weak::upgrade) {
+            Some(view) => view,
+            None => {
+                let client = self.client.at_snapshot(epoch)?;
+                Arc::new(View { epoch, client, directories: OpenDirectories::new() })
+            }
+        };
+        views.insert(epoch, Arc::downgrade(&view));
+        Ok(view)
+    }
+
     async fn read_root(
         &self,
         epoch: SnapshotEpoch,
         parent: INodeNo,
     ) -> Result<SnapshotNode, Error> {
-        let view = {
-            let mut views = self.views.lock();
-            views.retain(|_, view| view.strong_count() > 0);
-            let view = match views.get(&epoch).and_then(Weak::upgrade) {
-                Some(view) => view,
-                None => {
-                    let client = self.client.at_snapshot(epoch)?;
-                    Arc::new(View { epoch, client, directories: OpenDirectories::new() })
-                }
-            };
-            views.insert(epoch, Arc::downgrade(&view));
-            view
-        };
+        let view = self.get_view(epoch)?;
         let node = Node::Directory(view.client.get_root());
         let attributes = match self.nodes.get_node(compute_number(epoch, node.get_inode())) {
             Ok(known) if (known.view.epoch, known.node) == (epoch, node) => known.attributes,

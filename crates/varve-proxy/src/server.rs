@@ -113,6 +113,10 @@ impl ProxyServer {
         Ok(())
     }
 
+    pub fn has_connection(&self) -> bool {
+        self.users.lock().values().any(|limits| limits.has_connection())
+    }
+
     fn get_user_limits(self: &Arc<Self>, uid: u32) -> Arc<UserLimits> {
         let add_user = || {
             tokio::spawn(self.clone().remove_idle_user(uid));

@@ -58,6 +58,10 @@ impl Default for UserLimits {
 }
 
 impl UserLimits {
+    pub(crate) fn has_connection(&self) -> bool {
+        self.connection_permits.available_permits() < MAX_CONNECTION_COUNT
+    }
+
     /// Returns `None` if the user has too many calls in progress on the shard of `call`.
     pub(crate) fn admit_call(
         &self,

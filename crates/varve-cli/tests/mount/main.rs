@@ -51,6 +51,7 @@ mod refused_writes;
 mod replaced_names;
 mod request_order;
 mod resized_reads;
+mod restarts;
 mod root_squash;
 mod small_disks;
 mod snapshots;

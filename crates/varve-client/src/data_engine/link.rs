@@ -80,7 +80,7 @@ pub(super) struct Link {
 impl Link {
     pub(super) fn new(server: DataServerId, config: &DataEngineConfig) -> Self {
         Self {
-            id: DataConnectionId { server, generation: 0 },
+            id: DataConnectionId { server, generation: config.options.get_first_sequence() },
             phase: Phase::Idle,
             response_timeout: config.options.silence_timeout + HEARTBEAT_MARGIN,
             changes: Arc::default(),

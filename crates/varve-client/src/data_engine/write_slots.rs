@@ -32,6 +32,7 @@ impl DataEngine {
             slots.slot_count - 1
         });
         slots.last_sequence += 1;
-        PendingWrite { engine: self, id: WriteId { slot, sequence: slots.last_sequence } }
+        let sequence = self.config.options.get_first_sequence() + slots.last_sequence;
+        PendingWrite { engine: self, id: WriteId { slot, sequence } }
     }
 }

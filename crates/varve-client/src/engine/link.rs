@@ -68,7 +68,8 @@ pub(super) struct Link {
 
 impl Link {
     pub(super) fn new(shard: ShardId, options: ClientOptions) -> Self {
-        Self { shard, options, ..Self::default() }
+        let generation = ConnectionGeneration(options.get_first_sequence());
+        Self { shard, options, generation, ..Self::default() }
     }
 
     #[inline]

@@ -11,6 +11,7 @@ mod allowance;
 pub(crate) mod attributes;
 mod flush;
 mod flush_wait;
+pub mod handover;
 mod hold;
 pub mod internal;
 mod lock;
@@ -154,6 +155,10 @@ impl InProcessFile {
 
 #[async_trait]
 impl FileBackend for InProcessFile {
+    fn find_in_process_file(&self) -> Option<&InProcessFile> {
+        Some(self)
+    }
+
     fn get_locks(&self) -> Result<FileLocks<'_>, Errno> {
         Ok(self.get_file_locks())
     }

@@ -18,7 +18,7 @@ const MAX_LOCK_ATTEMPT_COUNT: usize = 100;
 
 /// Keeps this client's exclusive lease of a file. Until it is dropped, other clients' reads, writes
 /// and truncations wait, unless this client is unresponsive.
-pub struct PageLease(Arc<OpenFile>);
+pub struct PageLease(pub(super) Arc<OpenFile>);
 
 impl Drop for PageLease {
     fn drop(&mut self) {

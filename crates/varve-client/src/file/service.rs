@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
 use varve_proto::limits::{get_renewal_check_period, get_renewal_period};
-use varve_proto::{ClientId, DataServerStatus, FileState, InodeId, MonotonicTime, ShardId};
+use varve_proto::{
+    ClientId, DataServerStatus, DataState, FileState, InodeId, MonotonicTime, ShardId,
+};
 
 use super::hold::renew_open_leases;
 use super::open_file::OpenFile;
@@ -68,6 +70,7 @@ impl DataService {
                     .saturating_mul(engine.get_config().options.cache_capacity)
                     .min(MAX_BLOCK_CACHE_BYTES),
             ),
+            last_sequence: engine.get_config().options.get_first_sequence().into(),
             engine,
             buffer_usage: Arc::default(),
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
@@ -78,7 +81,6 @@ impl DataService {
             unreported_loss: Arc::default(),
             has_byte_limits: has_byte_limits.clone(),
             unreported_uses: UnreportedUses::default(),
-            last_sequence: AtomicU64::new(0),
             files: Mutex::default(),
             maintenance_start: Once::new(),
         });
@@ -148,14 +150,7 @@ impl DataService {
         file_state: FileState,
         link_time: MonotonicTime,
     ) -> Arc<OpenFile> {
-        self.maintenance_start.call_once(|| {
-            self.engine.spawn_task(run_maintenance(
-                Arc::downgrade(self),
-                Arc::downgrade(&client.shared),
-                self.engine.clone(),
-                self.lease_term,
-            ));
-        });
+        self.start_maintenance(client);
         // Dropping a file locks the table, so this outlives the guard.
         let known_file;
         let mut files = self.files.lock();
@@ -173,12 +168,45 @@ impl DataService {
             return file.clone();
         }
         let expiry = link_time + self.get_open_lease_term();
-        let mut state = State::new(self.holder, file_state, expiry, |version| {
-            FileBlocks::open_file(&self.block_cache, inode, version)
-        });
+        let mut state =
+            State::new(self.holder, file_state, expiry, |version| self.open_blocks(inode, version));
         state.open_lease.record_contact(link_time);
+        let file = self.create_file(client, inode, state);
+        files.insert(inode, Arc::downgrade(&file));
+        file
+    }
+
+    /// Adds the files of a predecessor.
+    pub(super) fn insert_files<'a>(
+        self: &Arc<Self>,
+        client: &Client,
+        files: impl Iterator<Item = &'a Arc<OpenFile>>,
+    ) {
+        let entries = Vec::from_iter(files.map(|file| (file.inode, Arc::downgrade(file))));
+        self.files.lock().extend(entries);
+        self.start_maintenance(client);
+    }
+
+    fn start_maintenance(self: &Arc<Self>, client: &Client) {
+        self.maintenance_start.call_once(|| {
+            let (service, client) = (Arc::downgrade(self), Arc::downgrade(&client.shared));
+            let task = run_maintenance(service, client, self.engine.clone(), self.lease_term);
+            self.engine.spawn_task(task);
+        });
+    }
+
+    pub(super) fn open_blocks(&self, inode: InodeId, version: (&DataState, u64)) -> FileBlocks {
+        FileBlocks::open_file(&self.block_cache, inode, version)
+    }
+
+    pub(super) fn create_file(
+        self: &Arc<Self>,
+        client: &Client,
+        inode: InodeId,
+        mut state: State,
+    ) -> Arc<OpenFile> {
         state.losses.client_loss = self.unreported_loss.clone();
-        let file = Arc::new(OpenFile {
+        Arc::new(OpenFile {
             inode,
             service: self.clone(),
             state: Mutex::new(state),
@@ -189,9 +217,7 @@ impl DataService {
             lock_owners: Mutex::default(),
             append_order: tokio::sync::Mutex::default(),
             repeated_write_count: 0.into(),
-        });
-        files.insert(inode, Arc::downgrade(&file));
-        file
+        })
     }
 
     pub(super) fn forget_file(&self, inode: InodeId) {

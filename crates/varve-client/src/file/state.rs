@@ -11,6 +11,7 @@ mod lease;
 mod open_lease;
 mod publication;
 pub(super) mod read_ahead;
+mod saved;
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -36,6 +37,7 @@ use self::open_lease::OpenLease;
 pub(super) use self::publication::LeasePeriod;
 use self::publication::PublicationState;
 use self::read_ahead::ReadAheadUnits;
+pub(super) use self::saved::SavedState;
 use crate::Error;
 use crate::data_engine::DataEngine;
 
@@ -60,7 +62,7 @@ pub(super) enum AccessMode {
 }
 
 /// The state that a file's [`super::PageLease`]s share.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct PageHold {
     /// That of the exclusive lease.
     pub(super) generation: FileGeneration,
@@ -108,8 +110,18 @@ impl State {
     ) -> Self {
         let mut cache = InodeCache::default();
         cache.merge_file_state(file_state, QueryStart::default());
+        let open_lease = OpenLease::new(open_lease_expiry, cache.get_data().lease.eviction_count);
+        Self::from_cache(holder, cache, open_lease, open_blocks)
+    }
+
+    fn from_cache(
+        holder: ClientId,
+        cache: InodeCache,
+        open_lease: OpenLease,
+        open_blocks: impl FnOnce((&DataState, u64)) -> FileBlocks,
+    ) -> Self {
         Self {
-            open_lease: OpenLease::new(open_lease_expiry, cache.get_data().lease.eviction_count),
+            open_lease,
             blocks: open_blocks((cache.get_data(), cache.get_size())),
             cache,
             allowance: Default::default(),

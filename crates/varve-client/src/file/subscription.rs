@@ -59,6 +59,11 @@ impl Subscriptions {
         self.update_shard(inode.get_owner_shard(), |it| it.entries.get_mut(&inode).map(update))?
     }
 
+    /// Notes that the owner shard may omit notices of overwrites until it gets a later `sequence`.
+    pub(super) fn assume_size_only(&self, inode: InodeId, sequence: u64) {
+        self.update_entry(inode, |entry| entry.size_only_sequence = Some(sequence));
+    }
+
     pub(super) fn record_disconnection(&self, shard: ShardId) {
         self.update_shard(shard, |shard| {
             shard.is_disconnected = true;
@@ -127,19 +132,27 @@ impl DataService {
         }))
     }
 
+    /// Counts a reference to the subscription, without a request.
+    pub(super) fn add_subscription(
+        self: &Arc<Self>,
+        client: &Client,
+        inode: InodeId,
+    ) -> FileSubscription {
+        let change_count = self.use_shard(client, inode.get_owner_shard(), |shard| {
+            shard.add_reference(inode, self.engine.get_time()).change_count
+        });
+        FileSubscription { service: self.clone(), inode, retention: None, change_count }
+    }
+
     /// See [`Client::subscribe_to_file`].
     pub(crate) async fn subscribe_to_file(
         self: &Arc<Self>,
         client: &Client,
         inode: InodeId,
     ) -> Result<FileSubscription, Error> {
-        let change_count = self.use_shard(client, inode.get_owner_shard(), |shard| {
-            shard.add_reference(inode, self.engine.get_time()).change_count
-        });
+        let mut subscription = self.add_subscription(client, inode);
         let file = self.find_file(inode);
-        let retention = file.as_ref().and_then(|file| file.choose_retention());
-        let subscription =
-            FileSubscription { service: self.clone(), inode, retention, change_count };
+        subscription.retention = file.as_ref().and_then(|file| file.choose_retention());
         if !file.is_some_and(|file| file.has_first_lease()) {
             self.complete_subscription(client, inode).await?;
         }

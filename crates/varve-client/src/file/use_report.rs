@@ -27,6 +27,10 @@ impl UnreportedUses {
         self.0.lock().keys().copied().collect()
     }
 
+    pub(super) fn list_inodes(&self) -> Vec<InodeId> {
+        self.0.lock().values().flat_map(|uses| uses.keys().copied()).collect()
+    }
+
     fn list_uses(&self, shard: ShardId) -> Vec<(InodeId, MonotonicTime)> {
         self.0.lock().get(&shard).into_iter().flatten().map(|(id, time)| (*id, *time)).collect()
     }

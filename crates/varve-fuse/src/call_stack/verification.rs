@@ -22,7 +22,12 @@ struct Probe {
     call: Option<KernelCall>,
 }
 
-pub(super) fn is_verified() -> bool {
+/// Takes over the result from before a restart.
+pub(crate) fn set_verified(is_verified: bool) {
+    IS_VERIFIED.store(is_verified, Relaxed);
+}
+
+pub(crate) fn is_verified() -> bool {
     IS_VERIFIED.load(Relaxed)
 }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_client::{Client, Error, ListingSpool};
-use varve_proto::{DirectoryHandle, Errno, InodeId};
+use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, InodeId};
 
 use super::spool_quota::{SpoolQuota, SpoolReservation};
 
@@ -40,6 +40,24 @@ async fn has_equal_entries(left: &ListingSpool, right: &ListingSpool) -> bool {
 }
 
 impl SnapshotTable {
+    /// The quota has accepted these `batches` before a restart, so it refuses none.
+    pub(super) fn restore_snapshot(
+        &self,
+        uid: u32,
+        batches: Vec<Vec<DirectoryEntry>>,
+    ) -> Result<Arc<Snapshot>, Errno> {
+        let mut reservation = SpoolReservation::new(self.quota.clone(), uid);
+        let mut spool = ListingSpool::default();
+        let mut reserve_space = |size| {
+            reservation.try_resize(size, get_free_bytes);
+            true
+        };
+        for batch in batches {
+            spool.append_batch(batch, Path::new(SPOOL_DIRECTORY), &mut reserve_space)?;
+        }
+        Ok(Arc::new(Snapshot { spool, _reservation: reservation }))
+    }
+
     /// Reads all of `directory` as `client`. Gives `ENOMEM` if that exceeds the quota.
     pub(super) async fn take_snapshot(
         &self,

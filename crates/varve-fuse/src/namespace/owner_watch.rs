@@ -56,6 +56,12 @@ impl Namespace {
         Ok(Some(watch))
     }
 
+    /// For a directory that was open before a restart.
+    pub(crate) fn restore_watch(&'static self, directory: DirectoryHandle) -> OwnerWatch {
+        let task = tokio::spawn(self.keep_subscription(directory, None, oneshot::channel().0));
+        OwnerWatch(task.abort_handle())
+    }
+
     /// Drops `completion` once the subscription is complete.
     async fn keep_subscription(
         &self,

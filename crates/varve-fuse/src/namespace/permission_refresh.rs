@@ -24,9 +24,11 @@ use crate::caller::Caller;
 const WALK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Replies with different permissions have been sent for one directory.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct PendingRefresh {
     /// Some were not read from the servers, so they may have overtaken requests of any later time.
     pub(crate) follows_outage: bool,
+    #[serde(skip)]
     progress: Mutex<RefreshProgress>,
 }
 

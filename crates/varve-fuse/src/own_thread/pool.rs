@@ -11,6 +11,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::{get_thread_id, unshare_descriptors};
+use crate::restart::gate::begin_own_call;
 
 const MAX_IDLE_THREAD_COUNT: usize = 8;
 
@@ -35,7 +36,9 @@ impl PoolThread {
             let result = unshare_descriptors(&[descriptor, completion_number]);
             _ = id_sender.send(result.map(|()| get_thread_id()));
             for call in call_receiver {
+                let own_call = begin_own_call();
                 _ = result_sender.send(call());
+                drop(own_call);
                 // SAFETY: a call arrives only if this thread's table has its own copy of the descriptor.
                 let completion = unsafe { BorrowedFd::borrow_raw(completion_number) };
                 _ = rustix::io::write(completion, &1_u64.to_ne_bytes());

@@ -146,7 +146,7 @@ impl CachedFile {
                 (file.acquire_page_lease().await?, Some(Arc::new(file)))
             }
         };
-        let (file, recall) = (Arc::downgrade(self), lease.wait_for_recall());
+        let recall = lease.wait_for_recall();
         let id = self.update(|state| {
             let is_recalled = lease.is_recalled();
             state.lease = Some((Arc::new(lease), own_file));
@@ -156,10 +156,19 @@ impl CachedFile {
             }
             id
         });
+        self.watch_recall(recall, id);
+        Ok(())
+    }
+
+    pub(super) fn watch_recall(
+        self: &Arc<Self>,
+        recall: impl Future<Output = ()> + Send + 'static,
+        id: Sequence,
+    ) {
+        let file = Arc::downgrade(self);
         self.context.runtime.spawn(async move {
             recall.await;
             file.upgrade().map(|file| file.update(|state| state.inode.record_recall(id)))
         });
-        Ok(())
     }
 }

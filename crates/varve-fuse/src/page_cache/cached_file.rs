@@ -16,30 +16,41 @@ use super::inode_state::{
     Action, Call, ClosedState, InodeState, LockedRequest, Milliseconds, Outcome, Sequence,
 };
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(super) struct FileState {
     pub(super) inode: InodeState,
     /// The latest that were read. The mount's own requests get them.
+    #[serde(skip)]
     pub(super) attributes: Option<FileAttr>,
     /// That of the latest reply.
+    #[serde(skip)]
     pub(super) modify_time: Option<std::time::SystemTime>,
+    #[serde(skip)]
     pub(super) writable_files: Vec<Weak<File>>,
     /// That of a running truncation, which may have no handle.
+    #[serde(skip)]
     pub(super) truncating_client: Option<Client>,
     /// By thread ID, the size of the latest truncation through a handle.
     pub(super) truncation_sizes: FxHashMap<u32, u64>,
     /// With the file that was opened for it. Each running write-back has a clone.
+    #[serde(skip)]
     pub(super) lease: Option<(Arc<PageLease>, Option<Arc<File>>)>,
     /// `MountContext::mapping_token`, while the file is mapped.
+    #[serde(skip)]
     mapping_token: Option<Arc<()>>,
     /// The count of failed write-backs, and the latest error.
     pub(super) write_back_failures: Option<(u64, Errno)>,
     /// Those of the requests that may wait while the kernel holds the file's lock, oldest first.
+    #[serde(skip)]
     change_start_times: Vec<Instant>,
     pub(super) has_had_write: bool,
     /// Those that may change the kernel's state.
+    #[serde(skip)]
     pub(super) running_action_count: usize,
+    #[serde(skip)]
     pub(super) read_pacing: super::read_pacing::ReadPacing,
     pub(super) reading_threads: super::reading_threads::ReadingThreads,
+    #[serde(skip)]
     timer_deadline: Option<Milliseconds>,
 }
 

@@ -30,7 +30,7 @@ struct Slot {
 /// A SETATTR or LINK whose caller may not have applied its reply.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct PendingChange {
-    thread_id: u32,
+    pub(super) thread_id: u32,
     serial: u64,
 }
 

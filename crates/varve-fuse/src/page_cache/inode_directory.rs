@@ -29,7 +29,7 @@ pub(super) const OPEN_FLAGS: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK);
 
 pub(crate) struct InodeDirectory {
     /// Random, so that it hides no real entry.
-    name: String,
+    pub(super) name: String,
     mount_point: OnceLock<MountPoint>,
     /// From `MountPoint::clone_mount`. It keeps the file system alive, so it is dropped when no file is open.
     cloned_mount: Mutex<Option<Arc<OwnedFd>>>,
@@ -78,6 +78,14 @@ impl InodeDirectory {
             let previous_mount = self.cloned_mount.lock().replace(Arc::new(mount));
             Self::close_mount(previous_mount);
         }
+    }
+
+    pub(crate) fn get_cloned_mount(&self) -> Option<Arc<OwnedFd>> {
+        self.cloned_mount.lock().clone()
+    }
+
+    pub(crate) fn set_cloned_mount(&self, mount: OwnedFd) {
+        *self.cloned_mount.lock() = Some(Arc::new(mount));
     }
 
     /// Undoes [`Self::hold_mount`].

@@ -18,7 +18,7 @@ const STATE_TIMEOUT: Duration = Duration::from_millis(100);
 /// Threads that have exited are removed at this count, and then at twice the count that has remained.
 const MIN_CLEANUP_COUNT: usize = 1024;
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct ReadingThreads {
     thread_ids: FxHashSet<u32>,
     remaining_count: usize,

@@ -35,7 +35,7 @@ pub(super) struct SnapshotNode {
 
 /// Each with the kernel's count of lookups.
 #[derive(Default)]
-pub(super) struct NodeTable(Mutex<FxHashMap<INodeNo, (SnapshotNode, u64)>>);
+pub(super) struct NodeTable(pub(super) Mutex<FxHashMap<INodeNo, (SnapshotNode, u64)>>);
 
 impl NodeTable {
     pub(super) fn insert_root(&self, mut root: SnapshotNode) {

@@ -12,6 +12,7 @@ use super::node_table::{CATALOG_NUMBER, is_snapshot_number};
 use super::{CACHE_TIMEOUT, SnapshotAdapter};
 use crate::adapter::Adapter;
 use crate::reply::Reply;
+use crate::restart::gate::pass_gate;
 
 /// It must have each method that [`Adapter`] implements. Any other gives `ENOSYS`.
 pub(crate) struct Router {
@@ -36,6 +37,7 @@ macro_rules! route_reads {
                 true => self.snapshots.$method(request, $number, $($name),*),
                 false => self.live.$method(request, $number, $($name),*),
             }
+            pass_gate();
         }
     )*};
 }
@@ -47,7 +49,8 @@ macro_rules! route_changes {
             if false $(|| self.is_snapshot_entry($entry.0, $entry.1))* $(|| is_snapshot_number($number))? {
                 return reply.send_errno(Errno::EROFS);
             }
-            self.live.$method(request, $($name),*, reply)
+            self.live.$method(request, $($name),*, reply);
+            pass_gate();
         }
     )*};
 }
@@ -56,7 +59,8 @@ macro_rules! route_changes {
 macro_rules! route_to_live {
     ($($method:ident($($name:ident: $type:ty),*);)*) => {$(
         fn $method(&self, $($name: $type),*) {
-            self.live.$method($($name),*)
+            self.live.$method($($name),*);
+            pass_gate();
         }
     )*};
 }
@@ -72,7 +76,8 @@ impl Filesystem for Router {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if !self.is_snapshot_entry(parent, name) {
-            return self.live.lookup(request, parent, name, reply);
+            self.live.lookup(request, parent, name, reply);
+            return pass_gate();
         } else if parent != INodeNo::ROOT {
             return self.snapshots.lookup(request, parent, name, reply);
         }
@@ -81,8 +86,19 @@ impl Filesystem for Router {
         reply.send_value((attributes.expect("it always exists"), CACHE_TIMEOUT));
     }
 
+    fn destroy(&self) {
+        self.live.destroy();
+    }
+
+    /// One request can have many of these, so a restart's gate must not follow them.
+    fn forget(&self, request: &Request, number: INodeNo, lookup_count: u64) {
+        match is_snapshot_number(number) {
+            true => self.snapshots.forget(request, number, lookup_count),
+            false => self.live.forget(request, number, lookup_count),
+        }
+    }
+
     route_reads! {
-        forget(number: INodeNo, lookup_count: u64);
         getattr(number: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr);
         readlink(number: INodeNo, reply: ReplyData);
         open(number: INodeNo, flags: OpenFlags, kills_set_id: bool, reply: ReplyOpen);
@@ -118,7 +134,6 @@ impl Filesystem for Router {
     }
 
     route_to_live! {
-        destroy();
         statfs(request: &Request, number: INodeNo, reply: ReplyStatfs);
         syncfs(request: &Request, number: INodeNo, reply: ReplyEmpty);
         write(request: &Request, number: INodeNo, handle: FileHandle, offset: u64, data: &[u8], write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite);

@@ -8,10 +8,11 @@ use varve_proto::{FileLock, LockClass, LockMode, LockOwner, LockRequest};
 use super::shared_flock::{FlockGroup, get_group_owner};
 use crate::file::state::ErrorSequence;
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 struct OwnerState {
     running_request_count: usize,
     /// Signals the end of the latest request.
+    #[serde(skip)]
     last_completion: Option<oneshot::Receiver<()>>,
     /// The locks that the owner certainly holds, unless the client was evicted.
     granted_locks: Vec<FileLock>,
@@ -34,7 +35,7 @@ struct RunningCloses {
     latest_sequence: u64,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(in crate::file) struct LockOwners {
     owners: BTreeMap<LockOwner, OwnerState>,
     /// The inverse of `OwnerState::file_number` and `OwnerState::file_locks`, for the `File`s that are open.
@@ -42,8 +43,10 @@ pub(in crate::file) struct LockOwners {
     version: u64,
     pub(super) flock_group: FlockGroup,
     /// By the owner that the owner shard knows.
+    #[serde(skip)]
     running_closes: BTreeMap<LockOwner, RunningCloses>,
     /// Errors after which an unlock tries again.
+    #[serde(skip)]
     pub(super) stalls: ErrorSequence,
 }
 
@@ -65,6 +68,11 @@ impl LockOwners {
         if state.running_request_count == 0 && state.file_number.is_none() {
             self.owners.remove(&owner);
         }
+    }
+
+    pub(in crate::file) fn is_idle(&self) -> bool {
+        self.running_closes.is_empty()
+            && self.owners.values().all(|it| it.running_request_count == 0)
     }
 
     pub(in crate::file) fn has_any_lock(&self) -> bool {

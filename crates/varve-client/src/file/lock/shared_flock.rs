@@ -14,11 +14,12 @@ use crate::file::open_file::OpenFile;
 /// No `File` has this number, so no close releases the group's lock.
 const GROUP_FILE_NUMBER: u64 = 0;
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct FlockGroup {
     /// Each member has the request with which it joined.
     pub(super) members: BTreeMap<LockOwner, LockRequest>,
     /// Held while `members` or the group's lock changes.
+    #[serde(skip)]
     order: Arc<tokio::sync::Mutex<()>>,
 }
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use crate::Error;
 
 /// An error, and how many have occurred, so that each caller can tell a new one.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ErrorSequence {
     count: u64,
     latest: Option<Error>,
@@ -33,11 +33,12 @@ impl ErrorSequence {
 }
 
 /// The errors that discarded buffered writes, and how many of them a sync has reported.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct LossLog {
     errors: ErrorSequence,
     reported_count: u64,
     /// The latest loss of any of the client's files, until it is reported.
+    #[serde(skip)]
     pub(crate) client_loss: Arc<Mutex<Option<Error>>>,
 }
 

@@ -71,6 +71,10 @@ impl FlushQueue {
         self.dirty_time
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.finished_write == self.last_write && !self.is_task_running
+    }
+
     pub(super) fn has_requested_writes(&self) -> bool {
         self.finished_write < self.requested_write
     }

@@ -39,7 +39,7 @@ impl QueryStart {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct InodeCache {
     data: Arc<DataState>,
     /// A lower bound on the size in `data.fencing.epoch`, without the buffers.
@@ -51,7 +51,9 @@ pub(crate) struct InodeCache {
     expiration_count: u64,
     refreshed_count: u64,
     /// When a read and a write of a write-shared file must next be reported to the owner shard.
+    #[serde(skip)]
     read_report_time: MonotonicTime,
+    #[serde(skip)]
     write_report_time: MonotonicTime,
 }
 

@@ -18,18 +18,23 @@ pub(crate) enum LeaseEnd {
     Abort,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct ExclusiveLease {
     generation: FileGeneration,
     /// The modification time of the latest write under this lease, or 0 if it has been replaced.
     write_time: Option<Timestamp>,
     /// Once this is set, the owner shard may have ended the lease, so no read or write uses it.
+    #[serde(skip)]
     end: Option<LeaseEnd>,
     /// Takes new writes.
+    #[serde(skip)]
     active: WriteBuffer,
     /// Older writes, kept until they are committed.
+    #[serde(skip)]
     batch: Option<Arc<WriteBuffer>>,
     /// Set while the buffers hold one write without reserved space, and nothing else. Its caller
     /// waits for the commit, and gets the error that discards it.
+    #[serde(skip)]
     write_through_error: Option<Arc<OnceLock<Error>>>,
     /// The next write gets no reservation.
     requires_write_through: bool,
@@ -44,6 +49,7 @@ pub(crate) struct ExclusiveLease {
     /// The lease serves only to move inline contents to the data servers.
     is_for_move: bool,
     /// Since then, no write has been buffered.
+    #[serde(skip)]
     pub(super) idle_time: Option<MonotonicTime>,
 }
 

@@ -2,9 +2,12 @@
 
 use varve_proto::MonotonicTime;
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct OpenLease {
+    #[serde(with = "crate::handover::SavedMonotonicTime")]
     expiry: MonotonicTime,
     /// The owner shard has answered a request for the file that was sent at this time.
+    #[serde(skip)]
     contact_time: MonotonicTime,
     /// The locks were intact at this `DataState::eviction_count`.
     verified_eviction_count: u64,

@@ -105,6 +105,11 @@ impl InodeState {
         sequence
     }
 
+    /// Returns the result of `record_lease` for the lease that is held.
+    pub(in crate::page_cache) fn find_lease_id(&self) -> Option<Sequence> {
+        self.lease.held.map(|held| held.sequence)
+    }
+
     pub(in crate::page_cache) fn record_recall(&mut self, id: Sequence) {
         let recall = (self.allocate_sequence(), self.timer.now);
         if let Some(lease) = self.lease.held.as_mut().filter(|lease| lease.sequence == id) {
