@@ -73,6 +73,9 @@ All of them, on the idle machine. Each figure is one run of 3 s on a new cluster
 **No target is met.** `climate` is at 1.2 times. The floor above is what stands in the way: waking callers is still 32% of a reader's time, and 70% is in the kernel.
 With the mount and its caller confined to one core, so that nothing is woken elsewhere, `stat` took 145 µs, `ls -lR` 129 ms, `diff -r` 73 ms and `tar -x` 905 ms. So only `diff` could reach its target with today's requests.
 
+**A stack read in each walk** remained for a striped directory that never changed. A shard grants its stripe only to a client that has a channel to it, so promotion failed until the mount had used all
+those shards. It now opens the channels. A `stat` at depth 4 takes 9 reads instead of 10. That stack was 13 to 15% of the mount's time in the `stat` loop. The times and counts here precede this fix.
+
 **ACLs cost requests,** which a benchmark that owns its directories hides. `scripts/measure-mount` counts them as the mount's reads:
 
 | Case | Reads |

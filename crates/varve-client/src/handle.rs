@@ -92,6 +92,15 @@ impl Client {
         self.get_engine().read_cache(|cache| cache.peek_attributes(&directory))
     }
 
+    /// Opens a channel to each shard of `directory` that has none. Only then does a read of its
+    /// attributes bring the leases of all stripes.
+    pub fn attach_stripes(&self, directory: DirectoryHandle) {
+        let engine = self.get_engine();
+        for shard in directory.shards.iter().filter(|&shard| !engine.is_attached(shard)) {
+            engine.watch_shard(shard, engine.get_config().lease_term);
+        }
+    }
+
     /// Returns the owner and mode of `node`, if a valid lease covers them.
     pub fn find_cached_permissions(&self, node: Node) -> Option<Permissions> {
         self.get_engine().read_cache(|cache| cache.find_permissions(node))

@@ -83,7 +83,10 @@ impl Prefetcher {
         let is_striped = directory.get_layout_kind() == LayoutKind::Striped;
         if self.promotion.lock().record_check(directory.inode, is_striped, Instant::now()) {
             let client = self.create_client(caller);
-            tokio::spawn(async move { client.get_attributes_of(Node::Directory(directory)).await });
+            tokio::spawn(async move {
+                client.attach_stripes(directory);
+                client.get_attributes_of(Node::Directory(directory)).await
+            });
         }
     }
 }

@@ -326,6 +326,10 @@ impl Engine {
         });
     }
 
+    pub(crate) fn is_attached(&self, shard: ShardId) -> bool {
+        self.dispatcher.lock().cache.is_attached(shard)
+    }
+
     pub(crate) fn get_counters(&self) -> ClientCounters {
         self.dispatcher.lock().get_counters()
     }

@@ -373,7 +373,8 @@ fn merged_attributes_end_with_the_lease_of_any_stripe() {
     ];
     for (index, (apply_event, expected_size)) in events.into_iter().enumerate() {
         let mut harness = Harness::new();
-        cache_entry(&mut harness, "other", PUBLIC);
+        harness.client.attach_stripes(directory);
+        harness.run_driver();
         grant_stripe(&mut harness, SHARD, 1);
         harness.skip_time(Duration::from_millis(500));
         grant_stripe(&mut harness, 1, 2);
