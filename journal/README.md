@@ -54,6 +54,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [space-grants](space-grants.md) | How does a buffered write get its space? |
 | | [mount-permissions](mount-permissions.md) | Who checks permissions on a mount? |
 | | [acls](acls.md) | What do POSIX ACLs cost, and who applies them? |
+| | [fallocate](fallocate.md) | How are holes counted, found, punched and filled? |
 | | [temporary-files](temporary-files.md) | What keeps a file from `O_TMPFILE`, and what frees it? |
 | | [mount-moved-directories](mount-moved-directories.md) | What happens to a working directory that another node moves? |
 | | [mapped-pages](mapped-pages.md) | How do mappings keep their stores and follow other nodes? |

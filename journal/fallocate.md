@@ -1,7 +1,29 @@
-# `fallocate`: not built
+# Holes and `fallocate`
+
+## Allocation
 
 | Option | Verdict |
 |---|---|
-| Only set the size | Programs call `posix_fallocate` so that later writes cannot give `ENOSPC`. glibc's fallback, which writes each block, keeps that promise today, and this would end it silently |
-| Write zeros | The same as that fallback, and it doubles the I/O of programs that call `fallocate` only as a hint |
+| Only set the size | Programs call `posix_fallocate` so that later writes cannot give `ENOSPC`. This would end that promise silently |
+| Write zeros to the holes | Chosen. Quotas, repair and snapshots need nothing new. Unlike glibc's fallback, it cannot overwrite a concurrent write. It doubles the I/O of programs that call `fallocate` only as a hint |
 | `DataRequest::Allocate` | Neither the grants of space nor repair know of allocated ranges. It needs durable reservations on the data servers, which is the next step |
+
+During a FALLOCATE that extends the file, the kernel discards new attributes, so the mount may be unable to confirm another node's change. Two such calls could wait for each other.
+So the mount refuses mode 0 while another node has the file open.
+
+## Punching
+
+A punch is a write of zeros under the exclusive lease, with a flag that lets the data server turn zero blocks into holes. So fencing, mirroring, snapshots and retries treat it as a write.
+A request without a payload would be faster, but each of those would need a second path.
+
+Both calls first list extents, and then write only if the lease's generation, its last write and the size are still the same.
+
+## `st_blocks`
+
+| Option | Verdict |
+|---|---|
+| Ask the data servers at each `stat` | Exact, but `ls -l` would then depend on them |
+| A list of holes in the inode | Its size has no bound, and shared writers would have to commit before each write |
+| A lower bound on the holes, which each exclusive commit updates | Chosen. It is exact for a file that is written once or punched, and takes no space in an inode without holes. A wrong count can only hide holes, since `SEEK_HOLE` asks the data servers if the count is not 0 |
+
+The next step is for write replies to say how many holes they filled, which would make overwrites exact.

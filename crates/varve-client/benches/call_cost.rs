@@ -36,6 +36,7 @@ fn answer_query(query: &Query) -> QueryOutput {
             size: 0,
             device: 0,
             default_stripe_count: 0,
+            hole_bytes: 0,
             has_acl: false,
             access_time: time,
             modify_time: time,

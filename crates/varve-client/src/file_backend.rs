@@ -1,15 +1,18 @@
 //! An open file, in this process or in a mount's process.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use varve_proto::{ContentState, Credentials, Errno, FileHandle, FileLock, LockClass, LockRequest};
+use varve_proto::{
+    ContentState, Credentials, Errno, FileHandle, FileLock, LockClass, LockRequest, MAX_FILE_BYTES,
+};
 
 use crate::Error;
 use crate::data_engine::split_into_units;
-use crate::file::{CommitTime, FileLocks, InProcessFile, PageLease};
+use crate::file::{CommitTime, ExtentKind, FileLocks, InProcessFile, PageLease};
 
 /// Implements [`File`]. The defaults suit a backend without buffers, leases and locks of its own.
 #[async_trait]
@@ -76,6 +79,18 @@ pub(crate) trait FileBackend: Send + Sync {
         true
     }
 
+    async fn find_extent(&self, _offset: u64, _kind: ExtentKind) -> Result<Option<u64>, Error> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
+    async fn convert_range(&self, _range: Range<u64>, _new_kind: ExtentKind) -> Result<(), Error> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
+    async fn is_zeroed(&self, _range: Range<u64>) -> Result<bool, Error> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
     async fn acquire_page_lease(&self) -> Result<PageLease, Error> {
         Err(Errno::EOPNOTSUPP.into())
     }
@@ -106,7 +121,7 @@ pub(crate) fn convert_short_write(byte_count: usize, error: Error) -> Result<usi
 /// writes and releases its locks in the background, without reporting errors; [`crate::Client::close`]
 /// waits for that flush.
 ///
-/// On a client of a mount, locks give `EOPNOTSUPP`, and an append of over 1 MiB gives `E2BIG`.
+/// On a client of a mount, locks and the calls on holes give `EOPNOTSUPP`, and an append of over 1 MiB gives `E2BIG`.
 pub struct File(Box<dyn FileBackend>);
 
 impl fmt::Debug for File {
@@ -238,6 +253,29 @@ impl File {
     /// descriptor that a process with fewer privileges than its opener writes to.
     pub fn record_unprivileged_write(&self, writer: &Arc<Credentials>) {
         self.0.record_unprivileged_write(writer)
+    }
+
+    /// Like `SEEK_DATA` or `SEEK_HOLE`, with `None` for `ENXIO`. It may take a hole for data, but never
+    /// the reverse.
+    pub async fn find_extent(&self, offset: u64, kind: ExtentKind) -> Result<Option<u64>, Error> {
+        self.0.find_extent(offset, kind).await
+    }
+
+    /// Durably zeroes `range` and frees its whole blocks. The size stays.
+    pub async fn punch_hole(&self, range: Range<u64>) -> Result<(), Error> {
+        self.0.convert_range(range.start..range.end.min(MAX_FILE_BYTES), ExtentKind::Hole).await
+    }
+
+    /// Like `posix_fallocate`: durably writes zeros to the holes in `range`, which may extend the file.
+    pub async fn allocate(&self, range: Range<u64>) -> Result<(), Error> {
+        crate::file::check_range(range.end, 0)?;
+        self.0.convert_range(range, ExtentKind::Data).await
+    }
+
+    /// Returns whether `range` has no byte other than 0. It needs no read access.
+    #[doc(hidden)]
+    pub async fn is_zeroed(&self, range: Range<u64>) -> Result<bool, Error> {
+        self.0.is_zeroed(range.start.min(MAX_FILE_BYTES)..range.end.min(MAX_FILE_BYTES)).await
     }
 
     /// Sets the size, after all earlier writes.

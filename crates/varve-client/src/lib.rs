@@ -54,7 +54,7 @@ pub use cache::{EntryRevocationListener, InodeLease, PermissionPin};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
 pub use file::{
-    ChangeListener, ChangeOutcome, FileChange, FileSubscription, OpenOptions, PageLease,
+    ChangeListener, ChangeOutcome, ExtentKind, FileChange, FileSubscription, OpenOptions, PageLease,
 };
 #[doc(hidden)]
 pub use file::{handover, internal};

@@ -1,7 +1,6 @@
 //! Turns each kernel request into a call of one operation, and names its `RequestKind`.
 //!
-//! The requests that are absent here give `ENOSYS`, which the kernel turns into `EOPNOTSUPP`
-//! (`fallocate`) or into its generic code (`lseek`, `copy_file_range`, `poll`).
+//! The requests that are absent here give `ENOSYS`, so the kernel uses its generic code (`copy_file_range`, `poll`).
 
 use std::ffi::OsStr;
 use std::io;
@@ -9,11 +8,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use fuser::{
-    FileAttr, FileHandle as HandleNumber, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
-    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner,
-    RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
-    ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
-    SecurityContext, SetAttr, WriteFlags, XattrFlags,
+    FallocateFlags, FileAttr, FileHandle as HandleNumber, FileType, Filesystem, FopenFlags,
+    INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenAccMode,
+    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty,
+    ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use futures::{FutureExt, TryFutureExt};
 use varve_client::engine::Clock;
@@ -26,7 +25,7 @@ use varve_proto::{
 use crate::attributes::ReplyAttributes;
 use crate::call_stack::{KernelLock, observe_request};
 use crate::caller::Caller;
-use crate::convert::{convert_changes, convert_name, convert_new_file};
+use crate::convert::{convert_changes, convert_name, convert_new_file, convert_whence};
 use crate::dispatch::{Dispatcher, wait_until_killed};
 use crate::durability::LossReporter;
 use crate::errno::RequestKind::{DataChange, DataRead, Lock, MetadataChange, MetadataRead};
@@ -38,7 +37,7 @@ use crate::own_thread::is_own_thread;
 use crate::page_cache::{
     AttributeRequest, InodeDirectory, MappingMode, OWN_HANDLE, OwnEntry, RequestType,
 };
-use crate::reply::{Opened, PermanentEntryReply, Reply, XattrReply};
+use crate::reply::{AllocationReply, Opened, PermanentEntryReply, Reply, XattrReply};
 use crate::restart::connection::record_negotiation;
 use crate::restart::control::answer_xattr;
 use crate::restart::lock_waits::LockWait;
@@ -557,6 +556,23 @@ impl Filesystem for Adapter {
         let mode = WriteMode::new(request.into(), flags, write_flags);
         self.dispatcher.record_transfer(data.len() as u32);
         self.dispatcher.run_operation(request, DataChange, reply, files.write_file(handle, offset, data, mode));
+    }
+
+    fn fallocate(
+        &self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, length: u64,
+        flags: FallocateFlags, reply: ReplyEmpty,
+    ) {
+        let range = offset..offset.saturating_add(length);
+        let operation = self.file_system.files.allocate_range(handle, range, flags, request.pid());
+        self.dispatcher.run_operation(request, DataChange, AllocationReply(reply), operation);
+    }
+
+    fn lseek(
+        &self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let operation = self.file_system.files.seek_to_extent(handle, offset, convert_whence(whence));
+        self.dispatcher.run_operation(request, DataRead, reply, operation);
     }
 
     fn fsync(

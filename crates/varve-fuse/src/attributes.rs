@@ -146,6 +146,7 @@ pub(crate) fn create_partial_attributes(node: Node, permissions: Permissions) ->
     Attributes {
         node,
         permissions,
+        hole_bytes: 0,
         has_acl: false,
         link_count: 1,
         size: 0,

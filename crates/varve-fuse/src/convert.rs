@@ -5,9 +5,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
+use varve_client::ExtentKind;
 use varve_proto::{
-    AttributeChanges, Attributes, Errno, FileKind, InodeId, Name, NewFile, Node, TimeChange,
-    Timestamp,
+    AttributeChanges, Attributes, DATA_BLOCK_BYTES, Errno, FileKind, InodeId, Name, NewFile, Node,
+    TimeChange, Timestamp,
 };
 
 /// `st_blksize` of a regular file, from which programs size their buffers.
@@ -52,14 +53,24 @@ pub(crate) fn convert_new_file(file_type: FileType, device: u32) -> Result<NewFi
     }
 }
 
+pub(crate) fn convert_whence(whence: fuser::Whence) -> ExtentKind {
+    if whence == fuser::Whence::Data { ExtentKind::Data } else { ExtentKind::Hole }
+}
+
 pub(crate) fn convert_attributes(attributes: &Attributes) -> FileAttr {
     let kind = get_file_type(&attributes.node);
     let is_regular = kind == FileType::RegularFile;
     FileAttr {
         ino: convert_inode(attributes.node.get_inode()),
         size: attributes.size,
-        // Holes are counted: tar and cp read a file without blocks as all zeros.
-        blocks: if is_regular { attributes.size.div_ceil(SECTOR_BYTES) } else { 0 },
+        blocks: match attributes.hole_bytes {
+            _ if !is_regular => 0,
+            0 => attributes.size.div_ceil(SECTOR_BYTES),
+            bytes => {
+                attributes.size.next_multiple_of(DATA_BLOCK_BYTES).saturating_sub(bytes)
+                    / SECTOR_BYTES
+            }
+        },
         atime: convert_timestamp(attributes.access_time),
         mtime: convert_timestamp(attributes.modify_time),
         ctime: convert_timestamp(attributes.change_time),

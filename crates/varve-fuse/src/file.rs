@@ -1,5 +1,6 @@
 //! Open files and their data.
 
+mod holes;
 mod saved;
 
 use std::sync::Arc;

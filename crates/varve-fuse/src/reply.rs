@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{
     FileAttr, FileHandle as HandleNumber, FopenFlags, Generation, LockType, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs,
-    ReplyWrite, ReplyXattr,
+    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use varve_client::Error;
 use varve_proto::limits::MAX_NAME_BYTES;
@@ -83,6 +83,7 @@ macro_rules! implement_replies {
 }
 
 implement_replies! {
+    ReplyLseek: |reply, offset: u64| reply.offset(offset);
     ReplyEmpty: |reply, (): ()| reply.ok();
     ReplyData: |reply, data: Bytes| reply.data(&data), bytes = data.len() as u64;
     ReplyWrite: |reply, written: crate::page_cache::WrittenBytes| reply.written(written.count),
@@ -171,5 +172,19 @@ impl Reply for ReplyDirectory {
 
     fn send_errno(self, errno: Errno) {
         self.error(convert_errno(errno));
+    }
+}
+
+pub(crate) struct AllocationReply(pub(crate) ReplyEmpty);
+
+impl Reply for AllocationReply {
+    type Value = crate::page_cache::WrittenBytes;
+
+    fn send_value(self, _: Self::Value) {
+        self.0.ok();
+    }
+
+    fn send_errno(self, errno: Errno) {
+        self.0.send_errno(errno);
     }
 }

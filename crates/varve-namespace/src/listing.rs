@@ -15,6 +15,7 @@ impl Stripe {
         Attributes {
             node: Node::Directory(self.handle),
             permissions: self.permissions,
+            hole_bytes: 0,
             has_acl: self.get_acls().access.is_some(),
             link_count: self.subdirectory_count.saturating_add(2),
             size: self.entry_count,

@@ -139,6 +139,7 @@ impl Inode {
             has_acl: self.get_acls().access.is_some(),
             link_count: self.link_count,
             size: self.size,
+            hole_bytes: self.get_data().map_or(0, |data| data.get_reported_hole_bytes(self.size)),
             device: self.extension.as_ref().map_or(0, |extension| extension.device),
             default_stripe_count: 0,
             access_time: self.times.access,

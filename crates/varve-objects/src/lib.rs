@@ -9,6 +9,7 @@ mod checksum;
 mod clone;
 mod database;
 mod disk;
+mod extents;
 mod failure;
 mod grants;
 mod incarnations;

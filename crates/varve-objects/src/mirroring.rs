@@ -16,7 +16,7 @@ use crate::object::LockedObject;
 use crate::range_lock::Access;
 use crate::read::{get_checksums, read_uncached_unit, read_unit};
 use crate::row::{UnitRow, UnitRows};
-use crate::write::{Payload, Write};
+use crate::write::{Payload, Write, discard_holes, finalize_holes};
 use crate::write_ids::WriteIdUpdate;
 
 /// What a `Write` and a `MirrorWrite` have in common. It has passed `validate_request`.
@@ -147,6 +147,7 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
             old_units,
             new_units,
             is_atomic,
+            is_punch: self.header.is_punch,
             overwrite_time,
             write_ids,
             reservation,
@@ -263,6 +264,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
             old_units,
             new_units: [(index, new_row)].into(),
             is_atomic: true,
+            is_punch: false,
             overwrite_time: Some(committed_time),
             write_ids: Some(WriteIdUpdate { unit_index: index, is_replacement: true, ids }),
             reservation,
@@ -277,18 +279,13 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
             },
         )?;
         if previous.length > 0 {
-            // Writes to the new holes precede their records, so this change must be final first.
-            database.commit_records(database.index.get_object_position(id))?;
-            database.flush_deferred_operations(id)?;
+            finalize_holes(&object)?;
         }
         let holes = end.next_multiple_of(BLOCK_BYTES)..(index + 1) * STRIPE_UNIT_BYTES;
         if previous.length > image.stamp.length
             && let Some(file) = database.disk.open_object(id)?
         {
-            // A replay of earlier writes would need this space again.
-            object.finalize_file(&file)?;
-            database.commit_records(database.index.get_object_position(id))?;
-            database.disk.discard_range(&file, holes);
+            discard_holes(&mut object, &file, [holes])?;
         }
         database.stamp_waiters.wake_waiters((id, index), image.stamp);
         let stamps = vec![StampChange { previous, current: image.stamp }];
@@ -342,6 +339,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
                 old_units: [(index, old_row)].into(),
                 new_units: [(index, UnitRow { has_bad_blocks, ..row })].into(),
                 is_atomic: true,
+                is_punch: false,
                 overwrite_time: None,
                 write_ids: None,
                 reservation: None,

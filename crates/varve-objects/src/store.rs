@@ -16,6 +16,7 @@ use crate::checksum::{BLOCK_BYTES, get_block_range, get_unit_range};
 use crate::clone::clone_units;
 use crate::database::Database;
 use crate::disk::Disk;
+use crate::extents::list_extents;
 use crate::failure::Failure;
 use crate::mirroring::{LockedUnit, WriteRequest};
 use crate::object::LockedObject;
@@ -138,6 +139,7 @@ impl<D: Disk> Store<D> {
             | DataRequest::RestoreUnit { object, .. }
             | DataRequest::RestoreFromStaleUnit { object, .. }
             | DataRequest::ListUnits { object, .. }
+            | DataRequest::ListExtents { object, .. }
             | DataRequest::AcceptDiscardedWrites { object }
             | DataRequest::DeleteCopy { object } => {
                 self.database.index.get_object_position(object.id)
@@ -368,6 +370,9 @@ impl<D: Disk> Store<D> {
             }
             DataRequest::ListUnits { ref object, first_unit_index } => {
                 self.list_units(object, first_unit_index)?
+            }
+            DataRequest::ListExtents { ref object, first_unit_index, unit_count } => {
+                list_extents(database, object, first_unit_index, unit_count)?
             }
             DataRequest::Allocate { ref object, range } => {
                 self.allocate_range(object, range)?;

@@ -85,6 +85,8 @@ pub(crate) struct Write {
     pub new_units: UnitRows,
     /// Excludes overwrites in place.
     pub is_atomic: bool,
+    /// See [`varve_proto::WriteHeader::is_punch`].
+    pub is_punch: bool,
     /// The request's `committed_time`, if [`varve_proto::WriteHeader::is_overwrite`] applies.
     pub overwrite_time: Option<Timestamp>,
     pub write_ids: Option<WriteIdUpdate>,
@@ -121,6 +123,16 @@ impl Write {
         let is_new_file = file.is_none();
         let file_length = file.as_ref().map_or(Ok(0), |file| disk.get_length(file))?;
         let mut extents = self.plan_extents(object, file_length)?;
+        let is_freed = |extent: &mut Extent| {
+            self.is_punch
+                && extent.offset + extent.data.len() as u64 <= file_length
+                && extent.data.iter().all(|&byte| byte == 0)
+        };
+        let freed_blocks =
+            Vec::from_iter(extents.extract_if(.., is_freed).map(|it| it.get_blocks()));
+        for blocks in &freed_blocks {
+            set_checksums(&mut self.new_units, blocks.clone(), std::iter::repeat(Checksum::HOLE));
+        }
         for extent in &extents {
             let checksums = extent.data.chunks(BLOCK_BYTES as usize).map(Checksum::from_block);
             set_checksums(&mut self.new_units, extent.get_blocks(), checksums);
@@ -166,6 +178,12 @@ impl Write {
             row.is_name_durable = is_large || (row.is_name_durable && !is_new_file);
             Some(row)
         })?;
+        if !freed_blocks.is_empty() {
+            let to_offsets =
+                |blocks: Range<u64>| blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES;
+            finalize_holes(object)?;
+            discard_holes(object, &file, freed_blocks.into_iter().map(to_offsets))?;
+        }
         Ok((row.expect("a write keeps its object").status, grant))
     }
 
@@ -235,6 +253,27 @@ impl Write {
             offset += length;
         }
     }
+}
+
+/// Writes to the holes that the latest change has made precede their records, so it must be final first.
+pub(crate) fn finalize_holes<D: Disk>(object: &LockedObject<D>) -> Result<(), Failure> {
+    let LockedObject { database, id, .. } = *object;
+    database.commit_records(database.index.get_object_position(id))?;
+    Ok(database.flush_deferred_operations(id)?)
+}
+
+/// Frees the space of the locked `holes`.
+pub(crate) fn discard_holes<D: Disk>(
+    object: &mut LockedObject<D>,
+    file: &D::File,
+    holes: impl IntoIterator<Item = Range<u64>>,
+) -> Result<(), Failure> {
+    let LockedObject { database, id, .. } = *object;
+    // A replay of earlier writes would need this space again.
+    object.finalize_file(file)?;
+    database.commit_records(database.index.get_object_position(id))?;
+    holes.into_iter().for_each(|offsets| database.disk.discard_range(file, offsets));
+    Ok(())
 }
 
 /// Sets the checksums of `blocks`, whose rows are in `units`.

@@ -87,6 +87,8 @@ pub struct Attributes {
     pub link_count: u32,
     /// For a directory, the count of its entries; for a symbolic link, the bytes of its target.
     pub size: u64,
+    /// Of a regular file's size in whole blocks, at least this much takes no space.
+    pub hole_bytes: u64,
     /// Device number of a device file, otherwise 0.
     pub device: u32,
     /// For a directory, the stripe count of directories made in it (1 single, -1 all reachable

@@ -111,6 +111,8 @@ pub struct WriteHeader {
     pub reserved: Space,
     /// The write may change bytes below the file's committed size. See [`DataError::DiscardedWrites`].
     pub is_overwrite: bool,
+    /// Blocks that have only zeros afterwards may become holes.
+    pub is_punch: bool,
 }
 
 /// How the clone of an object gets its bytes.
@@ -208,6 +210,8 @@ pub enum DataRequest {
         offsets: std::ops::Range<u64>,
         method: CloneMethod,
     },
+    /// Returns `Extents`, for up to `unit_count` units that have been written.
+    ListExtents { object: ObjectReference, first_unit_index: u64, unit_count: u32 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -252,6 +256,11 @@ pub enum DataOutput {
     Cloned {
         status: ObjectStatus,
         end_offset: u64,
+    },
+    /// The blocks below `end_unit_index` that are not holes, as for `Units`. No range spans two units.
+    Extents {
+        ranges: Vec<ObjectRange>,
+        end_unit_index: u64,
     },
 }
 

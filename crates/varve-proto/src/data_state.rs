@@ -5,9 +5,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, CopyVersions, DataCopy, DataEpoch, DataLayout, DataStripe, FileGeneration,
-    InlineContents, InodeId, ObjectReference, QueueReason, RemovedCopy, SnapshotState, Timestamp,
-    Truncation, WriteSummary, get_size_after_truncations,
+    ClientId, CopyVersions, DATA_BLOCK_BYTES, DataCopy, DataEpoch, DataLayout, DataStripe,
+    FileGeneration, InlineContents, InodeId, ObjectReference, QueueReason, RemovedCopy,
+    SnapshotState, Timestamp, Truncation, WriteSummary, get_size_after_truncations,
 };
 
 /// Truncations that an inode keeps.
@@ -62,6 +62,8 @@ pub struct DataState {
     pub lease: WriteLease,
     pub fencing: Fencing,
     pub snapshots: SnapshotState,
+    /// See [`crate::Attributes::hole_bytes`]. No read depends on it. It is 0 after any uncounted write.
+    pub hole_bytes: u64,
 }
 
 /// Who may write a file, and what those writers have reserved.
@@ -104,6 +106,14 @@ pub struct Fencing {
     pub barrier: Option<Barrier>,
 }
 
+/// The whole blocks that the writes of one commit touch.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WrittenBlocks {
+    /// Those within the old size, each of which may have been a hole. Negative for those that a punch has freed.
+    pub overwritten_bytes: i64,
+    pub appended_bytes: u64,
+}
+
 /// A range that an append has reserved and may not have written yet.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PendingAppend {
@@ -134,6 +144,30 @@ impl DataState {
     /// Returns the file offset up to which a new segment must keep the units of a file of `size`.
     pub fn get_object_end(&self, size: u64) -> u64 {
         if self.is_inline() { 0 } else { size }
+    }
+
+    /// Follows a change from `old_size` to `size` that has written `blocks`. A truncation is taken to
+    /// remove only holes.
+    pub fn count_holes(&mut self, old_size: u64, size: u64, blocks: WrittenBlocks) {
+        let [old_end, end] = [old_size, size].map(|size| size.next_multiple_of(DATA_BLOCK_BYTES));
+        let kept_bytes = self.hole_bytes.saturating_sub(old_end.saturating_sub(end));
+        let new_bytes = end.saturating_sub(old_end).saturating_sub(blocks.appended_bytes);
+        self.hole_bytes = end.min(
+            kept_bytes.saturating_sub_signed(blocks.overwritten_bytes).saturating_add(new_bytes),
+        );
+    }
+
+    /// Archivers do not read a file without blocks, so one that may have been written keeps one.
+    #[inline]
+    pub fn get_reported_hole_bytes(&self, size: u64) -> u64 {
+        if self.hole_bytes == 0 {
+            return 0;
+        }
+        let is_unwritten = self.lease.sharing == Sharing::None
+            && !self.is_inline()
+            && self.copy_versions.is_empty();
+        let min_bytes = if is_unwritten { 0 } else { DATA_BLOCK_BYTES };
+        self.hole_bytes.min(size.next_multiple_of(DATA_BLOCK_BYTES).saturating_sub(min_bytes))
     }
 
     /// Returns a hash that changes with each committed write or truncation of a file of `size`.
@@ -228,6 +262,9 @@ impl DataState {
 
     pub fn set_sharing(&mut self, sharing: Sharing) {
         self.lease.sharing = sharing;
+        if sharing.is_shared() {
+            self.hole_bytes = 0;
+        }
         self.may_differ |= sharing.is_shared() && self.layout.is_mirrored();
         self.lease.generation = self.lease.generation.get_next();
     }
@@ -306,6 +343,7 @@ impl DataState {
     /// Ends the exclusive lease, and fences the writes that its holder has not committed. Those
     /// beyond `committed_size` are discarded.
     pub fn abort_lease(&mut self, committed_size: u64) {
+        self.hole_bytes = 0;
         self.lease.aborted_generation = Some(self.lease.generation);
         self.may_differ |= self.layout.is_mirrored();
         self.truncate_objects(committed_size);

@@ -81,6 +81,7 @@ pub enum DataChange {
         generation: FileGeneration,
         epoch: DataEpoch,
         writes: Option<WriteSummary>,
+        blocks: crate::WrittenBlocks,
         contents: Option<Box<InlineContents>>,
         releases_lease: bool,
         /// The owner shard first subscribes `holder` to the file, as `Query::SetSubscriptions` does.

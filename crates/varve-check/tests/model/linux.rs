@@ -131,6 +131,7 @@ impl LinuxDirectory {
                 uid: stat.st_uid,
                 gid: stat.st_gid,
             },
+            hole_bytes: 0,
             has_acl: fs::getxattr(get_path(descriptor), ACCESS_ACL_XATTR, &mut [0u8; 0]).is_ok(),
             link_count: stat.st_nlink as u32,
             size: match node {

@@ -291,7 +291,10 @@ fn unsupported_calls_fail_with_their_errno() {
     let rename_file = |flags| rustix::fs::renameat_with(CWD, &path, CWD, &other_path, flags);
     assert_eq!(rename_file(RenameFlags::WHITEOUT), Err(Errno::INVAL));
     assert_eq!(rename_file(RenameFlags::NOREPLACE), Err(Errno::EXIST));
-    assert_eq!(rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 9), Err(Errno::OPNOTSUPP));
+    assert_eq!(
+        rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, 9),
+        Err(Errno::OPNOTSUPP)
+    );
     assert_eq!(rustix::fs::ioctl_blksszget(&file).unwrap_err(), Errno::NOTTY);
     let result = rustix::fs::setxattr(&path, "system.nfs4_acl", b"", XattrFlags::empty());
     assert_eq!(result, Err(Errno::OPNOTSUPP));

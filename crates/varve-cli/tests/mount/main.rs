@@ -24,6 +24,7 @@ mod fencing;
 mod fixture;
 mod fuse_limits;
 mod growing_files;
+mod holes;
 mod immutable;
 mod kernel_size;
 mod late_replies;

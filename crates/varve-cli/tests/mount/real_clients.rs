@@ -98,6 +98,17 @@ fn fsx_passes_100000_operations_with_mappings() {
 }
 
 #[test]
+fn fsx_passes_with_punches_and_allocations() {
+    let script = r#"echo 'weights = { punch_hole = 10, posix_fallocate = 5 }' > "$LOCAL/fsx.toml"
+        seq 4 | xargs -P 4 -I{} fsx -f "$LOCAL/fsx.toml" -P "$LOCAL" -N 2000 -S {} "$FIRST/fsx-{}""#;
+    if let Some(stdout) =
+        run_client_on(MountedCluster::start_for_mappings, "command -v fsx", script)
+    {
+        assert_eq!(stdout.matches("A-OK").count(), 4, "{stdout}");
+    }
+}
+
+#[test]
 fn stress_ng_verifies_directories_renames_and_links() {
     let script = r#"stress-ng --temp-path "$FIRST" --verify --timeout 5 --metrics-brief \
         --dir 1 --dir-dirs 256 --rename 2 --link 1 --symlink 1 --dentry 1 --dentries 256 2>&1"#;

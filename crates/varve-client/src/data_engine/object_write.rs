@@ -16,6 +16,8 @@ pub(crate) struct ObjectWrite {
     pub(crate) payload: Vec<Bytes>,
     /// See [`WriteHeader::is_overwrite`].
     pub(crate) is_overwrite: bool,
+    /// See [`WriteHeader::is_punch`].
+    pub(crate) is_punch: bool,
     byte_count: usize,
 }
 
@@ -26,6 +28,7 @@ impl ObjectWrite {
             byte_count: data.len(),
             payload: vec![data],
             is_overwrite: false,
+            is_punch: false,
         }
     }
 
@@ -35,6 +38,7 @@ impl ObjectWrite {
             checksum,
             reserved,
             is_overwrite: self.is_overwrite,
+            is_punch: self.is_punch,
         }
     }
 

@@ -563,6 +563,30 @@ impl<'a> StripeAccess<'a> {
         Ok(limit_length(self.0.check_reply(index, reply)?.1, range.length))
     }
 
+    /// Sends [`DataRequest::ListExtents`] to one in-sync copy after another, and returns the first reply's fields.
+    pub(crate) async fn list_extents(
+        &self,
+        first_unit_index: u64,
+        unit_count: u32,
+    ) -> Result<(Vec<ObjectRange>, u64), CopyError> {
+        let list_copy = async |index| {
+            let object = self.0.locate_in_any_incarnation(index);
+            let request = DataRequest::ListExtents { object, first_unit_index, unit_count };
+            match self.0.execute_request(index, &request, &[]).await?.0 {
+                DataOutput::Extents { ranges, end_unit_index } => Ok((ranges, end_unit_index)),
+                output => Err(self.0.reject_output(index, &output)),
+            }
+        };
+        let mut last_error = None;
+        for index in self.0.list_readable_indexes() {
+            match list_copy(index).await {
+                Err(error) if error.failure != CopyFailure::StaleEpoch => last_error = Some(error),
+                result => return result,
+            }
+        }
+        Err(last_error.expect("a stripe has an in-sync copy"))
+    }
+
     /// Returns the units of copy `index` that are not holes, from `first_unit_index` up to the
     /// returned index. That is `u64::MAX` at the end.
     pub async fn list_units(

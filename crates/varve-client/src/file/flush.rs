@@ -168,6 +168,11 @@ impl<'a> Batch<'a> {
                     holder,
                     generation,
                     epoch: self.epoch,
+                    blocks: writes
+                        .as_ref()
+                        .and(lease.get_batch())
+                        .map(|it| it.count_blocks(state.get_data(), state.cache.get_size()))
+                        .unwrap_or_default(),
                     contents: writes.as_ref().and(self.contents.clone()).map(Box::new),
                     writes,
                     releases_lease,

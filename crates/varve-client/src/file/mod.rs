@@ -13,6 +13,7 @@ mod flush;
 mod flush_wait;
 pub mod handover;
 mod hold;
+mod holes;
 pub mod internal;
 mod lock;
 mod open;
@@ -33,6 +34,7 @@ mod use_report;
 mod write;
 
 use std::future::poll_fn;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
@@ -49,6 +51,8 @@ pub(crate) use self::attributes::{
     change_attributes, fetch_uncommitted_writes, finish_attribute_change, overlay_own_writes,
     try_complete_attributes,
 };
+pub use self::holes::ExtentKind;
+pub(crate) use self::holes::find_dense_extent;
 pub(crate) use self::lock::FileLocks;
 pub use self::open::OpenOptions;
 pub(crate) use self::open::{Linkage, create_file, open_file, truncate_file};
@@ -304,6 +308,23 @@ impl FileBackend for InProcessFile {
             let _ = self.shared.wait_for_release(&self.client).await;
         }
         Ok(())
+    }
+
+    async fn find_extent(&self, offset: u64, kind: ExtentKind) -> Result<Option<u64>, Error> {
+        Box::pin(self.shared.find_extent(&self.client, offset, kind)).await
+    }
+
+    async fn convert_range(&self, range: Range<u64>, new_kind: ExtentKind) -> Result<(), Error> {
+        self.check_writable()?;
+        let result = Box::pin(self.shared.convert_range(&self.client, range, new_kind)).await;
+        // A part may have changed before an error.
+        let publication_result = self.shared.finish_change(&self.client).await;
+        result.map_err(Error::into_outcome_unknown).and(publication_result)
+    }
+
+    async fn is_zeroed(&self, range: Range<u64>) -> Result<bool, Error> {
+        let bytes = Box::pin(self.shared.read_range(&self.client, range, None)).await?;
+        Ok(bytes.iter().all(|&byte| byte == 0))
     }
 
     async fn acquire_page_lease(&self) -> Result<PageLease, Error> {

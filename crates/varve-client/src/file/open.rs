@@ -218,6 +218,7 @@ pub(crate) async fn create_file(
         size: 0,
         device: 0,
         default_stripe_count: 0,
+        hole_bytes: 0,
         has_acl: false,
         access_time: time,
         modify_time: time,

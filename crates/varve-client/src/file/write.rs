@@ -8,6 +8,7 @@ use parking_lot::MutexGuard;
 use varve_proto::{DataState, FileIntent, MonotonicTime, STRIPE_UNIT_BYTES};
 
 use super::check_range;
+use super::holes::{ContentVersion, ExtentKind, ZeroWrite};
 use super::open_file::{LeasePurpose, OpenFile};
 use super::protocol::sharing::end_writing;
 use super::protocol::starvation::StarvationGuard;
@@ -104,15 +105,16 @@ impl OpenFile {
                 .map(|()| None)
                 .map_err(Error::into_not_applied);
         }
-        self.write_through(client, offset, Bytes::copy_from_slice(bytes)).await
+        self.write_through(client, offset, Bytes::copy_from_slice(bytes), None).await
     }
 
     /// Returns `None` without the exclusive lease, or if other writes are buffered.
-    async fn write_through(
+    pub(super) async fn write_through(
         self: &Arc<Self>,
         client: &Client,
         offset: Option<u64>,
         data: Bytes,
+        zero_write: Option<ZeroWrite>,
     ) -> Result<Option<u64>, Error> {
         let (offset, number, error) = {
             let Ok(_order) = self.lease_order.try_read() else { return Ok(None) };
@@ -122,9 +124,14 @@ impl OpenFile {
             if !self.has_allowance(&state, offset + data.len() as u64) {
                 return Ok(None);
             }
-            let Some(error) = state.get_lease_mut().and_then(|it| it.start_write_through()) else {
+            if zero_write.is_some_and(|it| it.version != ContentVersion::new(&state)) {
                 return Ok(None);
-            };
+            }
+            let Some(lease) = state.get_lease_mut() else { return Ok(None) };
+            let Some(error) = lease.start_write_through() else { return Ok(None) };
+            if zero_write.is_some_and(|it| it.new_kind == ExtentKind::Hole) {
+                lease.mark_punch();
+            }
             self.buffer_write(&mut state, client, offset, data);
             (offset, self.request_flush(&mut state), error)
         };

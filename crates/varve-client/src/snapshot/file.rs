@@ -5,6 +5,7 @@ use bytes::Bytes;
 use varve_proto::{ContentState, Errno, FileHandle, FileKind, SnapshotEpoch};
 
 use crate::file::snapshot_reader::SnapshotReader;
+use crate::file::{ExtentKind, find_dense_extent};
 use crate::file_backend::FileBackend;
 use crate::{Client, Error, OpenOptions};
 
@@ -57,6 +58,10 @@ impl FileBackend for SnapshotFile {
         let stored_count = stored.len().min(bytes.len());
         bytes[..stored_count].copy_from_slice(&stored[..stored_count]);
         Ok(bytes.into())
+    }
+
+    async fn find_extent(&self, offset: u64, kind: ExtentKind) -> Result<Option<u64>, Error> {
+        Ok(find_dense_extent(offset, kind, self.get_size()))
     }
 
     async fn write_at(&self, _: u64, _: &[u8]) -> Result<(), Error> {

@@ -39,6 +39,7 @@ pub(crate) fn create_attributes(node: Node) -> Attributes {
         size: 0,
         device: 0,
         default_stripe_count: 0,
+        hole_bytes: 0,
         has_acl: false,
         access_time: time,
         modify_time: time,

@@ -36,7 +36,13 @@ fn create_write(object: ObjectReference, offset: u64, length: u32, data: &[u8]) 
     let checksum = compute_payload_checksum(&[data]);
     DataRequest::Write {
         object,
-        header: WriteHeader { ranges, checksum, reserved: Space::ZERO, is_overwrite: false },
+        header: WriteHeader {
+            ranges,
+            checksum,
+            reserved: Space::ZERO,
+            is_punch: false,
+            is_overwrite: false,
+        },
         shared: None,
         stamps_tag: None,
     }

@@ -168,7 +168,8 @@ impl WriteCall {
         self.accept_end_of_file(file)
     }
 
-    async fn acquire_lease(&self) -> Result<(), Errno> {
+    /// The lease stays until the caller has released the file's lock.
+    pub(crate) async fn acquire_lease(&self) -> Result<(), Errno> {
         self.change.file.begin_call(Call::Lease).finish().await.map(drop)
     }
 
@@ -239,6 +240,31 @@ impl WriteCall {
             .begin_call(Call::Exclusion { range: ALL_PAGES, is_outside_kernel: false });
         exclusion.wait_for_outcome().await?;
         Ok(exclusion)
+    }
+
+    /// Runs and publishes a `change` that is no write, and that may be applied in part if it fails.
+    pub(crate) async fn change_contents(
+        &mut self,
+        change: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        let exclusion = self.exclude_all_pages().await?;
+        let result = change.await;
+        drop((exclusion, self.exclusion.take()));
+        let cached_file = &self.change.file;
+        cached_file.update(|state| state.inode.set_continuation(None, false));
+        cached_file.context.client.publish_change(InodeId(cached_file.number.0)).await?;
+        result
+    }
+
+    /// Follows [`Self::change_contents`], for a reply that raises the kernel's size to the request's offset.
+    pub(crate) async fn finish_published(self) -> Result<WrittenBytes, Error> {
+        let WriteRequest { thread_id, offset: end, .. } = self.request;
+        let cached_file = &self.change.file;
+        cached_file
+            .begin_call(Call::Write { end, thread_id, may_continue: false })
+            .finish()
+            .await?;
+        Ok(WrittenBytes { count: 0, request: Some((cached_file.clone(), self.sequence)) })
     }
 
     /// Follows the failure of this request. Its call returns the count of the earlier ones, which may have

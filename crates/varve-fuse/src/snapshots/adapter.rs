@@ -10,7 +10,8 @@ use std::time::Duration;
 use fuser::{
     FileAttr, FileHandle as HandleNumber, Filesystem, Generation, INodeNo, InitFlags, IoctlFlags,
     KernelConfig, LockOwner, LockType, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty,
-    ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
+    ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyXattr, Request,
+    RequestId, Whence,
 };
 use futures::TryFutureExt;
 use varve_proto::Errno;
@@ -18,6 +19,7 @@ use varve_proto::Errno;
 use super::node_table::{CATALOG_NUMBER, SnapshotNode};
 use super::{CACHE_TIMEOUT, SnapshotTrees};
 use crate::caller::Caller;
+use crate::convert::convert_whence;
 use crate::dispatch::Dispatcher;
 use crate::errno::RequestKind::{DataRead, MetadataRead};
 use crate::reply::{Reply, XattrReply};
@@ -171,6 +173,12 @@ impl Filesystem for SnapshotAdapter {
         self.dispatcher.record_transfer(length);
         let file = self.trees.files.get_handle(handle);
         let operation = async move { file?.read_at(offset, length as usize).await };
+        self.dispatcher.run_operation(request, DataRead, reply, operation);
+    }
+
+    fn lseek(&self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, whence: Whence, reply: ReplyLseek) {
+        let file = self.trees.files.get_handle(handle);
+        let operation = async move { Ok(file?.find_extent(offset, convert_whence(whence)).await?.ok_or(Errno::ENXIO)?) };
         self.dispatcher.run_operation(request, DataRead, reply, operation);
     }
 

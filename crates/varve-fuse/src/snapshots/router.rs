@@ -106,6 +106,7 @@ impl Filesystem for Router {
         flush(number: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty);
         release(number: INodeNo, handle: FileHandle, flags: OpenFlags, owner: Option<LockOwner>, flushes: bool, reply: ReplyEmpty);
         fsync(number: INodeNo, handle: FileHandle, is_data_only: bool, reply: ReplyEmpty);
+        lseek(number: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek);
         opendir(number: INodeNo, flags: OpenFlags, reply: ReplyOpen);
         readdir(number: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory);
         releasedir(number: INodeNo, handle: FileHandle, flags: OpenFlags, reply: ReplyEmpty);
@@ -136,6 +137,7 @@ impl Filesystem for Router {
     route_to_live! {
         statfs(request: &Request, number: INodeNo, reply: ReplyStatfs);
         syncfs(request: &Request, number: INodeNo, reply: ReplyEmpty);
+        fallocate(request: &Request, number: INodeNo, handle: FileHandle, offset: u64, length: u64, flags: FallocateFlags, reply: ReplyEmpty);
         write(request: &Request, number: INodeNo, handle: FileHandle, offset: u64, data: &[u8], write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite);
     }
 }

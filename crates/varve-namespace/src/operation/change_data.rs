@@ -169,6 +169,7 @@ impl Planner<'_> {
             (None, _) => return Err(Errno::EBADF.into()),
         };
         let (old_epoch, was_shared) = (data.fencing.epoch, data.lease.sharing.is_shared());
+        let old_size = inode.size;
         let time_epoch = DataEpoch::from_time(self.context.time);
         let start_epoch = *self.namespace.start_epoch.get_or_insert(time_epoch);
         self.namespace.holds.remove_expired_appends(id, &mut data.lease.pending_appends);
@@ -192,6 +193,13 @@ impl Planner<'_> {
             deferrals: &mut self.namespace.truncation_deferrals,
         };
         let mut output = output.map_or_else(|| update.apply_change(change), Ok)?;
+        if !was_shared && !data.lease.sharing.is_shared() {
+            let blocks = match (change, output) {
+                (&DataChange::CommitExclusive { blocks, .. }, ChangeOutput::Done) => blocks,
+                _ => Default::default(),
+            };
+            data.count_holes(old_size, inode.size, blocks);
+        }
         self.update_frozen_contents((&inode, &mut data), change, &mut output)?;
         self.growth = match (change, output) {
             (

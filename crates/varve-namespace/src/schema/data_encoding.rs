@@ -128,4 +128,5 @@ define_fields! {
     SnapshotEpoch(SnapshotEpoch) = snapshots.epoch,
     UnlinkEpoch(SnapshotEpoch) = snapshots.unlink_epoch,
     Frozen(Option<Box<FrozenContents>>) = snapshots.frozen,
+    HoleBytes(u64) = hole_bytes,
 }

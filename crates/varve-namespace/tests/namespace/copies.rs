@@ -58,6 +58,7 @@ impl Fixture {
 
     fn release_lease(&mut self, epoch: u64, writes: Option<WriteSummary>) -> ChangeOutput {
         let change = DataChange::CommitExclusive {
+            blocks: Default::default(),
             subscription_sequence: None,
             holder: HOLDER,
             generation: FileGeneration(0),

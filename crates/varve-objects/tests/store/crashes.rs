@@ -38,7 +38,13 @@ fn generate_write(
     (
         DataRequest::Write {
             object: object.clone(),
-            header: WriteHeader { ranges, checksum, reserved: Space::ZERO, is_overwrite: false },
+            header: WriteHeader {
+                ranges,
+                checksum,
+                reserved: Space::ZERO,
+                is_punch: false,
+                is_overwrite: false,
+            },
             shared: id.map(|id| (id, Timestamp(1))),
             stamps_tag: None,
         },
@@ -46,8 +52,20 @@ fn generate_write(
     )
 }
 
+/// Turns a write into a punch of the same ranges, and applies that to `contents`.
+fn convert_to_punch(
+    (mut request, payload): (DataRequest, Bytes),
+    contents: &mut [u8],
+) -> (DataRequest, Bytes) {
+    let DataRequest::Write { header, .. } = &mut request else { unreachable!() };
+    let payload = vec![0; payload.len()];
+    (header.is_punch, header.checksum) = (true, compute_payload_checksum(&[&payload]));
+    header.ranges.iter().for_each(|it| contents[it.offset as usize..it.get_end() as usize].fill(0));
+    (request, payload.into())
+}
+
 /// Returns how many requests a crash interrupted.
-fn run_seed(seed: u64) -> u32 {
+fn run_seed(seed: u64, has_punches: bool) -> u32 {
     let mut random = fastrand::Rng::with_seed(seed);
     let mut server = Server::open_disk(SimulatedDisk::format_disk(seed));
     let mut object = create_reference();
@@ -58,6 +76,10 @@ fn run_seed(seed: u64) -> u32 {
         let mut previous = expected.clone();
         let id = Some(WriteId { slot: sequence as u32, sequence });
         let (request, payload) = match random.u32(..8) {
+            0 if has_punches => convert_to_punch(
+                generate_write(&mut random, &object, None, &mut expected),
+                &mut expected,
+            ),
             0 | 1 => generate_write(&mut random, &object, None, &mut expected),
             2 | 3 => generate_write(&mut random, &object, id, &mut expected),
             4 => {
@@ -156,7 +178,13 @@ fn run_seed(seed: u64) -> u32 {
 
 #[test]
 fn contents_match_a_byte_array_across_crashes_and_duplicates() {
-    let crash_count: u32 = (0..1000).map(run_seed).sum();
+    let crash_count: u32 = (0..1000).map(|seed| run_seed(seed, false)).sum();
+    assert!(crash_count > 1000, "only {crash_count} requests were interrupted");
+}
+
+#[test]
+fn punches_match_a_byte_array_across_crashes() {
+    let crash_count: u32 = (0..1000).map(|seed| run_seed(seed, true)).sum();
     assert!(crash_count > 1000, "only {crash_count} requests were interrupted");
 }
 

@@ -114,6 +114,7 @@ pub(crate) fn create_header(offset: u64, data: &[u8]) -> WriteHeader {
         ranges,
         checksum: compute_payload_checksum(&[data]),
         reserved: Space::ZERO,
+        is_punch: false,
         is_overwrite: false,
     }
 }

@@ -74,6 +74,7 @@ fn send_commit(
     let Sharing::Exclusive(holder) = data.lease.sharing else { panic!("no lease in {data:?}") };
     let contents = InlineContents { revision: data.contents.revision + 1, bytes: bytes.into() };
     let change = DataChange::CommitExclusive {
+        blocks: Default::default(),
         subscription_sequence: None,
         holder,
         generation: data.lease.generation,

@@ -19,6 +19,7 @@ mod files;
 mod followed_files;
 mod full_data_disks;
 mod fuzzing;
+mod holes;
 mod inline_files;
 mod isolation;
 mod late_vote;

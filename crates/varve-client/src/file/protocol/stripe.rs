@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::future::select_all;
 use futures::stream::FuturesUnordered;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 use varve_proto::{
     ClientId, CopyId, CopyVersions, DataState, DiskVersion, Errno, MonotonicTime, ObjectRange,
@@ -103,6 +104,31 @@ impl<'a> StripeIo<'a> {
         let Some(result) = self.run_operation(stripe_index, read).await else { return Ok(None) };
         let bytes = self.handle_read_result(result, range).await?;
         Ok(bytes.map(|bytes| (bytes, stripe.get_summary())))
+    }
+
+    /// Returns the file offsets of a stripe's data in up to `unit_count` units, and the offset below which
+    /// it has no other data from the unit `first_unit_index` of its object on.
+    pub(crate) async fn list_extents(
+        self,
+        stripe_index: usize,
+        first_unit_index: u64,
+        unit_count: u32,
+    ) -> Result<Option<(Vec<Range<u64>>, u64)>, Error> {
+        let stripe = self.open_stripe(stripe_index);
+        let list = stripe.list_extents(first_unit_index, unit_count);
+        let Some(result) = self.run_operation(stripe_index, list).await else { return Ok(None) };
+        let Some((mut ranges, end_index)) = self.handle_result(result).await? else {
+            return Ok(None);
+        };
+        let layout = &self.data.layout;
+        ranges.retain(|it| layout.is_unit_reachable(stripe_index, it.offset / STRIPE_UNIT_BYTES));
+        let convert_range = |range: ObjectRange| {
+            let end = layout.get_file_size(stripe_index, range.get_end());
+            end - u64::from(range.length)..end
+        };
+        let end = end_index.checked_mul(STRIPE_UNIT_BYTES);
+        let end = end.map_or(u64::MAX, |size| layout.get_file_size(stripe_index, size));
+        Ok(Some((ranges.into_iter().map(convert_range).collect(), end)))
     }
 
     /// Makes the non-empty `writes` of an exclusive lease durable.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use varve_proto::DataState;
+use varve_proto::{DATA_BLOCK_BYTES, DataState, WrittenBlocks};
 
 pub(crate) use crate::data_engine::{ObjectWrite, SpaceReservation, split_into_units};
 
@@ -35,6 +35,8 @@ pub(crate) struct WriteBuffer {
     usage: Option<Arc<BufferUsage>>,
     /// The space of `extents` on the data servers.
     pub(crate) reservation: SpaceReservation,
+    /// The only extent is zeros that replace data, and may become a hole.
+    pub(super) is_punch: bool,
 }
 
 impl Drop for WriteBuffer {
@@ -73,6 +75,28 @@ impl WriteBuffer {
     pub(crate) fn has_hole_beyond(&self, size: u64) -> bool {
         let end = self.get_end_offset().max(size);
         self.find_extents(size, end).map(|(_, it)| it.len() as u64).sum::<u64>() < end - size
+    }
+
+    /// Counts the blocks that these writes touch in a file of `size` with `data`.
+    pub(crate) fn count_blocks(&self, data: &DataState, size: u64) -> WrittenBlocks {
+        let round_up = |offset: u64| offset.next_multiple_of(DATA_BLOCK_BYTES);
+        let round_down = |offset: u64| offset - offset % DATA_BLOCK_BYTES;
+        let (mut blocks, mut counted_end) = (WrittenBlocks::default(), 0);
+        for (&offset, extent) in &self.extents {
+            let end = offset + extent.len() as u64;
+            if self.is_punch && data.uses_objects(size) {
+                blocks.overwritten_bytes -= round_down(end).saturating_sub(round_up(offset)) as i64;
+            } else if !self.is_punch {
+                // An append usually continues a block that has data.
+                let start = if offset == size { round_up(offset) } else { round_down(offset) };
+                let (start, end) = (start.max(counted_end), round_up(end));
+                let boundary = round_up(size).clamp(start, end);
+                blocks.overwritten_bytes += (boundary - start) as i64;
+                blocks.appended_bytes += end - boundary;
+                counted_end = end;
+            }
+        }
+        blocks
     }
 
     /// Adds the non-empty `data`, and counts its memory in `usage`.
@@ -143,6 +167,7 @@ impl WriteBuffer {
                 }
                 let write = writes.last_mut().expect("one was pushed");
                 write.push_data(object_offset, data);
+                write.is_punch = self.is_punch;
                 write.is_overwrite |= offset < object_end;
             }
         }

@@ -59,6 +59,10 @@ pub(crate) struct FlushQueue {
 }
 
 impl FlushQueue {
+    pub(crate) fn get_last_write(&self) -> u64 {
+        self.last_write
+    }
+
     pub(crate) fn get_finished_write(&self) -> u64 {
         self.finished_write
     }

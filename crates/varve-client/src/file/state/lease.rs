@@ -164,6 +164,11 @@ impl ExclusiveLease {
         Some(self.write_through_error.insert(Arc::default()).clone())
     }
 
+    /// Follows [`Self::start_write_through`].
+    pub(crate) fn mark_punch(&mut self) {
+        self.active.is_punch = true;
+    }
+
     pub(super) fn buffer_write(
         &mut self,
         offset: u64,

@@ -1,0 +1,52 @@
+//! Punches and allocations that a failure or another client's write interrupts.
+
+use std::time::Duration;
+
+use varve_client::ExtentKind;
+use varve_proto::{DataServerId, STRIPE_UNIT_BYTES};
+use varve_sim::{Cluster, DataFault, Fault};
+
+use crate::file_support::{create_config, open_on_both_clients};
+use crate::support::SECOND;
+
+const FILE_BYTES: u64 = 3 * STRIPE_UNIT_BYTES;
+const HOLE: std::ops::Range<u64> = 8192..FILE_BYTES - 8192;
+
+#[test]
+fn punch_and_allocation_survive_a_power_loss_and_keep_a_concurrent_write() {
+    for seed in 0..60 {
+        let mut cluster = Cluster::start_cluster(create_config(seed, 3, 2));
+        cluster.run_task(0, async |client| {
+            let file = client.create_and_open("/file", 0o666).await.unwrap();
+            file.write_at(0, &vec![1; FILE_BYTES as usize]).await.unwrap();
+            file.close().await.unwrap();
+        });
+        let [file, other_file] = open_on_both_clients(&mut cluster);
+        let mut random = fastrand::Rng::with_seed(seed);
+        let crash = DataFault::Crash { loses_power: true, downtime: random.u32(1..9) * SECOND };
+
+        let writer = file.clone();
+        let punch = cluster.spawn_task(0, async move |_| writer.punch_hole(HOLE).await);
+        cluster.run_for(Duration::from_micros(random.u64(..30_000)));
+        cluster.apply_fault(Fault::DataServer(DataServerId(random.u16(..3)), crash));
+        cluster.finish_task(&punch).unwrap();
+        let reader = file.clone();
+        cluster.run_task(0, async move |_| {
+            assert_eq!(reader.find_extent(0, ExtentKind::Hole).await, Ok(Some(HOLE.start)));
+            let end = reader.find_extent(HOLE.start, ExtentKind::Data).await;
+            assert_eq!(end, Ok(Some(HOLE.end)), "seed {seed}");
+        });
+
+        let offset = random.u64(HOLE);
+        let allocation = cluster.spawn_task(0, async move |_| file.allocate(HOLE).await);
+        cluster.run_for(Duration::from_micros(random.u64(..5000)));
+        let writer = other_file.clone();
+        cluster.run_task(1, async move |_| writer.write_at(offset, &[2]).await).unwrap();
+        cluster.finish_task(&allocation).unwrap();
+        let mut expected = vec![1; FILE_BYTES as usize];
+        expected[HOLE.start as usize..HOLE.end as usize].fill(0);
+        expected[offset as usize] = 2;
+        let bytes = cluster.run_task(1, async move |_| other_file.read_at(0, 1 << 30).await);
+        assert!(bytes.unwrap() == expected, "seed {seed}");
+    }
+}
