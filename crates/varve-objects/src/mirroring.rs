@@ -251,6 +251,17 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         let Self { mut object, index, row } = self;
         let LockedObject { database, id, .. } = object;
         let previous = row.stamp;
+        let is_punched = |block: &u64| {
+            let offset = block * BLOCK_BYTES;
+            row.checksums.get_checksum(*block) != Checksum::HOLE
+                && !image
+                    .ranges
+                    .iter()
+                    .any(|it| it.offset < offset + BLOCK_BYTES && offset < it.get_end())
+        };
+        let start = index * STRIPE_UNIT_BYTES;
+        let blocks = get_block_range(start..start + u64::from(image.stamp.length));
+        let punched_blocks = Vec::from_iter(blocks.filter(is_punched));
         let old_units = UnitRows::from([(index, row)]);
         if previous.covers_stamp(image.stamp, object.row.epoch) {
             return Ok(create_unchanged_output(object.row.status, &old_units));
@@ -281,11 +292,17 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         if previous.length > 0 {
             finalize_holes(&object)?;
         }
-        let holes = end.next_multiple_of(BLOCK_BYTES)..(index + 1) * STRIPE_UNIT_BYTES;
-        if previous.length > image.stamp.length
+        let runs = punched_blocks.chunk_by(|left, right| left + 1 == *right);
+        let mut holes = Vec::from_iter(
+            runs.map(|run| run[0] * BLOCK_BYTES..(run[0] + run.len() as u64) * BLOCK_BYTES),
+        );
+        if previous.length > image.stamp.length {
+            holes.push(end.next_multiple_of(BLOCK_BYTES)..start + STRIPE_UNIT_BYTES);
+        }
+        if !holes.is_empty()
             && let Some(file) = database.disk.open_object(id)?
         {
-            discard_holes(&mut object, &file, [holes])?;
+            discard_holes(&mut object, &file, holes)?;
         }
         database.stamp_waiters.wake_waiters((id, index), image.stamp);
         let stamps = vec![StampChange { previous, current: image.stamp }];
