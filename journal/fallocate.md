@@ -27,3 +27,9 @@ Both calls first list extents, and then write only if the lease's generation, it
 | A lower bound on the holes, which each exclusive commit updates | Chosen. It is exact for a file that is written once or punched, and takes no space in an inode without holes. A wrong count can only hide holes, since `SEEK_HOLE` asks the data servers if the count is not 0 |
 
 The next step is for write replies to say how many holes they filled, which would make overwrites exact.
+
+## Bugs
+
+- A punch on small disks freed only one copy. Wrong guesses were a new journal segment and the repair of another file. In fact the data servers validated `CheckSpace` like a shared write,
+  which has one unit. So each larger write without a grant lost its other copies until the repair. That bug was older than these calls.
+- xfstests' `generic/263` hung in a FALLOCATE that ended between two mapped pages. Its exclusion had an empty range, which overlaps a set of pages but removes none.

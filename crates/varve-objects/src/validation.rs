@@ -36,7 +36,7 @@ pub(crate) fn validate_request(
         }
         DataRequest::CheckSpace { header, .. } => {
             let byte_count = header.ranges.iter().map(|range| range.length as usize).sum();
-            check_write(&header.ranges, byte_count, true)
+            check_write(&header.ranges, byte_count, false)
         }
         DataRequest::ReadUnit { unit_index, .. }
         | DataRequest::ReadStaleUnit { unit_index, .. }

@@ -307,3 +307,27 @@ fn repair_replaces_a_unit_whose_overwrite_was_torn() {
     }
     assert!(torn_count > 0, "no overwrite was torn");
 }
+
+/// The client removes a copy that rejects this request.
+#[test]
+fn space_check_accepts_a_write_of_several_units() {
+    let [server, _] = start_servers(1);
+    let header = create_header(0, &vec![1; 2 * UNIT]);
+    let request = DataRequest::CheckSpace { object: create_reference(), header };
+    assert_eq!(server.execute_request(request, &[]), Ok(DataOutput::Done));
+}
+
+#[test]
+fn copy_that_has_missed_a_punch_frees_its_blocks_with_the_transfer() {
+    let (servers, object) = (start_servers(1), create_reference());
+    write_both(&servers, &object, 0, &vec![1; UNIT]);
+    let zeros = vec![0; UNIT / 2];
+    let mut punch = create_write(&object, 4096, &zeros, None);
+    let DataRequest::Write { header, .. } = &mut punch else { unreachable!() };
+    header.is_punch = true;
+    let [primary, secondary] = &servers;
+    primary.execute_request(punch, &zeros).unwrap();
+    copy_unit(primary, secondary, &object, 0);
+    assert!(secondary.read_object(&object) == primary.read_object(&object));
+    assert_eq!(servers.map(|server| server.disk.get_used_space().bytes), [UNIT as u64 / 2; 2]);
+}
