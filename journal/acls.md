@@ -40,3 +40,8 @@ The reference model keeps whole lists and shares no logic with the servers. It i
 
 `varve cp -a` sets the list last, after the owner and a mode that is narrowed as if the list were lost. In the other order, the mask would be the group's permission for a moment.
 It removes inherited lists, for which it reads each target directory's default list once.
+
+## Instructions
+
+Under callgrind, `cargo bench -p varve-core -- climate 30000` went from 7,487 to 7,568 and 7,575 million instructions in two runs, or 1.1% to 1.2% more, with the clients included.
+The goal was 1%. Inlining changed too much for the profile to show one cause.
