@@ -16,6 +16,9 @@
 The supervisor is the parent, because `wait` needs no protocol. It has its own subcommand, so that a search for `varve mount` finds the serving process. A foreground mount has none: its caller owns that process ID.
 It mounts again only if the path still has the device that it served. Otherwise an old, detached mount could replace its successor with other options.
 
+An independent test found that `syncfs` on the new mount confirmed writes that the crash had lost. The new process cannot know whether there were any, so its first `syncfs` fails.
+It also cannot know their files, so `fsync` of a new descriptor still succeeds, as on any other node. Two replacements at once could detach each other, and then abort the other's connection at their exit, so they take a lock.
+
 The new process does not evict the old one, which needs an administrator's credentials. Files that were open therefore wait for the hold term.
 
 ## Log

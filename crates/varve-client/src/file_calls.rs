@@ -133,6 +133,13 @@ impl Client {
         self.get_data_service()?.sync_all_files(self).await
     }
 
+    /// Makes [`Self::check_discarded_writes`] fail, for the writes that a crashed process may have lost.
+    #[doc(hidden)]
+    pub fn record_possible_loss(&self) -> Result<(), Error> {
+        *self.get_data_service()?.unreported_loss.lock() = Some(varve_proto::Errno::EIO.into());
+        Ok(())
+    }
+
     /// Fails if buffered writes to any file were discarded since the last call with `clears_error`.
     pub fn check_discarded_writes(&self, clears_error: bool) -> Result<(), Error> {
         let mut loss = self.get_data_service()?.unreported_loss.lock();

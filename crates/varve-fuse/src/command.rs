@@ -25,7 +25,7 @@ use crate::restart::control::request_restart;
 use crate::restart::saved_mount::SavedMount;
 use crate::session::{Session, SessionOptions, join_session, start_snapshot_session};
 use crate::snapshots::SnapshotTrees;
-use crate::supervisor::{disable_oom_kill, supervise_mount};
+use crate::supervisor::{disable_oom_kill, is_replacement_process, supervise_mount};
 
 /// Bound on the wait for the cluster at the start.
 pub(crate) const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -170,7 +170,10 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     let (saved, config_path) = (SavedMount::read_inherited_state()?, args.get_config_path()?);
     let is_restart = saved.is_some();
     let is_root = rustix::process::geteuid().is_root();
-    if !is_restart && (!is_root || !is_disconnected_mount(&args.mount_point)) {
+    let replaces_mount = !is_restart
+        && is_root
+        && (is_replacement_process() || is_disconnected_mount(&args.mount_point));
+    if !is_restart && !replaces_mount {
         ensure!(std::fs::metadata(&args.mount_point)?.is_dir(), "it is not a directory");
     }
     let detaches = !args.foreground && !is_restart;
@@ -194,6 +197,7 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         [is_read_only.then_some(MountOption::RO), args.noexec.then_some(MountOption::NoExec)];
     let options = SessionOptions {
         is_shared: args.allow_other || is_root,
+        replaces_mount,
         has_explicit_timeout: args.timeout.is_some(),
         buffering: match (args.sync, args.buffer_writes) {
             (true, _) => Buffering::Never,

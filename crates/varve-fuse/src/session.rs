@@ -38,7 +38,7 @@ use crate::restart::control::enable_restarts;
 use crate::restart::gate::Activity;
 use crate::restart::saved_mount::{SavedMount, adopt_descriptor};
 use crate::snapshots::{Router, SnapshotAdapter, SnapshotTrees};
-use crate::supervisor::is_replacement_process;
+use crate::supervisor::lock_replacements;
 
 type Unmounter = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
@@ -46,6 +46,8 @@ pub(crate) struct SessionOptions {
     /// The mount serves all users.
     pub(crate) is_shared: bool,
     pub(crate) has_explicit_timeout: bool,
+    /// The mount point had a disconnected mount when this process started.
+    pub(crate) replaces_mount: bool,
     pub(crate) buffering: Buffering,
     pub(crate) mapping_mode: MappingMode,
     pub(crate) flags: Vec<MountOption>,
@@ -69,8 +71,14 @@ impl Session {
         options: SessionOptions,
         saved: Option<SavedMount>,
     ) -> anyhow::Result<Self> {
-        let SessionOptions { is_shared, has_explicit_timeout, buffering, mapping_mode, ref flags } =
-            options;
+        let SessionOptions {
+            is_shared,
+            has_explicit_timeout,
+            buffering,
+            mapping_mode,
+            ref flags,
+            ..
+        } = options;
         let root_client = client.with_timeout(TRANSITION_TIMEOUT);
         let has_catalog = match &saved {
             Some(saved) => saved.has_catalog,
@@ -172,6 +180,12 @@ impl Session {
             runtime: Handle::current(),
             exit_watchdog: exit_watchdog.ok().into(),
         }));
+        let durability = &file_system.files.durability;
+        let had_buffers = buffering != Buffering::Never || mapping_mode == MappingMode::Writable;
+        if options.replaces_mount && had_buffers && durability.receives_sync() {
+            file_system.client.record_possible_loss()?;
+            durability.require_sync()?;
+        }
         let is_new_mount = saved.is_none();
         if let Some(saved) = saved {
             saved.restore_mount(restarter)?;
@@ -269,8 +283,12 @@ fn open_session<F: fuser::Filesystem>(
 ) -> anyhow::Result<(fuser::Session<F>, Unmounter)> {
     let mut config = create_config(source.into(), subtype, options.is_shared)?;
     config.mount_options.extend(options.flags.iter().cloned());
-    let replaces_mount = is_disconnected_mount(path);
-    ensure!(replaces_mount || !is_replacement_process(), "it was unmounted after the crash");
+    let replaces_mount = options.replaces_mount;
+    let _lock = replaces_mount.then(lock_replacements).transpose()?;
+    ensure!(
+        !replaces_mount || is_disconnected_mount(path),
+        "the crashed mount has been unmounted or replaced meanwhile"
+    );
     let mount = match block_mount {
         Some(block_mount) => block_mount.into_mount(),
         // fuser needs the attributes of the mount point.

@@ -3,9 +3,13 @@
 //! The new process gets a new connection and file system from the kernel. So it never sees a descriptor
 //! whose buffered writes or locks the crash has lost: those give `ENOTCONN`.
 
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
+
+use anyhow::Context;
 
 use crate::background::{
     create_command, detach_process, open_log, start_process, try_start_process,
@@ -14,11 +18,19 @@ use crate::mount_point::{MountPoint, is_disconnected_mount};
 
 /// Marks a process that may mount only over a disconnected mount.
 const REPLACEMENT_VARIABLE: &str = "VARVE_MOUNT_REPLACEMENT";
+const LOCK_PATH: &str = "/run/varve-mount.lock";
 /// Bounds the rate of starts, while each fails or crashes.
 const MIN_START_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn is_replacement_process() -> bool {
     std::env::var_os(REPLACEMENT_VARIABLE).is_some()
+}
+
+/// Excludes other replacements on this node until the result is dropped. Two at once would detach each other.
+pub(crate) fn lock_replacements() -> anyhow::Result<File> {
+    let file = File::options().append(true).create(true).mode(0o600).open(LOCK_PATH);
+    let file = file.and_then(|file| file.lock().map(|()| file));
+    file.with_context(|| format!("cannot lock {LOCK_PATH}"))
 }
 
 /// Exempts this process and its children from the OOM killer. That needs `CAP_SYS_RESOURCE`.

@@ -68,6 +68,42 @@ wait_for_exit(supervisor)
 }
 
 #[test]
+fn first_syncfs_after_a_crash_reports_the_loss_of_buffered_writes() {
+    run_script(
+        r#"
+for launcher, options, expected_result in ([], [], -1), (["setarch", "--uname-2.6"], ["--buffer-writes"], -1), ([], ["--sync"], 0):
+    subprocess.run([*launcher, *MOUNT_COMMAND, *options, "./mount"], check=True)
+    supervisor = os.pidfd_open(find_supervisor())
+    kill_mount()
+    wait_until(is_served)
+    descriptor = os.open(PATH, os.O_RDONLY)
+    assert LIBC.syncfs(descriptor) == expected_result, (launcher, options)
+    wait_until(lambda: LIBC.syncfs(descriptor) == 0)
+    os.close(descriptor)
+    while list_mounts():
+        subprocess.run(["umount", "--lazy", "--no-canonicalize", PATH], check=True)
+    wait_for_exit(supervisor)
+"#,
+    );
+}
+
+#[test]
+fn only_one_of_two_concurrent_replacements_mounts() {
+    run_script(
+        r#"
+process = subprocess.Popen([*MOUNT_COMMAND[:4], "--foreground", "./mount"])
+wait_until(lambda: os.path.exists(f"{PATH}/marker"))
+process.kill(), process.wait()
+with pause_servers(*(f"mds-{index}" for index in range(4))):
+    commands = [subprocess.Popen([*MOUNT_COMMAND[:5], name, "./mount"]) for name in ("log-0", "log-1")]
+    # Each opens its log after it has found the disconnected mount.
+    wait_until(lambda: os.path.exists("log-0") and os.path.exists("log-1"))
+assert sorted(command.wait() for command in commands) == [0, 1] and is_served()
+"#,
+    );
+}
+
+#[test]
 fn read_only_and_snapshot_mounts_are_replaced_with_their_types() {
     run_script(
         r#"
