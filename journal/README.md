@@ -77,6 +77,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [independent-check](independent-check.md) | What did a checker written from the manual alone find? |
 | | [independent-check-files](independent-check-files.md) | Do file contents, the mount and the commands keep their promises with two copies? |
 | | [independent-check-metadata](independent-check-metadata.md) | Do replicas, recovery and upgrades keep every acknowledged change? |
+| | [independent-check-nodes](independent-check-nodes.md) | Do evictions, credentials and a mount's crash lose data or give wrong answers? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
 | | [intermittent-failures](intermittent-failures.md) | Why did tests with real processes sometimes fail? |
 | | [deterministic-ci](deterministic-ci.md) | Which tests depended on the speed of the machine, and which still do? |
