@@ -73,6 +73,9 @@ The mount then buffered its writes on 6.1.196, and fell back on 6.12.124.
 | A start-up test of the error's scope | Not built: it would give an error to programs that have already opened the mount |
 | Linux 6.15 | Excluded, because its request timeout would abort the connection |
 
+On 6.12.124, eight kills under 8 waiting and 8 later calls gave no false success, four of them with the watchdog killed first. `sync` returned in 0.12 s beside the unanswered WRITE. An `umount` directly after a write succeeded,
+and the process ended 1.7 s later. No other kernel of that range was run.
+
 **Changed tests.** Three tests of `durable_writes` need buffered writes behind the barrier, and so pass `--buffer-writes`. Their scripts are the same.
 `syncfs_after_a_kill_confirms_no_lost_write` covers the default.
 

@@ -83,5 +83,5 @@ A thread with its own descriptor table must not wake a task: the first version d
 - **Facts from `/proc`.** A sleeping thread is taken to wait for a page, although it could sleep briefly on another lock. A closed file's first reply is still taken to have no predecessor.
 - **A mount that cannot call itself** lowers the size by programs' replies, and then fails the READs of that page.
 - **An overtaken write** still raises the size for a moment. An append that follows at once can leave a wrong offset, as in bytes-11.
-- **Earlier kernels are untested with this design.** The model has their order of steps, but a cluster did not start in the emulated 6.1 guest on the loaded machine. Run the `mount` suite with `scripts/run-on-kernel`.
+- **Earlier kernels** have run only [30 of the tests](linux-6.1.md#fourth-run), and 5.14 none.
 - **The state is serializable,** which the model checks. Nothing restores it yet, and a restart would also have to repeat the running actions.

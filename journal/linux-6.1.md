@@ -55,3 +55,15 @@ So each of the 128 tests has passed on this kernel.
 **Wrong guess.** The creates' timeout was blamed on emulation. It failed with six CPUs too, which led to the polling.
 
 Of the tests and changes after 8f8177c, only the queue of those calls and part of `resized_reads` ran on this kernel. Linux 5.14 was not run.
+
+## Fourth run
+
+Thirty tests of file contents ran on the state machine, on 6.1.0-61 and 6.12.124, in emulation at a load of 100 to 180. A replicated cluster kept losing its copies there, so `VARVE_TEST_SINGLE_SERVER` gives it one metadata server.
+The byte model ran with `VARVE_TEST_FILE_COUNT=2`, after its twelve files had not finished in 400 s. 27 tests passed on 6.1 and 28 on 6.12, and none reported a wrong byte or size.
+
+| Test | 6.1 | 6.12 | Cause |
+|---|---|---|---|
+| `late_reply_to_a_change_keeps_the_size_of_another_mounts_append` | Did not run | Did not run | It needs four metadata servers |
+| `sendfile_reaches_the_returned_appends_of_two_mounts` | Stopped after 7 minutes | Failed | It needs 100 appends in each 30 s |
+| `nodes_that_append_truncate_and_read_all_finish` | Failed with two CPUs, and did not finish with one | Failed with one CPU, passed with two | Calls took over 30 s. With counters on 6.1, the guest was at most 2% idle and calls finished in each 5 s, so that was no deadlock |
+| `write_that_returns_after_a_later_truncation_shows_no_zeros` | Passed | Failed once, then passed three times | **Unknown:** the first run's output was cut. Its subscriber gives up after 30 s, and that run took 295 s |
