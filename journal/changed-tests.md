@@ -106,7 +106,7 @@ The test now expects exactly one of the two states, by the count of erased serve
 
 ## Races that a test had to win
 
-[Why each could fail](deterministic-ci.md). None of these changes has been reviewed yet.
+[Why each could fail](deterministic-ci.md). Their [review](#review-of-the-forced-races-and-the-restorations) is below.
 
 | Test | Change | Strictness |
 |---|---|---|
@@ -132,3 +132,28 @@ A model that had written none of these changes reviewed them, and made the resto
 | `interrupted_copy_resumes_*` | Weaker: the erased server never had to finish | It must in some seed of each of the four faults. It does in all 24 |
 | `discard_changes`, `is_stopped`, `refusal_of_unproven_record_before_fsync` | The earlier assessments were read and accepted | Unchanged |
 | `EIO` of snapshot reads in storage runs; `snapshot_prepares_newer_epoch` | Still weaker | Not restored |
+
+## Review of the forced races and the restorations
+
+A model that had written none of these changes read them. It ran none of these tests, and no mutation.
+
+| Test | Verdict |
+|---|---|
+| `no_removal_follows_the_move_of_a_higher_ancestor` | Stricter: no file may go, and success is no longer accepted. Its batches now have their inodes on another shard than their entries. Both kinds get the same path step |
+| `getcwd_lags_behind_a_rename` | Stricter: a broken script no longer counts as the expected failure, and the path must become right |
+| `concurrent_appends_leave_the_offsets_of_their_records` | As strict while bytes-11 is open. With its fix, the first round must also assert 100 distinct offsets, since one forced pair is less than the earlier 10,000 appends |
+| The two remapping tests | Stricter. A fix of bytes-6 that makes `mmap` wait for the read would fail them |
+| `TestCluster::signal_server` | As strict. It also returns for a server without a process, which answers nothing either |
+| Property tests in `.ci/run` | As strict in one run, weaker over many: CI finds no new case. No failure caused the change, and other runs still draw new cases |
+| The restorations of `unknown_disk_versions_*`, `durable_writes.rs`, `sendfile_reaches_*`, `interrupted_copy_*` and `outdated_worker_*` | Each only adds a case or an assertion, or removes a wait. The removal of `log-fingerprint` follows all refusals, so it hides none |
+
+### The simulator's narrowing after a lost refusal
+
+The change is right, and the check loses no promise.
+
+- **The history of seed 500001231873 is linearizable at the rejected read.** The `unlink` ran from 0.051 s to its first reply at 0.406 s. The `stat` that missed it ran from 0.204 s to 0.292 s, within that call.
+  Shard 1 appended its refusal at 0.290 s, failed to sync it, and restarted without it. No earlier read can have seen the removal, because that shard had never voted.
+- **The new bound is right.** A commit is decided only after the restarted participant has locked the keys again, and it can then no longer refuse. So no read after the first durable outcome can miss the change.
+- **It cannot accept a wrong history.** The bound only replaces a later reply or an unknown end. The clients' own times remain the limit.
+- **It is wider than needed.** It also applies to a participant that had its proof in memory, and has not refused. Those transactions get a later end, and the checker more orders to search.
+- **A lease from between the refusal and the crash would outlive that commit.** A shard accepts tentative records only if its successor waits for all its leases. These seeds skip that wait, and their clients have no cache.
