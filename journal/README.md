@@ -112,4 +112,4 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [client-layers](client-layers.md) | What belongs in the client library, and which names changed? |
 | | [cached-handles](cached-handles.md) | When may the kernel keep a file's pages? |
 | | [cost-of-format-5-fixes](cost-of-format-5-fixes.md) | What became faster or slower with these fixes? |
-| | Checks of the [servers](independent-check-servers.md), the [mount's writes](independent-check-mount-writes.md), [coherence](independent-check-coherence.md), and of [snapshots, quotas and backups](independent-check-features.md) | What did independent testers find? |
+| | Checks of the [servers](independent-check-servers.md), the [mount's writes](independent-check-mount-writes.md), [coherence](independent-check-coherence.md), of [snapshots, quotas and backups](independent-check-features.md), and of [purges, ACLs and partial clones](independent-check-sharing.md) | What did independent testers find? |

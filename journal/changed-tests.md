@@ -157,3 +157,9 @@ The change is right, and the check loses no promise.
 - **It cannot accept a wrong history.** The bound only replaces a later reply or an unknown end. The clients' own times remain the limit.
 - **It is wider than needed.** It also applies to a participant that had its proof in memory, and has not refused. Those transactions get a later end, and the checker more orders to search.
 - **A lease from between the refusal and the crash would outlive that commit.** A shard accepts tentative records only if its successor waits for all its leases. These seeds skip that wait, and their clients have no cache.
+
+### A full disk and partial clones
+
+`overwrite_without_space_for_its_clone_*` expected `ENOSPC` from its first overwrite, which now clones only one unit. It now overwrites unit after unit until one is refused, and fails if none is.
+A model that had not written the change found it as strict in its answers: the refused byte must be absent, each accepted one present, and the snapshot unchanged. The last wait uses the refused offset, which still needs a clone.
+One case is narrower: the append that must find space now follows only the refused truncation, and no refused overwrite.
