@@ -56,6 +56,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [acls](acls.md) | What do POSIX ACLs cost, and who applies them? |
 | | [fallocate](fallocate.md) | How are holes counted, found, punched and filled? |
 | | [temporary-files](temporary-files.md) | What keeps a file from `O_TMPFILE`, and what frees it? |
+| | [xfstests](xfstests.md) | Which generic tests fail, and why? |
 | | [mount-moved-directories](mount-moved-directories.md) | What happens to a working directory that another node moves? |
 | | [mapped-pages](mapped-pages.md) | How do mappings keep their stores and follow other nodes? |
 | | [reads-during-resizing](reads-during-resizing.md) | What does a cached read return while another node changes the size? |
