@@ -114,9 +114,7 @@ async fn revoke_credentials(
     name: &str,
     is_forced: bool,
 ) -> anyhow::Result<()> {
-    let is_selected = |client: &ListedClient| {
-        !client.certificates.is_empty() && client.certificates.iter().all(|it| it.name == name)
-    };
+    let is_selected = |client: &ListedClient| client.uses_only_credentials(name);
     let create_revocation = |inventory: &Inventory| {
         let file = directory.load_client_file(&directory.get_client_path(name))?;
         let certificates = inventory.clients.values().flat_map(|client| &client.certificates);

@@ -16,6 +16,7 @@ pub(super) struct ListedClient {
     pub(super) connection: Option<ClientConnection>,
     /// Those of all its connections, which differ while it changes its credentials.
     pub(super) certificates: Vec<CertificateIdentity>,
+    open_certificates: Vec<CertificateIdentity>,
     pub(super) is_connected: bool,
     pub(super) holdings: ClientHoldings,
 }
@@ -23,12 +24,22 @@ pub(super) struct ListedClient {
 impl ListedClient {
     fn new(id: ClientId) -> Self {
         let holdings = ClientHoldings::default();
-        Self { id, connection: None, certificates: Vec::new(), is_connected: false, holdings }
+        Self {
+            id,
+            connection: None,
+            certificates: Vec::new(),
+            open_certificates: Vec::new(),
+            is_connected: false,
+            holdings,
+        }
     }
 
     fn add_connection(&mut self, connection: ClientConnection) {
         if !self.certificates.contains(&connection.certificate) {
             self.certificates.push(connection.certificate.clone());
+        }
+        if connection.is_open {
+            self.open_certificates.push(connection.certificate.clone());
         }
         self.is_connected |= connection.is_open;
         if self.connection.as_ref().is_none_or(|known| connection.idle_time < known.idle_time) {
@@ -48,6 +59,14 @@ impl ListedClient {
         match self.get_node_name().zip(self.connection.as_ref()) {
             Some((node, connection)) => format!("{node}:{}", connection.client.process.process_id),
             None => self.id.0.to_string(),
+        }
+    }
+
+    /// Judges by the open connections, or without any, by the latest one.
+    pub(super) fn uses_only_credentials(&self, name: &str) -> bool {
+        match self.is_connected {
+            true => self.open_certificates.iter().all(|it| it.name == name),
+            false => self.connection.as_ref().is_some_and(|it| it.certificate.name == name),
         }
     }
 
@@ -115,5 +134,38 @@ impl Inventory {
     /// Omits servers' workers and administrators' commands. An evicted worker would end its shard's repairs.
     pub(super) fn iterate_node_clients(&self) -> impl Iterator<Item = &ListedClient> {
         self.clients.values().filter(|client| !client.has_server_credentials())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use varve_net::{ClientDescription, ProcessDescription};
+    use varve_proto::{AuthorityId, Timestamp};
+
+    use super::*;
+
+    fn create_connection(name: &str, idle_seconds: u64, is_open: bool) -> ClientConnection {
+        let (authority, issue_time) = (AuthorityId(1), Timestamp(0));
+        ClientConnection {
+            client: ClientDescription {
+                id: ClientId(1),
+                process: ProcessDescription::describe_self(),
+            },
+            certificate: CertificateIdentity { authority, name: name.into(), issue_time },
+            address: None,
+            idle_time: Duration::from_secs(idle_seconds),
+            is_open,
+        }
+    }
+
+    #[test]
+    fn replaced_credentials_do_not_count_as_used() {
+        for is_connected in [false, true] {
+            let mut client = ListedClient::new(ClientId(1));
+            client.add_connection(create_connection("client", 9, false));
+            client.add_connection(create_connection("node", 2, is_connected));
+            assert!(client.uses_only_credentials("node"));
+            assert!(!client.uses_only_credentials("client"));
+        }
     }
 }

@@ -159,6 +159,19 @@ fn rotation_under_load_works_in_either_order_and_ends_the_previous_credentials()
 }
 
 #[test]
+fn interrupted_rotation_cannot_be_finished_until_it_is_repeated() {
+    let cluster = start_cluster();
+    let run_line = |line: &str| cluster.run_command(line.split(' '));
+    let path = run_line("credentials issue node").expect_success();
+    let previous_contents = fs::read(path.trim()).unwrap();
+    run_line("credentials rotate").expect_success();
+    fs::write(path.trim(), previous_contents).unwrap();
+    run_line("credentials rotate --finish").expect_failure(1, &["node.pem", "interrupted"]);
+    run_line("credentials rotate").expect_success();
+    run_line("credentials rotate --finish").expect_success();
+}
+
+#[test]
 fn only_administrators_manage_nodes_and_bad_names_change_nothing() {
     let cluster = start_cluster();
     let administrator =

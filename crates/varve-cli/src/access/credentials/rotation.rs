@@ -22,6 +22,11 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PRINTED_NAME_COUNT: usize = 20;
 
+fn is_name_revoked(list: &AccessList, file: &CredentialFile) -> bool {
+    let identity = file.get_identity();
+    list.revoked_names.get(&identity.name) >= Some(&identity.issue_time)
+}
+
 pub(super) async fn start_rotation(
     administrator: &Administrator,
     directory: &CredentialDirectory,
@@ -33,10 +38,7 @@ pub(super) async fn start_rotation(
     );
     let list = administrator.fetch_list().await?;
     let mut client_files = directory.load_client_files()?;
-    client_files.retain(|(_, file)| {
-        let identity = file.get_identity();
-        list.revoked_names.get(&identity.name) < Some(&identity.issue_time)
-    });
+    client_files.retain(|(_, file)| !is_name_revoked(&list, file));
     let authority = add_authority(administrator, directory).await?;
     let mut issuer = directory.create_issuer(&authority, &list)?;
     let mut server_file = issuer.issue_file(SERVER_NAME)?;
@@ -104,11 +106,17 @@ pub(super) async fn finish_rotation(
         0,
         (directory.server_path.clone(), CredentialFile::load_file(&directory.server_path)?),
     );
-    let mut retired_authorities =
-        BTreeSet::from_iter(administrator.fetch_list().await?.authorities.into_keys());
+    let list = administrator.fetch_list().await?;
+    let mut retired_authorities = BTreeSet::from_iter(list.authorities.keys().copied());
     retired_authorities.extend(directory.server_file.list_authorities());
     retired_authorities.remove(&authority);
     if !is_forced {
+        for (path, file) in &files {
+            ensure!(
+                file.get_identity().authority == authority || is_name_revoked(&list, file),
+                "{path:?} is from a previous authority, as after an interrupted rotation: run `varve credentials rotate` again"
+            );
+        }
         wait_for_adoption(administrator, authority).await?;
     }
     administrator.extend_list(&AccessList { retired_authorities, ..AccessList::default() }).await?;
