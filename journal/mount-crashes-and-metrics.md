@@ -19,6 +19,8 @@ It mounts again only if the path still has the device that it served. Otherwise 
 An independent test found that `syncfs` on the new mount confirmed writes that the crash had lost. The new process cannot know whether there were any, so its first `syncfs` fails.
 It also cannot know their files, so `fsync` of a new descriptor still succeeds, as on any other node. Two replacements at once could detach each other, and then abort the other's connection at their exit, so they take a lock.
 
+It also found that a replacement dropped the mounts inside the old one, so that a write under a read-only bind mount succeeded. No path reaches them to move them, so such a mount stays disconnected.
+
 The new process does not evict the old one, which needs an administrator's credentials. Files that were open therefore wait for the hold term.
 
 ## Log

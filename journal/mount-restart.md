@@ -40,6 +40,7 @@ a stream of 2 MiB appends, and random writes, truncations, reads and mappings th
 | Attempts that timed out | 218. In 78, a parked reader had missed the first timeout of 50 ms, which is now 125 ms |
 
 The tests found two wrong guesses. `Credentials` has an encoding that only postcard reads, which the check refused. And fuser hides `FUSE_INIT_EXT`, so the replayed INIT lost the upper flags: that failed *after* `execve`, because the check replays nothing.
+A later trial with 3,200 open files and 19,200 cached directories took 1.7 s. It also showed that the new watchdog inherited the cloned mount, so the process outlived its unmount.
 
 ## What remains
 

@@ -25,7 +25,7 @@ use crate::restart::control::request_restart;
 use crate::restart::saved_mount::SavedMount;
 use crate::session::{Session, SessionOptions, join_session, start_snapshot_session};
 use crate::snapshots::SnapshotTrees;
-use crate::supervisor::{disable_oom_kill, is_replacement_process, supervise_mount};
+use crate::supervisor::{check_submounts, disable_oom_kill, find_replaced_path, supervise_mount};
 
 /// Bound on the wait for the cluster at the start.
 pub(crate) const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -125,6 +125,8 @@ impl MountArgs {
 
     /// A replacement process does not start in the directory of the command.
     fn resolve_paths(&mut self) {
+        // With a trailing slash, resolving the path would need the crashed mount.
+        self.mount_point = find_replaced_path().unwrap_or(self.mount_point.components().collect());
         let Some(directory) = find_start_directory() else { return };
         let paths = [self.config.as_mut(), Some(&mut self.mount_point), self.log_file.as_mut()];
         paths.into_iter().flatten().for_each(|path| *path = directory.join(&path));
@@ -172,8 +174,10 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     let is_root = rustix::process::geteuid().is_root();
     let replaces_mount = !is_restart
         && is_root
-        && (is_replacement_process() || is_disconnected_mount(&args.mount_point));
-    if !is_restart && !replaces_mount {
+        && (find_replaced_path().is_some() || is_disconnected_mount(&args.mount_point));
+    if replaces_mount {
+        check_submounts(&args.mount_point)?;
+    } else if !is_restart {
         ensure!(std::fs::metadata(&args.mount_point)?.is_dir(), "it is not a directory");
     }
     let detaches = !args.foreground && !is_restart;

@@ -5,25 +5,38 @@
 
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use crate::background::{
     create_command, detach_process, open_log, start_process, try_start_process,
 };
 use crate::mount_point::{MountPoint, is_disconnected_mount};
 
-/// Marks a process that may mount only over a disconnected mount.
+/// Has the canonical mount point, for a process that may mount only over a disconnected mount.
 const REPLACEMENT_VARIABLE: &str = "VARVE_MOUNT_REPLACEMENT";
 const LOCK_PATH: &str = "/run/varve-mount.lock";
 /// Bounds the rate of starts, while each fails or crashes.
 const MIN_START_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) fn is_replacement_process() -> bool {
-    std::env::var_os(REPLACEMENT_VARIABLE).is_some()
+pub(crate) fn find_replaced_path() -> Option<PathBuf> {
+    std::env::var_os(REPLACEMENT_VARIABLE).map(PathBuf::from)
+}
+
+/// A replacement would drop the mounts inside that at `path`, and expose the directories below them.
+pub(crate) fn check_submounts(path: &Path) -> anyhow::Result<()> {
+    let status = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?;
+    let (mount_id, table) = (status.stx_mnt_id.to_string(), std::fs::read("/proc/self/mountinfo")?);
+    let is_child = |line: &str| line.split(' ').nth(1) == Some(&mount_id);
+    anyhow::ensure!(
+        !String::from_utf8_lossy(&table).lines().any(is_child),
+        "the crashed mount {path:?} contains other mounts: run `umount --lazy` on it, and mount all again"
+    );
+    Ok(())
 }
 
 /// Excludes other replacements on this node until the result is dropped. Two at once would detach each other.
@@ -46,7 +59,7 @@ pub(crate) fn supervise_mount(mount_point: &Path, log_path: Option<&Path>) -> an
     let mut process = start_process(&mut command)?;
     let mut mount_point = MountPoint::new(&mount_point.canonicalize()?)?;
     detach_process(&open_log(log_path)?)?;
-    command.env(REPLACEMENT_VARIABLE, "1");
+    command.env(REPLACEMENT_VARIABLE, &mount_point.path);
     let mut earliest_start_time = Instant::now();
     loop {
         let status = process.wait()?;
@@ -54,6 +67,7 @@ pub(crate) fn supervise_mount(mount_point: &Path, log_path: Option<&Path>) -> an
             return Ok(());
         }
         let path = &mount_point.path;
+        check_submounts(path)?;
         tracing::error!(?path, "mounting again, because the process has ended with {status}");
         match start_replacement(&mut command, path, &mut earliest_start_time) {
             Some(replacement) => (process, mount_point) = (replacement, MountPoint::new(path)?),

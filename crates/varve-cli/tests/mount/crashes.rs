@@ -104,6 +104,33 @@ assert sorted(command.wait() for command in commands) == [0, 1] and is_served()
 }
 
 #[test]
+fn mount_point_with_a_trailing_slash_is_replaced() {
+    run_script(
+        r#"
+subprocess.run([*MOUNT_COMMAND, "./mount/"], check=True)
+process = os.pidfd_open(find_mount_process("./mount/"))
+signal.pidfd_send_signal(process, signal.SIGKILL)
+wait_for_exit(process), wait_until(is_served)
+"#,
+    );
+}
+
+#[test]
+fn mount_that_contains_another_is_not_replaced() {
+    run_script(
+        r#"
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+os.mkdir(f"{PATH}/inner"), subprocess.run(["mount", "-t", "tmpfs", "none", f"{PATH}/inner"], check=True)
+supervisor = os.pidfd_open(find_supervisor())
+kill_mount(), wait_for_exit(supervisor)
+result = subprocess.run([*MOUNT_COMMAND, "./mount"], capture_output=True)
+assert b"contains other mounts" in read_file("log") and b"contains other mounts" in result.stderr
+assert result.returncode == 1 and not is_served()
+"#,
+    );
+}
+
+#[test]
 fn read_only_and_snapshot_mounts_are_replaced_with_their_types() {
     run_script(
         r#"

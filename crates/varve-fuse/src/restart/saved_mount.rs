@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Read, Seek, Write};
-use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -51,7 +51,7 @@ pub(super) fn create_memory_file() -> std::io::Result<File> {
 
 /// Takes a `descriptor` that the previous program has left open for this one.
 pub(crate) fn adopt_descriptor(descriptor: RawFd) -> std::io::Result<OwnedFd> {
-    // SAFETY: the state names each descriptor once, and nothing else in this program has opened it.
+    // SAFETY: nothing else in this program owns the descriptor.
     let descriptor = unsafe { OwnedFd::from_raw_fd(descriptor) };
     rustix::io::fcntl_setfd(&descriptor, FdFlags::CLOEXEC)?;
     Ok(descriptor)
@@ -87,7 +87,12 @@ impl SavedMount {
     /// Returns `None` unless a restart has started this program.
     pub(crate) fn read_inherited_state() -> anyhow::Result<Option<Self>> {
         let Ok(descriptor) = std::env::var(STATE_VARIABLE) else { return Ok(None) };
-        Self::read_state(File::from(adopt_descriptor(descriptor.parse()?)?)).map(Some)
+        let saved = Self::read_state(File::from(adopt_descriptor(descriptor.parse()?)?))?;
+        if let Some(descriptor) = saved.cloned_mount {
+            // The watchdog would inherit it, and keep the file system alive after its unmount.
+            _ = adopt_descriptor(descriptor)?.into_raw_fd();
+        }
+        Ok(Some(saved))
     }
 
     /// Precedes the first request to the mount and to a server.
