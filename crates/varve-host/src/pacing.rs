@@ -8,6 +8,9 @@ const UNPACED_SYSTEM_CALL_COUNT: u32 = 8;
 /// About the cost of a socket call. Pauses grow until calls are at most this frequent. A longer one
 /// slows every commit, and saves no CPU time per operation: see `journal/commit-tail.md`.
 const PERIOD_PER_SYSTEM_CALL: Duration = Duration::from_micros(10);
+/// From this round trip on, the network is limited by packets, and a call counts for longer.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(2);
+const SLOW_PERIOD_PER_SYSTEM_CALL: Duration = Duration::from_micros(25);
 /// A cross-server operation waits for about four iterations.
 const MAX_PERIOD: Duration = Duration::from_micros(1000);
 /// The limit grows by `MAX_PERIOD` per this many peers, or packets would grow with the cluster.
@@ -106,7 +109,11 @@ impl Pacer {
             .min(STRETCH_PER_SYSTEM_CALL * paced_count);
         self.system_call_count += u64::from(system_call_count);
         let factor = (self.round_trip / 2).div_duration_f64(max_period);
-        let period = max_period.min(PERIOD_PER_SYSTEM_CALL * paced_count);
+        let call_period = match self.round_trip >= SLOW_ROUND_TRIP {
+            true => SLOW_PERIOD_PER_SYSTEM_CALL,
+            false => PERIOD_PER_SYSTEM_CALL,
+        };
+        let period = max_period.min(call_period * paced_count);
         self.period =
             period.mul_f64(factor.clamp(1.0, MAX_ROUND_TRIP_FACTOR)).max(stretched_period);
         self.peer_count = peer_count;
@@ -156,6 +163,16 @@ mod tests {
         };
         let periods = [(1, 1), (6, 1), (40, 1), (40, 10)].map(measure_period);
         assert_eq!(periods, [1, 3, 4, 1].map(Duration::from_millis));
+    }
+
+    #[test]
+    fn system_call_counts_for_longer_on_a_slow_network() {
+        let periods = [1, 2].map(|round_trip| {
+            let mut pacer = run_iterations(0, 48, 15);
+            pacer.set_round_trip(Duration::from_millis(round_trip), Duration::from_secs(1));
+            pacer.end_iteration(Duration::ZERO, 48, 15).as_micros()
+        });
+        assert_eq!(periods, [400, 1000]);
     }
 
     #[test]
