@@ -54,3 +54,40 @@ Variants that should change nothing here reached 174 to 177 in the closed loop, 
 With 208 processes an operation took 543 µs with 25 µs per call, and 550 with 10, although its TCP segments rose from 16 to 20. Never returning memory, no huge pages and unpinned servers removed no episode.
 
 **Not built: a second sync in flight.** Queued batches remove part of the same wait, and gained nothing clear. Recovery also tells damage from a torn write by the rule that a batch is durable before the next is written.
+
+On separate machines, whose network is limited by packets, shorter periods raised the p99. So a loaded server whose round trip is 2 ms or more keeps 25 µs per call.
+
+## Result
+
+613eebc against late votes, 10 µs per call, the later compaction and a profile that was 80 minutes of commits old. 16 servers, 20 million files, **one run each**. The host was busy: the virtual CPUs
+waited for 0.05 to 1 core, which is given in brackets. Timing began before a million seeds of late votes had passed, and while one failed seed was being examined. No answer was wrong, and fsck was clean.
+
+| `climate`, p99 in ms | 613eebc | New |
+|---|---|---|
+| 60,000 per second for 10 s | 27.5 (0.26) | 13.0 (0.05) |
+| 120,000 for 10 s | 40.4 (0.26) | 13.8 (0.05) |
+| For 60 s | 31.9 at 90,000 (1.05) | 23.0 at 120,000 (0.6); 59 at 150,000 (1.0) |
+
+| Closed loops of 2 to 6 s, thousands per second; both waited for 1 core | 613eebc | New |
+|---|---|---|
+| `climate`, 12,288 processes | 208 | 212 |
+| 208 processes on 16 clients | 26.5 | 40.0 |
+| `--shared-jobs` | 85 | 100 |
+| `--reads-per-update 5` | 115 | 124 |
+| `--old-reads-per-update 5`, whose stats are cold | 19.4 | 21.1 |
+| `stat` | 823 | 947 |
+| `create-shared` | 393 | 591 |
+
+**Twice the rate within 20 ms is not shown,** and the peak is level on this host. `measure-performance max-rate` gave no result: it demanded that no operation stay unsent, but a few always do at a window's end.
+It now allows those of 20 ms, and has not run since.
+
+A traced build without the profile then alternated settings in one run, while its CPUs waited for 0.4 cores:
+
+| | Serial appends | Late votes | With queued batches |
+|---|---|---|---|
+| 150,000 per second: p50 / p99, ms | 20.2 / 38 | 16.7 / 31 | 15.8 / 35 |
+| 208 processes, thousands per second | 33 | 41 | 38 |
+| One process: p50 of cross-server operations, ms | 1.94 | 1.34 | 1.37 |
+
+With the log's thread on its event loop's CPU, the last row was 1.23 ms; under load that placement had no clear effect, so it was not kept.
+This run had no episode of slow syncs in 40 s. But its event loops were 93% busy, and user time was 134 µs per operation, so the compaction's own gain is not measured.

@@ -49,6 +49,19 @@ So the CPU bounds stay: 190,000 per second, twice the earlier rate within 20 ms,
 A profile of late votes on a machine with a load average of 140 was as flat as the earlier ones: `memmove` had 3.7%, the allocator's fast path 2.1%, prefetching 1.5%, and the client cache's `IndexMap` 2.8%.
 Its rate was 30 times too low, so periodic work such as the scans of the transaction table is overstated in it. The next profile needs an idle machine.
 
+## With 20 million files
+
+[A trace](commit-tail.md) of a profile-guided build at 160,000 per second, with serial appends, gave these costs per operation:
+
+| | µs |
+|---|---|
+| 16 event loops, 84% busy | 84 |
+| Checkpoints and compaction, at 8 files per compaction | About 21 |
+| All threads: user; kernel | 104; 70 |
+
+32 CPUs at 174 µs allow 184,000 per second at that batch size, and 190,000 needs 168 µs with no idle time. The median is 11 to 12 iterations with serial appends, and the p99 at least 1.7 times the median. So 20 ms needs iterations of about 1 ms,
+or 1.2 ms with late votes, at which each request and reply still has its own packet. The kernel's 70 µs are therefore what stands in the way; only fewer connections would reduce them.
+
 ## The first estimate
 
 Written before the first run, from the hardware figures that we were given and from counting messages. It is an
