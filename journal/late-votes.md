@@ -83,6 +83,9 @@ With the first version, one storage seed of 2,500 needed a second copy of a shar
 At 8318f3ed, 231,877 more passed, and seed 500001231873 failed the check of linearizability. The clients' history was linearizable, and the check was wrong: it moved each change's end to the time at which its record
 was durable on all participants. Here a participant then refused its unproven record, answered a `stat` without the change, and lost the refusal in a crash. Its successor committed, and only then did the caller get a reply.
 The check now uses the time of the first logged outcome if a participant has restarted without a proof. The seed passes with that change alone.
+Its first version failed 3 of the next 2,000 seeds: that time can follow the reply, so the check took an earlier change with the same arguments for the commit. It now selects by the time of the record.
+
+108,057 more seeds with replicas passed at 8318f3ed. In seed 1000001108030, a leader changed during the final checks, which the simulator counts as a failure. The history had passed.
 
 A million on one commit take about 22 core-hours. Build with `cargo build --profile simulation -p varve-sim`, and run `target/simulation/varve-sim run --start S --count N`:
 

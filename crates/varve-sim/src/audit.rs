@@ -33,10 +33,14 @@ pub struct LoggedTransaction {
 struct Answers(BTreeMap<(ShardId, RequestId), (TransactionId, Option<Success>)>);
 
 impl Answers {
-    fn observe_commit(&mut self, record: &TransactionRecord, time: u64) {
+    fn observe_commit(&mut self, record: &TransactionRecord, prepare_time: u64, time: u64) {
         let (id, Some(request)) = (record.header.id, &record.request) else { return };
-        let success =
-            request.result.ok().map(|output| Success { digest: request.digest, output, time });
+        let success = request.result.ok().map(|output| Success {
+            digest: request.digest,
+            output,
+            prepare_time,
+            time,
+        });
         let (first_id, _) = *self.0.entry((id.coordinator, request.id)).or_insert((id, success));
         assert_eq!(first_id, id, "two transactions committed for {:?}", request.id);
     }
@@ -79,7 +83,7 @@ impl LogAudit {
                 LogRecord::Transaction(record) if record.is_local() => {
                     let id = record.header.id;
                     assert!(!self.transactions.contains_key(&id), "the ID {id} was reused");
-                    self.answers.observe_commit(&record, time);
+                    self.answers.observe_commit(&record, time, time);
                 }
                 LogRecord::Transaction(record) => self.observe_prepare(shard, record, time),
                 LogRecord::Engine(EngineRecord::Outcome { id, outcome }) => {
@@ -169,7 +173,7 @@ impl LogAudit {
             // A restart can lose a refusal of a tentative record, after which reads have missed it.
             let may_have_lost_refusal = transaction.has_restarted_without_proof;
             let commit_time = if may_have_lost_refusal { time } else { transaction.prepare_time };
-            self.answers.observe_commit(&transaction.record, commit_time);
+            self.answers.observe_commit(&transaction.record, transaction.prepare_time, commit_time);
         }
     }
 

@@ -14,8 +14,9 @@ use varve_proto::saved_change::compute_digest;
 pub(crate) struct Success {
     pub(crate) digest: u64,
     pub(crate) output: ChangeOutput,
-    /// When no later operation can miss the change, on the history's clock. Usually its record has
-    /// just become durable on every participant.
+    /// When its record was durable on every participant, on the history's clock. That precedes the reply.
+    pub(crate) prepare_time: u64,
+    /// When no later operation can miss the change. That is usually `prepare_time`, but can follow the reply.
     pub(crate) time: u64,
 }
 
@@ -81,10 +82,12 @@ pub(crate) fn narrow_history(history: &mut History, successes: impl Iterator<Ite
         for submission in &mut record.submissions {
             if let Outcome::Replied(Ok(output)) = submission.outcome
                 && let commits = group.successes.iter().filter(|it| it.output == output)
-                && let Some(time) =
-                    commits.map(|it| it.time).filter(|it| *it < submission.end_time).max()
+                && let Some(time) = commits
+                    .filter(|it| it.prepare_time < submission.end_time)
+                    .map(|it| it.time)
+                    .max()
             {
-                submission.end_time = time;
+                submission.end_time = time.min(submission.end_time);
             }
         }
         history.changes.push(record);
