@@ -234,6 +234,16 @@ impl OperandResolver {
         self.mounts.iter().filter_map(convert_mount).collect()
     }
 
+    /// Returns the paths of `cluster_path` in the mounts that show it.
+    pub(crate) fn list_local_paths(&self, cluster_path: &VarvePath) -> Vec<Vec<u8>> {
+        let convert_mount = |mount: &Mount| {
+            let path = Path::new(OsStr::from_bytes(&cluster_path.0));
+            let suffix = path.strip_prefix(mount.cluster_root.as_ref()?).ok()?;
+            Some(mount.mount_point.join(suffix).into_os_string().into_vec())
+        };
+        self.mounts.iter().filter_map(convert_mount).collect()
+    }
+
     /// Returns the paths in the cluster of `local_path`, if that is in one of its mounts, and of the
     /// mounts below it.
     pub(crate) async fn list_mounted_paths(

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
+use itertools::Itertools;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{Errno, FileKind, Name, Node, Timestamp};
 
@@ -27,7 +28,7 @@ use super::removal::group_into_batches;
 use super::visitor::Origin;
 use super::{Directory, Entry, TreeWalker, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
-use crate::operand::{Access, Operand, OperandResolver, list_entries_from_root};
+use crate::operand::{Access, CLUSTER_PREFIX, Operand, OperandResolver, list_entries_from_root};
 use crate::text::{VarvePath, append_record, format_time, print_diagnostic};
 
 /// The command's CPU time limits the rate of a walk. Only a large tree uses that many.
@@ -268,14 +269,19 @@ async fn resolve_directory(
 }
 
 /// Returns the ways to write `operand`, whose path in the cluster is `cluster_path`.
-fn list_equivalent_paths(operand: &Operand, cluster_path: VarvePath) -> Vec<Vec<u8>> {
+fn list_equivalent_paths(
+    resolver: &OperandResolver,
+    operand: &Operand,
+    cluster_path: VarvePath,
+) -> Vec<Vec<u8>> {
     let local_path = std::path::Path::new(std::ffi::OsStr::from_bytes(&operand.0.0));
-    let mut paths = vec![operand.0.0.clone(), cluster_path.0];
+    let mut paths = resolver.list_local_paths(&cluster_path);
+    paths.extend([operand.0.0.clone(), [CLUSTER_PREFIX, &cluster_path.0].concat()]);
     if let Ok(canonical_path) = local_path.canonicalize() {
         let local_paths = std::path::absolute(local_path).into_iter().chain([canonical_path]);
         paths.extend(local_paths.map(|path| path.into_os_string().into_vec()));
     }
-    paths
+    paths.into_iter().unique().collect()
 }
 
 async fn purge_tree(
@@ -288,9 +294,9 @@ async fn purge_tree(
     let (cluster_path, directories) = resolve_directory(client, resolver, path)
         .await
         .with_context(|| format!("cannot access '{path}'"))?;
-    let top_paths = list_equivalent_paths(path, cluster_path);
+    let top_paths = list_equivalent_paths(resolver, path, cluster_path);
     let exclusions =
-        Exclusions::resolve_patterns(client, resolver, (path, &top_paths), &args.exclude).await?;
+        Exclusions::resolve_patterns(client, resolver, &top_paths, &args.exclude).await?;
     let since = compute_cutoff(client, args.older_than).await?;
     let selections = directories
         .iter()

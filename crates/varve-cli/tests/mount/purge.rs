@@ -43,9 +43,10 @@ mkdir -p 'a[1]'/{x,run/keep/tool}
 ln -s "$FIRST/a[1]/run" 'a[1]/current'
 touch 'a[1]/run/keep/tool/file'
 purge() { "$VARVE" purge "$1" --older-than 0s --exclude "$2"; }
-for pattern in "$FIRST/a[1]/x/../run/keep" "$FIRST/a[1]/run/k*" "$SECOND/a[1]/current/keep" 'a[1]/run/keep' current 'current/k*'; do
+for pattern in "$FIRST/a[1]/x/../run/keep" "$FIRST/a[1]/run/k*" "$SECOND/a[1]/current/keep" 'a[1]/run/keep' current 'current/k*' 'a*/keep'; do
     purge "$FIRST/a[1]" "$pattern"
 done
+purge 'varve:/a[1]' current
 purge 'a[1]/run/keep/tool' keep
 purge . 'a[1]'
 if purge 'a[1]' '*/../keep'; then exit 1; fi

@@ -180,9 +180,9 @@ impl History {
     pub(super) fn check_error(&self, node: usize, has_timeout: bool, error: &Error) {
         // A stat of a reclaimed file gives `ENOENT`.
         let is_stale = *error == Errno::ESTALE || *error == Errno::ENOENT;
-        if self.evicted_nodes.borrow().contains(&node)
-            && (is_stale || error.is_eviction() || matches!(error, Error::Rejected(_)))
-        {
+        let is_eviction = error.is_eviction()
+            || matches!(error, Error::Rejected(text) if text.contains("evicted"));
+        if self.evicted_nodes.borrow().contains(&node) && (is_stale || is_eviction) {
             return record_mark("evicted_node_got_error");
         }
         if is_stale

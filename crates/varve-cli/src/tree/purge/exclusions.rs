@@ -3,7 +3,7 @@
 use std::ffi::{CString, OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use varve_client::Client;
 
 use super::resolve_directory;
@@ -38,19 +38,27 @@ fn escape_pattern(text: &[u8]) -> Vec<u8> {
 }
 
 /// Returns `pattern` with each leading part that names a directory, from the working directory or
-/// from `top`, replaced by that directory's path in the cluster. So `..` and symbolic links apply.
+/// from any of `top_paths`, replaced by that directory's path in the cluster. So `..` and symbolic links apply.
 async fn resolve_pattern(
     client: &Client,
     resolver: &OperandResolver,
-    top: &Operand,
+    top_paths: &[Vec<u8>],
     pattern: &[u8],
 ) -> anyhow::Result<Vec<Vec<u8>>> {
     let mut patterns = Vec::new();
     let is_absolute = normalize_path(pattern).starts_with(b"/");
+    let mut pattern = pattern.to_vec();
+    if !is_absolute && normalize_path(&pattern).contains(&b'/') {
+        // Its first component may have a wildcard, and the working directory be outside the cluster.
+        pattern.splice(..0, *b"./");
+        let directory = std::env::current_dir().context("cannot get the working directory")?;
+        patterns.push([&escape_pattern(directory.as_os_str().as_bytes()), &pattern[1..]].concat());
+    }
     for end in (1..=pattern.len()).filter(|&end| pattern.get(end).is_none_or(|it| *it == b'/')) {
         let (prefix, remainder) = pattern.split_at(end);
-        let below_top = (!is_absolute).then(|| top.0.join_name(prefix));
-        for path in below_top.into_iter().chain([VarvePath(prefix.into())]) {
+        let tops = top_paths.iter().filter(|_| !is_absolute);
+        let below_top = tops.map(|top| VarvePath(top.clone()).join_name(prefix));
+        for path in below_top.chain([VarvePath(prefix.into())]) {
             match resolve_directory(client, resolver, &Operand(path)).await {
                 Ok((path, _)) => patterns.extend(
                     [remainder, &escape_pattern(remainder)]
@@ -72,18 +80,18 @@ impl Exclusions {
         Self { name_patterns: Vec::new(), path_patterns: Vec::new(), top_paths }
     }
 
-    /// `top_paths` are the ways to write `top`, the purged directory.
+    /// `top_paths` are the ways to write the purged directory.
     pub(super) async fn resolve_patterns(
         client: &Client,
         resolver: &OperandResolver,
-        (top, top_paths): (&Operand, &[Vec<u8>]),
+        top_paths: &[Vec<u8>],
         patterns: &[OsString],
     ) -> anyhow::Result<Self> {
         let mut exclusions = Self::new(top_paths);
         for text in patterns {
             exclusions.add_pattern(
                 text,
-                resolve_pattern(client, resolver, top, text.as_bytes()).await?,
+                resolve_pattern(client, resolver, top_paths, text.as_bytes()).await?,
             )?;
         }
         Ok(exclusions)
