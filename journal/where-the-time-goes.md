@@ -91,6 +91,8 @@ The job is one minute of the lab's load, after 30 s of warm-up: 3.68 million cro
 
 After a takeover, a shard scans all its inodes for files that lack a copy. Four shards of 31 million files had not finished after 5 minutes, with two takeovers each.
 
+Leased keys are limited to 750,000 per shard, so they would have stopped at 3 million.
+
 ## A gateway
 
 One run each, 6 or 8 s, round trips in ms. The network was too noisy to decide, and the echo with one connection per client lost 2% of its replies at the higher rate.
