@@ -49,3 +49,25 @@ Each has a script that passes without the trigger. All are in `varve purge`.
 
 Kernels before 7.3, and so the buffering on Linux 6.6 to 6.14; paths beyond `PATH_MAX` in backups; purges after an upgrade or with skewed clocks; quotas under faults; mounts by ordinary users;
 and all that followed 63c74829, except the purge's fix. The scripts' faults discard no unsynced writes and cut no links: only the two recorded histories do that.
+
+## Sparse files and restarts
+
+A third tester ran a development binary with 3de10116 and 0bd36e17, on four metadata servers, three data servers and two mounts. The binary lacked 7aa6a0af, so that fix is unchecked.
+
+| Check | Count | Result |
+|---|---|---|
+| Writes, punches, allocations, truncations, seeks, `cp --sparse`, `tar -S` and snapshots against a model. All files are read again without data server 0, and without 1 | 6 runs, 21,047 operations, 18 faults, 32 restarts | No wrong byte. Two stalls |
+| Four processes on two mounts that write, punch and allocate interleaved ranges | 6,280 operations, 12 faults, 26 restarts | No wrong byte |
+| Changes of names, attributes and pages that a restarted mount had cached | 210 changes, 30 restarts | None was stale |
+| `st_blocks` after the first write to a file of holes, and through snapshots and replaced disks | 152 files | Never 0, which `tar -S` would take for no data |
+| `varve chaos --replicas 3 --mounts 2 --duration 60`, seed 175486142707620 | 28 faults, 100,872 operations | Linearizable. fsck is clean |
+| Earlier finds: purge exclusions, an interrupted rotation, revocation after a migration | 4 scripts | Fixed, except the two documented exclusions |
+
+| Find | Detail |
+|---|---|
+| A restart blocks other nodes' writes | Mount B reads an unchanged file, closes it and restarts. A's append then takes 70.1 s, and 0.0 s without the restart. Under load one waited for over 110 s, and A's own restart failed meanwhile. From the code: the saved state omits the subscriptions of closed files, and the successor connects only to the shards of open ones |
+| `st_blocks` can be too low | The manual says only that it can be too high. It lacks buffered writes into holes, and an append into a last block that is a hole |
+
+The model's first checker failed twice because `SEEK_DATA` and then `SEEK_HOLE` returned the same offset. The manual allows that, since the first may take a hole for data. The checker now accepts it, and still compares all bytes.
+
+ca7fe71d loses no strictness that was valid. A narrowed end never follows the reply, and changes only for a transaction with a participant that restarted without a proof, or a change with the same arguments and output.
