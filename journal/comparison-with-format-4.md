@@ -56,3 +56,15 @@ Three alternating runs of `scripts/measure-file-contents --line-count 4000`, wit
 so the earlier gain of 20% on a loaded machine was noise or CPU contention.
 
 **A warm `import numpy, xarray`** sent about 55,000 requests. 50,000 were LOOKUP and GETATTR, nearly all of path walks. 1,030 files took an OPEN, a FLUSH and a RELEASE each, 920 an `ioctl`, and none a READ. So that row depends on the walks.
+
+Commit d0c30224 has late votes, the committed profile, shorter pacing and the mount's short walk steps. Median (range) of three alternating runs on 32 cores, with 16 servers and three replicas. The library's rows have
+10 million files and windows of 8 s. The virtual CPUs waited for 2 to 5 s in runs of 100 s, but for 44 s in the first run of 613eebc. No answer was wrong, and fsck was clean.
+
+| Measure | 613eebc | d0c30224 |
+|---|---|---|
+| `climate` through 16 mounts, as the directories' owner, cross-server operations per second | 8,360 (6,677 to 8,759) | 10,995 (10,931 to 11,034) |
+| The mounts' CPU time per operation, µs | 574 (557 to 660) | 393 (391 to 393) |
+| `climate`, closed loop, thousands per second | 237 (237 to 242) | 263 (261 to 266) |
+| Its p99 at 90,000 per second, ms | 15.6 (15.6 to 16.8) | 8.9 (7.6 to 9.4) |
+| At 140,000 | 26.5 (26.0 to 31.2) | 16.5 (13.6 to 18.7) |
+| `populate`, thousands per second | 805 (704 to 852) | 984 (939 to 990) |

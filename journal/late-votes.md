@@ -85,6 +85,8 @@ was durable on all participants. Here a participant then refused its unproven re
 The check now uses the time of the first logged outcome if a participant has restarted without a proof. The seed passes with that change alone.
 Its first version failed 3 of the next 2,000 seeds: that time can follow the reply, so the check took an earlier change with the same arguments for the commit. It now selects by the time of the record.
 
+With that check, the next 410,000 seeds passed. So about 1.01 million have passed in all, on several builds up to 8318f3ed, and about 810,000 of them without replicas. The first timings preceded that.
+
 108,057 more seeds with replicas passed at 8318f3ed. In seed 1000001108030, a leader changed during the final checks, which the simulator counts as a failure. The history had passed, and the cause is open.
 
 A million on one commit take about 22 core-hours. Build with `cargo build --profile simulation -p varve-sim`, and run `target/simulation/varve-sim run --start S --count N`:

@@ -48,3 +48,8 @@ A later trial with 3,200 open files and 19,200 cached directories took 1.7 s. It
 - **Connections of commands and the library,** and **open files of snapshots,** delay a restart, and fail it after 60 s. They need a reconnection in the socket protocol, and snapshot readers that can be restored without a request.
 - **A failure after `execve`,** as when the cluster file vanishes after the check, is a crash.
 - **Versions.** Only restarts into the same version have run. The state has internal types, so a release that changes one needs `#[serde(default)]` or a conversion, or else refuses.
+
+## Subscriptions of closed files
+
+A tester found that a restart blocked another node's write for 70 s. A subscription outlasts the close of an unchanged file, and the saved state had only those of open files. The successor kept the client's ID,
+so the shard waited for it, but it had no reason to connect to that shard. The successor now ends those subscriptions. The tester's script then took 0.7 s.

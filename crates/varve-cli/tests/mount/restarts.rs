@@ -56,6 +56,23 @@ assert read_file(f"{LOCAL}/log").count(b" restarted ") == 3
     );
 }
 
+/// Such a subscription lasts for as long as the file had been unchanged. Its writer would wait for 70 s.
+#[test]
+fn writer_does_not_wait_for_the_subscription_of_a_closed_file() {
+    run_script(
+        r#"
+mount_cluster()
+write_file(f"{SECOND}/file", b"old")
+time.sleep(6)
+assert read_file("file") == b"old"
+time.sleep(0.3)
+restart_mount()
+subprocess.run(["sh", "-c", f"printf new >>{SECOND}/file"], check=True, timeout=45)
+assert read_file("file") == b"oldnew"
+"#,
+    );
+}
+
 /// The data servers would take a write with an earlier program's ID for a duplicate.
 #[test]
 fn writes_to_a_shared_file_are_applied_after_each_restart() {

@@ -74,6 +74,8 @@ struct SavedFile {
 pub struct SavedClient {
     /// For the successor's options.
     pub succession: Succession,
+    /// The closed files whose subscriptions the successor must end, or their writers would wait for it.
+    pub subscribed_closed_files: Vec<InodeId>,
     has_byte_limits: bool,
     unreported_loss: Option<Error>,
     unreported_uses: Vec<InodeId>,
@@ -131,6 +133,7 @@ impl Client {
         let unreported_loss = service.unreported_loss.lock().clone();
         Ok(use_state(SavedClient {
             succession: Succession { client_id: self.get_client_id(), predecessor_count },
+            subscribed_closed_files: service.subscriptions.list_closed_files(),
             has_byte_limits: service.has_byte_limits.load(Relaxed),
             unreported_loss,
             unreported_uses: service.unreported_uses.list_inodes(),
@@ -186,6 +189,8 @@ impl Client {
     pub fn restore_subscription(&self, inode: InodeId) -> Result<FileSubscription, Error> {
         let service = self.get_data_service()?;
         let subscription = service.add_subscription(self, inode);
+        // The owner shard may have it, so its end needs a request.
+        service.start_subscription(inode);
         service.subscriptions.assume_size_only(inode, service.allocate_sequence());
         Ok(subscription)
     }

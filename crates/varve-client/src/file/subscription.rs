@@ -64,6 +64,12 @@ impl Subscriptions {
         self.update_entry(inode, |entry| entry.size_only_sequence = Some(sequence));
     }
 
+    pub(super) fn list_closed_files(&self) -> Vec<InodeId> {
+        let shards = self.shards.lock();
+        let entries = shards.values().flat_map(|shard| &shard.entries);
+        entries.filter(|(_, entry)| !entry.is_open()).map(|(inode, _)| *inode).collect()
+    }
+
     pub(super) fn record_disconnection(&self, shard: ShardId) {
         self.update_shard(shard, |shard| {
             shard.is_disconnected = true;

@@ -58,6 +58,7 @@ impl OpenFiles {
     }
 
     pub(crate) fn restore_files(&self, saved: SavedFiles) -> Result<(), Error> {
+        let closed_files = saved.client.subscribed_closed_files.clone();
         let files =
             Vec::from_iter(self.client.restore_files(saved.client)?.into_iter().map(Arc::new));
         // These precede the first connection, on which a recall may arrive.
@@ -82,6 +83,9 @@ impl OpenFiles {
             self.handles.restore_handle(handle.number, open_file);
         }
         self.handles.set_next_number(saved.next_number);
+        for inode in closed_files {
+            drop(self.client.restore_subscription(inode)?);
+        }
         self.client.renew_restored_subscriptions()
     }
 }
