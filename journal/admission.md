@@ -124,3 +124,24 @@ A server cannot limit what arrives on its link, so clients space their packets b
 
 **Open.** At fef37e8, `varve-sim overload slow-network` fails at its default size, with recoveries, changes of the map and too low a rate.
 The scripted tests pass. The cause is not diagnosed.
+
+## The values of the rules in 0.3.0
+
+In each iteration, a shard first handles its peers' messages, then clients' confirmations and reports, and starts at most 2,048
+queries and 2,048 changes. Its server answers renewals without the shard. Further requests wait in turn by client, unplanned and without locks.
+
+**Admission.** A shard limits its *running* changes: those between their append and their commit. The limit doubles while that raises
+the rate, and otherwise grows slowly. It shrinks when the median commit latency exceeds both 250 ms and twice its unloaded value.
+Each step also adds 32, or a sixteenth of the waiting clients, so that the shard with the longest path does not starve.
+
+Replies carry the queueing delay, which clients add to their timeouts. A queue that holds 64 MiB refuses its largest clients, and names a time to retry.
+If the round trip to a server exceeds its minimum by over 20 ms, a client spaces its packets to that server by six times the excess, at most 1 s.
+A loaded server with three or more peers measures the same excess to the median one. Above 50 ms, it spaces its iterations by an eighth of the rest, at most 32 ms. With over 512 clients it
+also reports the excess in each renewal, at once if it has doubled, and they space their packets by up to 2 s.
+A server with over 512 clients keeps at most 512 packets to them queued on its link; a peer's echo shows that they have left.
+An echo times out after twice the recent round trip, within 50 to 500 ms.
+Further clients wait in turn, and each gets its replies in one packet. Packets to peers never wait.
+While the last renewal of its leader lease is over 300 ms old, a shard queues new requests, for at most 3 s, so that its link drains.
+While the shard's server reports a valid leader lease, a client resends a request only after far longer than the reported queue delay.
+
+**Background work.** Shards write their checkpoints at different times. Reclaim handles 256 files per call of the shard, ten times a second, or faster if a pass would exceed half an open lease term.

@@ -83,3 +83,20 @@ with a client that asks for no lease on files.
 ## Not built
 
 A handover does not transfer the lease table. A reply does not renew a server's other shards. QUIC was not tried.
+
+## The values of the rules in 0.3.0
+
+Grants adapt, so that a key which changes more often than it is read costs no revocations.
+
+| Condition | Effect |
+|---|---|
+| A change had to wait for a key's revocation | The key is not granted for 250 ms. Each further change restarts that time, and each prompt further revocation doubles it, up to 4 s |
+| A client changes a stripe that it does not hold | It gets the entry, not the stripe |
+| More than one in eight of a stripe's entry grants are revoked | Changes there grant only entries of directories and their parents' inodes |
+| A client reads back less than once per three changes | Its changes ask only for what path walks need |
+| More than 3 leases from a client's reads are revoked per 10 hits | Only one read in 32 asks for more than path walks need |
+| A client's reads have replaced its whole cache | Further reads ask at a rate that replaces it once per 120 s |
+
+**Eviction.** A server tracks 750,000 keys, with one bit per holder. Beyond that it revokes keys in batches, without
+confirmations, and forgets them 1.1 s later. It keeps a key longer the more often it was granted since its last change.
+A client's evictions are reported with its next request.

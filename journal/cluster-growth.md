@@ -22,3 +22,16 @@ per peer; so the old-disk check still waits for an added server, and the status 
 
 **Closing** is stored by the closed server and travels in its heartbeat, like free space. An explicit request for a
 closed server gets ENOSPC: any user can name servers, so honouring it would defeat the purpose.
+
+## The rules in 0.3.0
+
+| Process | Learns of it | Uses it |
+|---|---|---|
+| Metadata server | From the new server as it starts. One that was down asks its peers at its own start | For new directories, once the two are connected |
+| Client or mount, of a metadata server | From any server to which it is connected | At once |
+| Client or mount, of a data server | When a file is on it. While it creates files, it also asks every 10 s | For new files |
+
+Only a process with the server credentials can announce a server. Servers also exchange their lists periodically,
+which repairs an announcement that a partition has blocked. Metadata servers store the list of data servers, and an address in a
+process's own cluster file always takes precedence. To move a server to another address, edit every copy of the file
+and restart the servers. A client reads its cluster file again before it connects, at most once per second.

@@ -72,3 +72,17 @@ while the process reopened all its connections twice. So the reconnections expla
 real nodes each do only their own handshakes. Issuing 3,000 credentials took 15 s.
 
 With the three seeded bugs and without the data server's wait, all in one build, each of their four scenarios failed. The 200 random seeds passed, so only the scenarios guard these cases.
+
+## The rules of an eviction in 0.3.0
+
+| Subject | Rule |
+|---|---|
+| Fencing | When the command returns, the servers that have confirmed it start no further request of the client. Such a request that is already in a log may still commit |
+| Locks and leases | Others get them 1.1 s later, or that long after a failover |
+| A server that was down, paused or cut off | It learns of the eviction from the others. After a start or a pause, a data server serves no node until a metadata server has answered it |
+| The client's unsynced writes | They are lost, or have been applied in part. Its `fsync` and `close` report that |
+| Its programs | Calls that need a server fail, usually with `EIO` or `ESTALE`, from its next contact with a server. Until then it may buffer writes, and its kernel may use cached pages. Other reads, and the library's `append`, wait |
+| Its return | An eviction is permanent for that process. Run `umount --lazy` and mount again. To keep the node out, revoke its credentials |
+
+Servers remember the latest 65,536 evicted clients. A client can still write to a data server that neither the command nor any metadata
+server reaches, until another node uses the file there.

@@ -38,3 +38,8 @@ open: a lost coordinator that was the only acceptor, and a lost participant whos
 and choose commit, because a client may have been told so.
 
 The first run under load stopped the replaced server: it prepared a chmod of a stripe that it lacked, and panicked at the commit (see `bugs-found.md`).
+
+## Speed on one machine, before 0.3.0
+
+With 16 metadata servers and three replicas on one 32-core machine, `varve fsck` checked 20.5 million files
+and 1.1 million directories in 1.7 to 1.9 s, in three runs. The cluster had no other load, and its stores had just been written.

@@ -61,3 +61,25 @@ A server that really fails that often would still exceed the check's bound, beca
 
 **What failed.** The first version let no returning server join before the next tick. That shifted a join by 50 ms, and
 `record_waits_for_a_joining_follower` failed. Only a server with a recent failure now waits for the tick.
+
+## The reaction to each failure in 0.3.0
+
+| Failure | Result |
+|---|---|
+| A server is killed, paused or cut off | Its shards pause for about 1.1 s. With 3,000 clients, the longest call took 1.9 to 2.5 s |
+| A disk hangs | They pause for about 1.2 s. A store volume that is not the log's, or that hangs only on reads, counts as hung after 2 s |
+| Two running servers lose each other | One hands over its shards within about 2 s, and takes them back when the link returns |
+| A link between servers loses only large packets | After 3 s it counts as broken, until it carries them again. A server also tests its links when a client reports a stalled connection |
+| A server loses all its clients, at least two, but not its peers | It hands over its shards within about 3 s and keeps its copies. They return once a client reaches it, and otherwise after 30 s, which doubles up to 10 minutes |
+| A disk's syncs take four times as long as the others', and over 100 ms, or over 20 ms for 3 s | The server hands over its shards, and rejoins when its disk is fast again. Below 100 ms, that applies to two disks at most, because a hot shard keeps three busy |
+| A server fails again within a minute of its return | It gets no shards until it has been stable for 6 s, which doubles with each such failure up to 5 minutes. A shard with one copy still takes it. A stop with SIGTERM does not count |
+| A server starts on an old copy of its disk | It catches up before it counts or answers |
+| Any servers start on newly formatted disks, even before the others | The same. Each shard needs one intact member. If they are more than half of the voters, each shard that had a copy on them waits for `varve recover` |
+| Table files are damaged, even on every copy in different places | The copies repair each other |
+| Two metadata servers fail at once, while the others keep running | The same as one, in a cluster of six or more. In a smaller one, every shard with a copy on them waits for one of them |
+| Fewer than half of the voters fail at once, such as any 7 of 16 servers | Each shard that still has an in-sync copy serves within 3 s. New directories avoid the others, whose files wait. The root changes only while shards 0 and 1 serve |
+| All lose power, even one after another, and one never returns | The others serve again, unless it had become a shard's only member. One of them may also have an old disk. A set of two that was changing at that moment may need `varve recover`, which loses nothing |
+| All lose power, and two of one shard's servers never return | That shard waits for `varve recover` |
+
+A failed server's shards go to different servers. With four shards per server and at least five servers, none gains more than a
+quarter of its load. 

@@ -70,3 +70,7 @@ With real processes and one shard of 261 MiB among 24 empty ones, its server wen
 
 `drained_server_can_be_removed_and_added_server_takes_its_share` expected three copies on the added server. That server now leads two shards and follows none, which is the same load
 as the others' one and three. The test now expects exactly that load.
+
+## Shards never split
+
+ From 16 to 20 servers, with 64 full shards, four servers therefore still lead four of them. Their copies fall from 12 to 8, and the others' to 10.

@@ -56,3 +56,13 @@ of 1,079 MiB of memory. It joined while its store was still 256 MiB behind, left
 
 **Remains.** A leader that has restarted has no archive, and does not hand over to a member that has one. For that it would have to ask the members whether they continue the follower's log, and the
 successor would have to keep the shard from its preferred leader until the follower has caught up. That costs two handovers to save one copy after a second failure, and was not built. A copy does not adapt its rate to the bandwidth that clients leave.
+
+## A rebuild under load, before 0.3.0
+
+`scripts/measure-rebuild --files 20000000` empties the disk of one of six servers at 22,500 cross-server operations per second. In three runs on
+one virtual machine with 32 AMD EPYC cores, the rebuild took 14 to 15 s. The table has the p99 of each 100 ms.
+
+| p99, ms | Median interval | 90th percentile | Worst interval |
+|---|---|---|---|
+| Before | 5.1 to 5.4 | 6.4 to 6.7 | 12 to 14 |
+| During the rebuild, with the return of its shards | 5.4 to 5.6 | 7.4 to 9.2 | 53 to 86 |

@@ -31,8 +31,34 @@ const DEFAULT_MOUNT_PROCESS_COUNT: usize = 64;
 const DEFAULT_STAT_FILE_COUNT: u64 = 64;
 const DEFAULT_READDIR_FILE_COUNT: u64 = 100;
 
+const REPORT_KEYS_HELP: &str = "\
+Keys of the --json report:
+  cross_server_ops_per_second, total_ops_per_second, jobs_per_second
+      Completed in the timed window
+  cross_server_p99_ms, change_p99_ms
+      Of cross-server operations and of all changes, with those in flight at the end of the window
+  servers
+      Rates from the servers' counters, so with all generators' load. With --mount it needs --config
+  mismatch_count, failed_call_count
+      Wrong answers, which stderr describes, and calls that timed out
+  unsent_count
+      With --rate: operations that were due but found no idle process
+  by_participant_count
+      Successful changes, by their count of participants
+  operations
+      For each type: count, p50_ms, p99_ms, p999_ms and max_ms. Percentiles are up to 1% high
+  timeline, phases
+      For each 100 ms, and for each phase of --rate. change_p50_ms, change_p99_ms and change_max_ms
+      count from the scheduled time, and change_call_p99_ms and longest_call_ms from the send time.
+      The timeline's p99_ms is up to 7% high. A phase's servers is null if a shard has moved
+  isolated
+      With --faulty-servers: the operations that avoid those servers
+  measurements
+      Raw counts and histograms, for `varve bench merge`";
+
 /// Arguments of `varve bench`.
 #[derive(Debug, clap::Args)]
+#[command(after_long_help = REPORT_KEYS_HELP)]
 #[command(subcommand_value_name = "WORKLOAD", subcommand_help_heading = "Workloads")]
 pub struct BenchArgs {
     #[command(subcommand)]

@@ -27,6 +27,11 @@ const SCRUB_POLL_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(clap::Args)]
 pub(crate) struct FsckArgs {
     /// Print one JSON object
+    ///
+    /// Its keys are clean, file_count, directory_count, entry_count, object_count,
+    /// deleted_object_count, degraded_file_count, unchecked_file_count, down_data_servers,
+    /// snapshot_count, fault_count, faults (each with kind, path and message), half_applied_count,
+    /// seconds, and repair (with lost_names, incomplete_directories and recovered)
     #[arg(long)]
     json: bool,
     /// Restore a consistent namespace, and move orphans to /lost+found

@@ -17,6 +17,9 @@ use crate::text::{format_time, join_servers, write_stdout};
 pub(crate) enum LogCommand {
     /// Print the records that the update logs of metadata servers still hold. The servers may be
     /// running
+    ///
+    /// The tab-separated columns are the shard, the log position, the kind of record, the
+    /// transaction, its participants and the record's fields
     Dump(DumpArgs),
 }
 

@@ -27,6 +27,13 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 pub(crate) struct StatusArgs {
     /// Print one JSON object
+    ///
+    /// Its keys include healthy, problems, domain_warnings, servers and data_servers (each with
+    /// state, conditions and all counters), shards (each with its leader), and unresponsive_nodes
+    /// (each with name, client, wait_milliseconds and inodes). For file contents, it has
+    /// data_replica_count, degraded_file_count, moving_file_count, repaired_file_count,
+    /// repair_copied_bytes and unscanned_shard_count. While the last is above 0, the counts of files
+    /// may be too low
     #[arg(long)]
     json: bool,
     /// Refresh until interrupted

@@ -252,7 +252,7 @@ pub fn require_fuse() -> bool {
     session.inspect_err(|error| report_skip(&format!("FUSE is unavailable: {error}"))).is_ok()
 }
 
-/// Marks a test as the expected failure of the open bug `bug_id`, which the README lists.
+/// Marks a test as the expected failure of the open bug `bug_id`, which `docs/known-issues.md` lists.
 ///
 /// `test` returns an error if it observes the bug. It panics if its set-up fails, which fails the
 /// test as usual. So does `Ok`: remove the mark when the bug is fixed.

@@ -4,6 +4,13 @@
 //! so that overload forms a queue here, where a change holds no lock and starts no timer. Changes
 //! that wait for a slow participant count against that participant's own limit instead, so they
 //! cannot keep other changes out. `journal/admission.md` has the measurements.
+//!
+//! | A change waits for | It counts against |
+//! |---|---|
+//! | Votes or the log | The shard's limit |
+//! | The vote of a participant that takes over three fifths of that, while most are not | That participant's limit: a quarter of the shard's, or of the clients in its queue |
+//! | A lock, a revocation or the store | No limit |
+//! | An unreachable participant | No limit. With replicas, it waits up to 2 s for the failover. Then it is refused as retryable |
 
 mod limit;
 

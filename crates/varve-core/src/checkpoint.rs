@@ -1,5 +1,9 @@
 //! Checkpoints. The store takes only durable log prefixes, atomically with their position, the
 //! reply table and the unsettled transactions.
+//!
+//! A leader starts a checkpoint every 4 s while there are changes, or earlier after 500,000 updates (a
+//! create has two) or 48 MiB of records. Replay therefore depends on the load before the crash, not on
+//! the namespace's size.
 
 use std::sync::Arc;
 

@@ -1,4 +1,13 @@
 //! The namespace under transactions: prepare, commit and abort, with their locks.
+//!
+//! Locks are per key, and held from prepare to outcome. Changes to different names in a directory
+//! commute and share the stripe's lock. A shard grants a transaction all its keys or none. On a
+//! participant, the older of two conflicting operations waits up to 500 ms and the younger a few
+//! milliseconds, which breaks deadlocks. A waiter for a whole stripe keeps new writers out only while
+//! the present ones are recent, so a stuck key does not spread.
+//!
+//! Changes of one file's link count share its lock while the count stays at least 1, whichever of them
+//! commit. The removal of the last link, and any read of the file, waits for them.
 
 use std::collections::VecDeque;
 use std::time::Duration;

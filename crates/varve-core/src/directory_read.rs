@@ -4,6 +4,10 @@
 //! version and no pending transaction. Then all stripes held their contents between the rounds.
 //! That alone makes a read correct. On a busy directory the first round also freezes the stripes,
 //! so that the second succeeds; a freeze that lapses early costs only another attempt.
+//!
+//! A freeze lasts at most 20 ms or four times the usual commit time. Waiting readers share one, and
+//! writers then get twelve times its duration, so that readers cannot starve them. No freeze starts
+//! while a stripe answers slowly or has an old pending transaction.
 
 use std::time::Duration;
 

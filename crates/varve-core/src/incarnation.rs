@@ -1,4 +1,29 @@
 //! Detection of an old or empty disk, from what peers remember of this shard.
+//!
+//! This check protects a shard that has one copy; replicas compare their logs instead. A shard logs a
+//! random incarnation at each start. Peers log the latest durable (incarnation, position) that they
+//! have seen, and present it on every new link. An unknown incarnation, or a position past that
+//! incarnation's end, stops the shard. A starting shard waits 250 ms for unresponsive peers before it
+//! serves. It skips a peer that accepted no connection during a log replay of at least that length. A
+//! serving shard acts only on the memory of a peer that serves too, so a wrong disk stops no other
+//! shard. A shard that was replaced or rolled back ignores the memory of a peer whose sequence numbers
+//! for it predate that.
+//!
+//! Each record and vote follows its sender's position, which the receiver logs first. So a disk that
+//! lacks a change on which another shard depends never passes.
+//!
+//! A server whose log files were copied, restored, or changed with `chown` or `chmod` has no such
+//! timeout: its shard serves only after every other shard has checked it. Unless the original had
+//! stopped cleanly, it then exits. To use such a directory because you know that it is current, or to
+//! start a moved one while a peer is down, delete its `log-fingerprint` file.
+//!
+//! Two windows remain. An old snapshot of a whole volume, or the original directory after a run on its
+//! copy, is not detected while no peer that saw a later state is reachable; the shard then stops as
+//! soon as one connects. And it passes if no peer has logged the changes that it lacks. Those involve
+//! no other shard, and are from the last 100 ms before the server crashes, the last 1.1 s before all
+//! its peers crash, or a time when all its peers are down. A copy of a stopped server's files passes
+//! only if the original has met no peer since. A clean stop leaves no such gap: the shard and its
+//! reachable peers log each other's final positions, for which it waits at most 1 s.
 
 use std::collections::BTreeMap;
 

@@ -3,6 +3,50 @@
 //! A client uses a grant only while its timer for this shard runs. A renewal of that timer counts
 //! only once the client has applied all earlier revocations. A revocation is therefore complete
 //! when the client confirms it, or when the timer that the client had at that moment has run out.
+//!
+//! A client answers a read itself while it holds leases on every key that the read depends on.
+//!
+//! | Key | Covers | Revoked by |
+//! |---|---|---|
+//! | Entry | What a name names, or its absence | A change of that name |
+//! | Inode | A file's attributes, link target and data state; a directory's owner and mode; ACLs; extended attributes of up to 1 KiB | Any change of the file; chmod, chown, a changed extended attribute or rmdir of the directory |
+//! | Stripe | All names and attributes of one stripe | Any change in the stripe |
+//!
+//! A lookup needs the entry and the directory's inode, or the stripe. A directory's stat or listing
+//! needs all its stripes. Any stripe's server grants a directory's inode. A file that has a writer is
+//! granted only to the holder of its exclusive lease.
+//!
+//! **Timers.** A client has one timer per shard, and uses that shard's leases only while it runs: for 1
+//! s from the send time of a request, on `CLOCK_BOOTTIME`, and never beyond the shard's own leader
+//! lease. Leases survive a lapse of the timer. They end with the client's channel to the shard, and so
+//! with the shard's incarnation. On its next channel, the client asks in one request for new grants of
+//! the 64 keys that it has used last, within 20 s.
+//!
+//! | Renewal | Covers |
+//! |---|---|
+//! | With any reply | All shards of that server, and the participants of a change |
+//! | With the reply to a change | Other servers whose leases the client has used in the second half of their term. The replying server fetches these during the commit |
+//! | With the answer to a probe | All shards of that server. A hit sends a probe two round trips, and at least 60 ms, before the timer ends, unless a round trip takes over 125 ms. Reads under a lapsed timer share one probe |
+//!
+//! **Grants.** A read grants the keys that it reads. A change grants the keys that it writes, with
+//! their new values, and mkdir grants the new stripes. A participant's grant travels with its vote, and
+//! the coordinator relays it only on commit. The grant of a stat's remote inode travels with the reply.
+//! A server grants no key that another transaction has locked, and only to a client that is connected
+//! to it. A reply that is repeated for a duplicate grants nothing.
+//!
+//! **Revocations.** Before a server locks a key, it revokes its leases. It waits for each holder's
+//! confirmation, or until 1.1 s after that holder's last renewal. A participant waits for about 20 ms
+//! and then refuses the transaction, so an unresponsive client keeps no key locked. A change names the
+//! client's own grants that it affects. The client stops using those, and the servers need not revoke
+//! them.
+//!
+//! A server numbers its grants and revocations from one counter. A grant that arrives after a
+//! revocation with a higher number is void. A renewal counts only if the client has applied all
+//! revocations before it.
+//!
+//! Grants are not logged. With replicas, a new leader waits until all earlier leases have ended.
+//! Without them, a change that moves or removes a directory, or changes its inode, waits 1.1 s after a
+//! restart, and `registry` has the rule for other changes. Reads do not wait.
 
 mod contention;
 mod grant;

@@ -1,4 +1,8 @@
 //! Snapshots of large stripes, which clients page through.
+//!
+//! A stripe of more than 32 entries is listed in pages from a snapshot. A shard drops a snapshot after
+//! 60 s without use or when it has too many, and loses it at a restart. The listing then resumes if the
+//! stripe is unchanged, and otherwise fails with `ESTALE`.
 
 use std::sync::Arc;
 

@@ -2,6 +2,10 @@
 //!
 //! The output rule is enforced here: a message waits until the log is durable through every
 //! record that it depends on. Only for early frames does the driver enforce it.
+//!
+//! A tentative record (a late vote) is exempt. With replicas, records and votes wait on the receiver's
+//! server, and all other messages on the sender's. A read waits only if it shows a one-shard change
+//! that is not durable yet.
 
 use std::collections::VecDeque;
 use std::time::Duration;

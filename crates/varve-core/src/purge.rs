@@ -3,6 +3,17 @@
 //! A client opens a leased file without a request, and reports that later. So a purge first *marks* a
 //! file, which revokes its leases and prevents new ones. A *collection* then asks every client for its
 //! open files and unreported uses. A file that keeps its mark through both has no unknown use.
+//!
+//! | Step | What happens |
+//! |---|---|
+//! | 1. Select | The command lists the tree, and sends its inode numbers to their owner shards in batches. Those read them from their stores |
+//! | 2. Mark | A shard revokes the leases of each match and grants no new one. So each open reaches it, and drops the mark |
+//! | 3. Collect | Each shard asks every client for its open files and unreported opens. For one that does not answer, and after a failover, it waits the open lease term |
+//! | 4. Remove | A second walk removes up to 64 files per transaction. That checks their marks and times, their whole path, and that no directory of the path was moved |
+//!
+//! A shard holds up to 1.8 million marks, in 34 MiB, and loses them in a failover. The steps repeat
+//! until no match remains. A dry run performs steps 3 and 1. A server scans on at most four threads of
+//! low priority, outside the shards' caches.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

@@ -1,4 +1,7 @@
 //! Reads of entries and inodes. A read of a locked key waits for the outcome.
+//!
+//! For a stat by name, the entry's shard fetches a remote inode, and then checks that the entry is
+//! unlocked and has not changed.
 
 use varve_namespace::{Namespace, ReadError, get_entry_lock, get_inode_lock, get_position_lock};
 use varve_proto::{

@@ -1,4 +1,18 @@
 //! The enforcement of quotas. The namespace counts the usage.
+//!
+//! Each shard counts the inodes that it owns, and stores the counters in its checkpoints. All shards
+//! log all limits, so `varve quota set` works while some are down.
+//!
+//! A shard has a *budget* for each limit, within which it admits growth without a message. When that is
+//! used up, it asks all shards for their usage and budgets, and takes what it needs plus the remaining
+//! quota divided by four times the count of shards. Before it refuses a call, it takes back the others'
+//! budgets and asks again. An idle cluster sends nothing, and neither does an ID without a limit.
+//!
+//! Once any byte limit exists, a client asks the file's shard for an *allowance* before it extends a
+//! file: a size up to which it may write, which counts as used. The create gives the first 64 KiB,
+//! unless the budget is low or the file is in `/`. More takes a round trip for each doubling of the
+//! size and each 64 MiB, or for each second while it is write-shared. Such a write therefore needs that
+//! shard.
 
 mod account;
 mod limits;

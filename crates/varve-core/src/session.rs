@@ -1,4 +1,10 @@
 //! Sessions and the reply table, which make a retry apply at most once.
+//!
+//! A request ID is (session, slot, sequence number). A slot carries one change at a time, and its next
+//! change acknowledges the last. The ID and the reply commit with the transaction, and final errors are
+//! logged too. A duplicate gets the stored reply or joins the running attempt. The same ID with other
+//! arguments is refused. A session expires after an hour without use, counted only while the shard is
+//! serving; beyond 100,000 sessions on a shard, the least recently used expire.
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};

@@ -1,7 +1,27 @@
-//! Snapshots of the file system. `docs/snapshots.md` describes the protocol.
+//! Snapshots of the file system.
 //!
 //! This file has the state that each shard logs. `cut` is a shard's part in a cut, `driver` and
 //! `catalog` are what `CATALOG_SHARD` adds, `read` serves queries, and `cleanup` frees rows.
+//!
+//! Each shard is in an *epoch*. Snapshot *k* holds the transactions of epochs 0 to *k*. Shard 0 keeps
+//! the *catalog* of names, sends copies to all shards, and drives each cut:
+//!
+//! 1. It sends all shards a marker. Each logs its entry into the next epoch, holds new changes, and
+//!    answers.
+//! 2. Once all have answered, it releases them. A shard that has timed out or restarted meanwhile fails
+//!    the cut.
+//! 3. Each shard waits for the outcomes of the transactions that it prepared in the old epoch, and
+//!    durably *seals* that epoch.
+//! 4. Shard 0 logs the snapshot as complete.
+//!
+//! A transaction's record names its epoch. A participant in a later epoch refuses it, and the
+//! coordinator plans again.
+//!
+//! A stored value ends with the epoch of its last update. The first update in a later epoch copies it
+//! to a *history row*, unless no snapshot needs it. A transaction that commits after its epoch has
+//! ended is also kept as a *late record*, which readers of that snapshot apply. Rows are ordinary keys
+//! of the store, so replication, rebuilds and the scrub cover them. A shard serves a snapshot from its
+//! store, without locks or leases, once a checkpoint has the seal.
 
 mod catalog;
 mod cleanup;

@@ -2,6 +2,18 @@
 //!
 //! A subscription has one unconfirmed notice at a time, and the next covers all changes since. Times
 //! are serving times, which stop while this shard cannot read its clients.
+//!
+//! A mount subscribes to each file that it opens, at the file's shard. After a write or truncation, a
+//! client has the shard notify the other subscribers, and waits until each has refreshed its kernel or
+//! has left that undone for the open lease term. The holder of an exclusive lease omits that while the
+//! file has none. A subscription is in the shard's log before the `open` returns. A file's creator
+//! subscribes only when its exclusive lease ends, or for another node's `chown`. A subscription ends
+//! about 10 ms after the last `close`. If the file was only read, it stays for as long as the file had
+//! been unchanged, for at most half of `hold_term_seconds` and 4,096 files per mount, so that the next
+//! `open` sends nothing. A refresh needs no lease: if a page read delays it, the mount drops the other
+//! pages, raises the kernel's size and repeats that read. A change of the owner or group waits in the
+//! same way, for directories too. A mount subscribes to one that stays open for 0.1 s. Until then it
+//! confirms no revocation of the directory's lease without subscribing first.
 
 mod log;
 mod subscriber;

@@ -3,6 +3,9 @@
 //! Each replacement outdates the plans of all others: their guess of a remote entry, and the inode
 //! whose leases they revoke. So once a change has had to wait, only the *head* of its target's queue
 //! plans. A queue affects only the order of attempts, and each attempt still checks everything.
+//!
+//! The head passes the entry's new value to the next, so each replacement takes about one commit. Every
+//! 32nd must learn the value from a refusal, which lets other shards take over.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,15 @@
 //! A data server's directory: formatting and identity.
+//!
+//! | Path | Contents |
+//! |---|---|
+//! | `identity.toml` | Format version, cluster, server index and disk identity. A mismatch stops the server with the cause |
+//! | `objects/BUCKET/INODE.STRIPE` | One sparse file per object, in 64 buckets. Stripes count from 1, and a converted object has no suffix. A name ends with `~` if the plain one has a corrupt inode. With n stripes, unit i of the file is unit i / n of an object |
+//! | `index/`, `index-copy/` | Two equal RocksDBs with each object's epoch, size and time, each unit's stamp and checksums (0.1% of its bytes), and clients' latest write IDs |
+//! | `journal/` | One record per change, stored twice. Concurrent requests share one `fdatasync`. After 16 MiB or 30 s, a checkpoint calls `syncfs` and updates the index |
+//! | `incarnations` | 16 bytes for each start of the server: a random identity and the journal position |
+//! | `probe` | One byte, which the probe overwrites |
+//! | `access-list` | Evictions and revocations, once there are any |
+//! | `settings.toml` | The cluster's copy count and draining servers, with a checksum, once a command has set them |
 
 use std::fs;
 use std::io::ErrorKind;

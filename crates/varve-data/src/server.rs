@@ -1,4 +1,7 @@
 //! The `varve data` command: the listener, signals and shutdown.
+//!
+//! Connections may use 7/8 of the server's open-file limit. It runs at most one request per 48
+//! descriptors of that limit, so a low limit slows it down, and fails no request.
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;

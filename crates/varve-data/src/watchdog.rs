@@ -4,6 +4,19 @@
 //! request therefore only starts a *probe*: one small synchronous write. The disk is hung if
 //! neither the probe nor any other write completes for [`HUNG_TICK_COUNT`] ticks, or if one read
 //! outlasts [`MAX_READ_PROBE_COUNT`] probes.
+//!
+//! | The server is `stalled` if | For |
+//! |---|---|
+//! | The probe waits, and the disk completes no other write and is not saturated with reads | 1.8 s |
+//! | Probes complete, but one read or one write of up to 256 KiB does not | 5 s; 30 s for a larger write |
+//! | Probes complete, but writes wait and the journal commits nothing | 10 s |
+//! | The probe waits, however busy the disk is | 60 s |
+//!
+//! A client also treats a server as stalled while its requests do not arrive there, as after an MTU
+//! mismatch.
+//!
+//! The block device's counters in `/sys/dev/block` show the other I/O. On a file system without them,
+//! such as ZFS or Btrfs, only the server's own writes count.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -1,7 +1,29 @@
-//! Checks, and repairs, the namespace over all shards. `docs/fsck.md` describes the method.
+//! Checks, and repairs, the namespace over all shards.
 //!
 //! [`check_stores`] checks stores in this process. [`Cluster`] does so through the shards, under
 //! load, and [`repair_cluster`] and [`retire_disk`] restore a damaged cluster.
+//!
+//! # Method
+//!
+//! **One instant.** The servers write checkpoints that form a consistent cut: each sends a marker to
+//! its peers when it starts its checkpoint, and starts its own on receiving one. No operation waits. A
+//! transaction that any checkpoint has applied is applied or prepared in all others, and the scan
+//! applies the prepared copies in memory (`half_applied_count`). fsck thus sees a state that is exactly
+//! consistent unless there is damage. It reads store snapshots, which keep replaced files on disk until
+//! it ends.
+//!
+//! **Changes of leader.** A scan continues on its snapshot after a handover. If a server fails or a
+//! copy proves damaged, fsck connects to the new leaders and repeats its current step.
+//!
+//! **Digests.** Each server scans its own snapshot on one thread. Every entry adds a 64-bit hash to the
+//! bucket of its inode, and every inode subtracts it once per link; stripes and root copies do the same
+//! for what they must agree on. Only the sums, at most 8 MiB per server, go to `varve fsck`. If all are
+//! zero, one pass is enough. Otherwise a second pass sends the entries and inodes of the other buckets,
+//! which `varve fsck` groups by inode, in `$TMPDIR` once they exceed 64 MiB.
+//!
+//! **Reachability.** For each directory with subdirectories, fsck reads its rank and compares it with
+//! their bounds. If every directory has one entry and ranks increase down every path, everything is
+//! reachable from the root.
 
 mod analysis;
 mod ancestry;

@@ -2,6 +2,15 @@
 //!
 //! An empty disk must never answer for a transaction of the lost one: it would report "never
 //! prepared" and abort what may have committed. The survivors therefore decide all of those first.
+//!
+//! 1. Each survivor logs the identity of the new disk. From then on the old disk is refused, even if it
+//!    reappears.
+//! 2. The survivors decide every transaction that involves the lost server. One that all of them
+//!    prepared, and that may have been acknowledged, commits.
+//! 3. The new disk's sequence numbers start 2^42 above the highest that any survivor has seen. Inode
+//!    and session numbers are therefore not reused: old handles give `ENOENT`, and old requests are
+//!    expired. A server can be replaced about 240 times.
+//! 4. For server 0 or 1, the new disk gets a copy of the root from the other.
 
 use std::time::{Duration, Instant};
 

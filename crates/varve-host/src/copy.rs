@@ -10,6 +10,17 @@
 //!
 //! An interrupted copy resumes from its [`CopyProgress`] with a later snapshot. Step 3 then starts at
 //! the first snapshot's point.
+//!
+//! A server fetches four copies at once, and starts those of shards with fewer copies beside them. A
+//! source serves the shard with the fewest copies first, and then its oldest copy. No copy starts on a
+//! disk below its reserve.
+//!
+//! A copy records its progress after each 32 MiB. If any of its servers restarts, or the leader
+//! changes, it resumes with a later snapshot and ingests the checkpoints since its first. The sources
+//! keep those for 10 minutes, unless their disks are full. It starts again if the leader lacks one of
+//! them, and a repair always does.
+//!
+//! The disk needs space for both stores meanwhile.
 
 mod chunk;
 mod progress;

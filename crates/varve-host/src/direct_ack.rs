@@ -3,6 +3,20 @@
 //! The leader sends such an *early frame* with a [`Stamp`]. Each replica that the stamp names
 //! reports its fsync to the receiving server, which holds the frame until all have reported or the
 //! leader announces that the batch is durable. No shard sees a message before its batch is durable.
+//!
+//! Only a leader that has followers and records no watermarks does so. With late votes, the record's
+//! proof travels this way instead of the record. A cross-server change thus takes five network hops and
+//! one fsync in sequence: the request, the record, the participant's batch, its followers' reports, and
+//! the reply.
+//!
+//! | Step | Rule |
+//! |---|---|
+//! | Stamp | Under its lease, the leader adds its epoch, the batch's end position, and the version of the set of replicas that it waits for, itself and joining ones included. It sends each such set once per connection |
+//! | Report | After its fsync, each of those sends its epoch, incarnation and position to the receiving server. One message covers all shards |
+//! | Announce | The leader also announces that the batch is durable, with its next frame to that server or after 10 ms |
+//! | Deliver | After the announcement, or once all have reported the position with the stamped epoch and incarnation |
+//! | Order | A shard's early frames keep their order. Its other frames overtake them only if they were sent before the announcement |
+//! | Drop | Held frames end with the link between the two shards: at a change of either leader, or with the connection |
 
 mod held_frames;
 mod reporter;

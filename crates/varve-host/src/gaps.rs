@@ -1,4 +1,20 @@
 //! Key ranges of a store that cannot be read: behind a bad block, or because a copy lacks them.
+//!
+//! Copies merge only at one checkpoint. Keys are therefore lost if they are damaged on every replica
+//! that can reach it. A replica cannot if it has missed more than the retained log, or if it must
+//! replay records through its own bad block.
+//!
+//! - The calls that need such keys fail with `EIO`, never with `ENOENT`, and `varve fsck` stops at
+//!   them. Sessions and file locks among them count as expired, and stay so if they become readable
+//!   again.
+//! - After a start that could not read its file locks, a shard refuses new locks with `EIO` for one
+//!   open lease term, and then on each file that another client has kept open since.
+//! - A new replica is copied without them, and records their range. If a server is unreachable and may
+//!   have them, the copy first waits up to 10 minutes for it.
+//! - While all members are damaged and a replica is absent, up to 8 MiB of the retained log also stay
+//!   on disk, and survive a restart.
+//! - A store that such a copy replaces stays on its disk. If the original becomes readable again,
+//!   restart its server, and the other replicas copy the keys from it.
 
 use std::cell::RefCell;
 use std::io;

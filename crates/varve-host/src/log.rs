@@ -2,6 +2,14 @@
 //!
 //! Each shard has its own logical positions. The physical log is trimmed below the oldest entry
 //! that any shard still needs; `Base` and `State` entries below that point are written again first.
+//!
+//! A short log that holds back 64 MiB of segments is appended again too, so an idle or leaderless shard
+//! cannot make the log grow.
+//!
+//! Damage to the very last batch cannot be told from a torn write, so the disk then counts as an old
+//! copy. An idle server therefore appends an empty `State` entry within 200 ms after its last records.
+//! A server with the only copy of a shard does so at once, and counts records as durable only when
+//! `start` holds the end of that later batch. Its commits therefore take three fsyncs.
 
 mod entry;
 mod gap;

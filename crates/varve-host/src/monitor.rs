@@ -2,6 +2,25 @@
 //!
 //! Each heartbeat of a server is followed by the progress of the shards that it leads. From that and
 //! from missing heartbeats of servers, the host tells its own shards which others are reachable.
+//!
+//! Two servers have three connections: one for heartbeats and the cluster map, one for commits, and one
+//! for tables and copies. A server's event loop sends the heartbeats. They report the duration of its
+//! log's syncs, and for each shard that it leads, its log position and whether it makes progress. From
+//! these, each server tells its shards which others are reachable.
+//!
+//! These times, and those after which clients probe or resend, are proportional to the cluster file's
+//! `lease_term_milliseconds`:
+//!
+//! | Time | Default |
+//! |---|---|
+//! | Between heartbeats | 100 ms |
+//! | Unresponsive time after which a server gets no new directories | 250 ms |
+//! | Unresponsive time after which a server is down; a write after which a disk is hung | 500 ms |
+//! | Without an iteration, after which a shard is stuck | 600 ms |
+//! | Lag after which a leader gives up one of several followers | 800 ms |
+//! | A client's lease, and a leader's. Others wait 10% longer | 1 s |
+//! | Unresponsive time after which a leader gives up its last follower | 1.2 s |
+//! | Without TCP acknowledgements, after which a peer's connection is closed | 3 s |
 
 use serde::{Deserialize, Serialize};
 use varve_core::{Reachability, ShardReport};

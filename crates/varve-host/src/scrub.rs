@@ -1,4 +1,9 @@
 //! Reads all stores in turn, so that damage is found while the other copies are intact.
+//!
+//! Every read verifies its block's checksum. A *scrub* also reads all stores, those of followers too,
+//! at 4 MiB/s. It begins 30 s after a start, and pauses for 20 times the duration of each pass, between
+//! 30 s and a day. A failed compaction starts it at once. `varve status` then reports the server as
+//! `damaged`, and its log names the file.
 
 use std::collections::VecDeque;
 use std::io;

@@ -1,4 +1,18 @@
 //! Free space: what a shard may use, and the compaction that returns the space of removed files.
+//!
+//! A shard refuses growth with `ENOSPC` while any server with an in-sync copy has less than the reserve
+//! of 512 MiB on either of its volumes. Removals, reads and failovers use the reserve. A full server
+//! gets no new copy, and compacts its stores, which frees the space of removed files.
+//!
+//! If something else fills a volume completely, the log continues in its existing segments, and
+//! checkpoints wait for space. The server hands its shards over. As a follower, it accepts 1 MiB of
+//! further log for each shard, and then leaves the in-sync set. A leader without a successor continues
+//! until its segments are used up, and then its changes and votes wait. The server resumes by itself
+//! when space is freed. It can also restart on a full volume, for which it keeps 4 MiB in
+//! `store/reserved-space`. It restores what a restart uses of this file as soon as space is free.
+//!
+//! On a full ZFS volume, where overwriting a segment needs space, the server exits instead. It loses
+//! nothing, and serves again after a restart with free space.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

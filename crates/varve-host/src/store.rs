@@ -3,6 +3,16 @@
 //! A follower ingests the table file of its leader's checkpoint if its store is at that table's
 //! base. Otherwise, as after a change of leader, it replays its own log up to the same position, so
 //! that the next table fits again.
+//!
+//! | Case | The follower |
+//! |---|---|
+//! | Its store is at the base of the leader's next checkpoint | Fetches that table file and ingests it. The leader keeps its last three in memory |
+//! | It is not, as after a change of leader, or the file is gone | Replays its own log up to the same position, so that the next file fits |
+//! | No leader has announced a checkpoint for 96 MiB of durable records | Replays those |
+//! | It is 256 MiB of records behind | Accepts no further log, and so leaves the in-sync set, until it has written a checkpoint |
+//!
+//! A table that another server may fetch is built in memory, through `/proc/self/fd`, so damage on the
+//! leader's disk does not reach it.
 
 mod health;
 mod table_repair;

@@ -2,6 +2,10 @@
 //!
 //! The cause may be in the shard's log or in a request, and then repeats on every leader. So a
 //! failure marks no copy: it only passes the shard on, less and less often.
+//!
+//! With replicas, a panic in a shard, an inapplicable record or a conflicting outcome stops only that
+//! shard's state machine, and marks no copy. The server logs `has failed`, and does not lead the shard
+//! for 2 s, which doubles to 16 s if the failure repeats. The other replicas try meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

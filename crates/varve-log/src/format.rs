@@ -1,4 +1,36 @@
 //! Byte layout of the header file and of fragment headers. Integers are little-endian.
+//!
+//! The log consists of a `header` file, a `start` file and 8 MiB files named `segment-N`. Segments are
+//! written in full when they are created, so an append changes no file system metadata and needs one
+//! `pwrite` and one `fdatasync`. A background thread keeps a spare segment. The log grows to the most
+//! that was ever needed at once, and does not shrink.
+//!
+//! A *physical position* counts payload bytes since the format. Everything that the shards append
+//! during one fsync forms the next *batch*. A batch is stored as one *fragment* in each segment that it
+//! touches. Each fragment starts on a new 4 KiB block, so a torn write cannot damage an earlier batch.
+//! Segment numbers imply no order: fragments are ordered by position.
+//!
+//! Checksums are CRC-64/NVME.
+//!
+//! | Offset | Bytes | Field of `header` |
+//! |---|---|---|
+//! | 0 | 8 | `VARVELOG` |
+//! | 8 | 4 | Format version, 1 |
+//! | 12 | 8 | Log ID, random |
+//! | 20 | 4 | Segment size |
+//! | 24 | 4 | Block size |
+//! | 28 | 8 | Checksum of the above |
+//!
+//! | Offset | Bytes | Field of a fragment |
+//! |---|---|---|
+//! | 0 | 4 | `VRVF` |
+//! | 4 | 4 | Payload size. 0 marks unused space |
+//! | 8 | 8 | Position of the payload |
+//! | 16 | 8 | Position of the batch's start, up to which the log was durable when this was written |
+//! | 24 | 8 | Position of the batch's end |
+//! | 32 | 8 | Checksum of the payload |
+//! | 40 | 8 | Checksum of the above, XOR the log ID |
+//! | 48 | | Payload: entries, then zeros to the end of the block |
 
 use crate::LogError;
 

@@ -1,5 +1,8 @@
 //! The `start` file: where replay begins and how far it must reach, for a log whose owner stores
 //! that nowhere else.
+//!
+//! It has two blocks, which are overwritten in turn. Each holds a start position and an end position,
+//! with their checksums, and replay begins at the higher start.
 
 use std::ops::Range;
 

@@ -3,6 +3,28 @@
 //! Scans find files, and make the change that puts each in the shard's durable queue. Passes over
 //! that queue copy the bytes. Every step starts from the current inode, so a worker that is
 //! stopped, replaced or outdated at any point does no harm.
+//!
+//! | Event | Reaction |
+//! |---|---|
+//! | A read waits 0.75 s while its node receives no file's bytes, or else 30 s | It also goes to the next copy, unless the copies may differ |
+//! | Only a writer cannot reach a server | After it has removed that copy twice, the file gets one elsewhere. That server is tried again after 10 s, then after twice as long, or once the file has no writer |
+//! | A server is unresponsive for 2 s | Readers use another copy. Writers remove its copies from their files. Other files do not change |
+//! | It returns | Its copies rejoin, and receive only the 1 MiB units that differ. It checks the checksums of the others |
+//! | It stays away, or its disk stays stalled | A removed copy is rebuilt elsewhere after 1 s per 8 MiB of its size. All its copies are after `data_rebuild_delay_seconds` (600) in the metadata servers' cluster file |
+//! | It starts on an empty or old disk | The copies that lack a write are rebuilt. An old disk may also hold objects that were deleted since, which `varve fsck --repair` removes |
+//! | A read or the scrub finds a bad block | The block is rewritten from another copy. If none is in sync, a removed copy serves where it has the same bytes; the call waits for that server |
+//! | A stripe has two copies in one failure domain, and another domain is up | One of them moves there |
+//! | A lower count, a drain or a rebalancing removes a copy | The remaining copies are first read in full. If one has a bad block, the removal waits until it is rewritten, or proves to be bad on all copies |
+//! | A removed copy is no longer needed | Its object is deleted only after a remaining copy was read in full without a bad block |
+//! | A writer dies, or write-sharing ends | The copies are compared, and made equal |
+//!
+//! A worker beside each metadata shard does this for the shard's files, so the bytes pass through the
+//! metadata servers. Each worker has at most 4 MiB in flight from one data server and 24 MiB in all,
+//! and pauses for as long as each transfer took.
+//!
+//! Whenever a shard starts or a data server starts, fails or stalls, or a client could not reach a
+//! failure domain, the worker reads all the shard's inodes, at up to 100,000 per second. That scan
+//! changes only the files that need repair.
 
 mod additions;
 mod compare;

@@ -1,4 +1,24 @@
 //! A server's directory: explicit formatting, its identity file, and exclusive use.
+//!
+//! | Path | Contents |
+//! |---|---|
+//! | `identity.toml` | Disk version, cluster ID, server index, initial server count and the ID of the log |
+//! | `access-list` | Evictions, revocations and the finalized version. If it is missing or damaged, the server copies it from the others |
+//! | `closed` | Exists while the server is closed to new directories |
+//! | `hold-term` | The `hold_term_seconds` of the last start, which the next one waits after a reduction |
+//! | `data-servers` | The addresses of the data servers, including those that the cluster file lacks |
+//! | `log-fingerprint` | The inode numbers and times of the log's files, which show that the directory is a copy |
+//! | `log/` | The update log. With `varve format --log-dir DIR`, a symbolic link to DIR |
+//! | `store/archived-log/` | The log that absent replicas lack |
+//! | `store/` | A RocksDB database, with one column family for each store. With `--log-dir`, writes to `store/write-probe` detect a hung volume |
+//!
+//! Only `varve format` initializes the directory, and only if it is empty. It sets that directory and
+//! the log's to mode 0700, and writes `identity.toml` last. A server locks its directory and its log
+//! directory while it runs.
+//!
+//! A directory of disk version 1 to 4 is converted at its first start, also after a crash. That needs a
+//! few blocks of free space, and rewrites no store. Earlier versions of Varve refuse the directory
+//! afterwards.
 
 mod migration;
 

@@ -251,7 +251,7 @@ fn register_counters(registry: &mut Registry, counters: &ShardCounters) {
         ("store_reads", "Cache misses", counters.store_read_count),
         (
             "damaged_reads",
-            "Reads that failed in the only copy of a store",
+            "Reads of led shards that failed because of damage",
             counters.damaged_read_count,
         ),
         ("revocations", "Lease revocations", counters.revocation_count),

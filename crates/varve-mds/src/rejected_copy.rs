@@ -1,4 +1,7 @@
 //! Saves a copy that a forced recovery has rejected, as a server directory with only that copy.
+//!
+//! It is `rejected/shard-S-epoch-E`. `varve log dump` reads it, and the same server can start on it. No
+//! command merges it into the recovered shard.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,6 +1,13 @@
 //! The stores: one RocksDB, written only by ingesting one sorted file per checkpoint.
 //!
-//! Ingestion is atomic and durable, so RocksDB needs neither its WAL nor a memtable.
+//! Ingestion is atomic and durable, so RocksDB needs no WAL. Only if a damaged table prevents the
+//! ingestion does a checkpoint go through the memtable.
+//!
+//! A write that fails for 10 s on a disk with space stops the server. While too many checkpoint files
+//! of a store await compaction, its next checkpoint waits, which slows clients and keeps reads fast.
+//!
+//! If an ingestion fails, its file stays as `store/*.staging`. Do not delete it: the next start
+//! restores it if RocksDB's manifest names it.
 
 mod archived_log;
 #[cfg(test)]

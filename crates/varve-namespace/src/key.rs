@@ -1,4 +1,19 @@
 //! The keys in the store.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `e`, directory inode, name hash, name | An entry of a stripe with more than 32 entries |
+//! | `g`, epoch, key | The index of the history, by the epoch that replaced a value |
+//! | `h`, key, epoch | A value that snapshots hold, or a late record |
+//! | `i`, inode | A file's attributes, and the directory and name hash of each of up to 16 entries that name it |
+//! | `l`, inode, client, class, owner | One owner's `flock` or `fcntl` locks on a file. A server keeps them all in memory |
+//! | `q`, inode | A file whose data awaits deletion or truncation |
+//! | `s`, inode | The shard's stripe of a directory, with its entries if they are few |
+//! | `u`, session | The session's stored replies |
+//! | `z` | The checkpoint's log position, the unsettled transactions, the catalog of snapshots, and the key ranges of discarded sessions and locks |
+//!
+//! Numbers in keys are big-endian, and values use `postcard`. Values of formats 1 and 2 are read as
+//! they are, and converted when they next change.
 
 use varve_proto::{ClientId, EntryPosition, InodeId, LockClass, LockOwner, Name, SessionId};
 

@@ -2,6 +2,9 @@
 //!
 //! Local state is read. Remote state is guessed and stated as a precondition; a refusal adds to
 //! the [`RemoteStateHints`] of the next plan.
+//!
+//! An errno that rests on two shards' state, such as `ENOTEMPTY` for a remote rename target, is proved
+//! by a transaction that has preconditions only. So every errno was true at one instant.
 
 use varve_proto::{
     Change, ChangeOutput, DirectoryHandle, Errno, InodeId, Name, Node, Permissions, ShardId,

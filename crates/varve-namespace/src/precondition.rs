@@ -2,6 +2,9 @@
 //!
 //! The shards of the path's entries take part in the transaction, and share those entries' locks
 //! until its outcome. So no change that requires a path follows the rename of a component.
+//!
+//! A path has up to 2,048 entries. Lookups do not wait for these locks. A filter on the file's
+//! attributes is a step of its owner shard, as is the change time of a renamed inode.
 
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
 use varve_proto::{

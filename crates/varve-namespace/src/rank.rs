@@ -1,5 +1,18 @@
 //! What a rename does when the moved directory's rank is not above its new parent's: it walks up
 //! from the new parent, and then either proves a cycle or lowers the ranks on that chain.
+//!
+//! Each directory has a rank and a bound, with `rank > bound >= rank(parent)`. Ranks rise along every
+//! path, so there is no cycle. A rank starts at the creation time and only ever decreases, so any
+//! durable value is an upper bound for good.
+//!
+//! Moving directory X into P has one precondition, at X's owner shard: `rank(X)` is above an upper
+//! bound on P's rank. New output moved into an older archive passes at once, and no ancestor is locked
+//! or contacted. Otherwise the coordinator walks up from P. If it meets X, and no directory on the
+//! chain has moved by a second pass, the result is `EINVAL`. If it reaches the root, or an ancestor
+//! whose rank or bound is low enough, it lowers the chain's ranks from the top and tries again.
+//! Lowering a rank needs that ancestor's owner shard, so the move waits while it is unreachable. An
+//! exchange is two moves in one transaction, each with this precondition. If X is its target, the
+//! coordinator also checks between the two passes that the target entry still names X.
 
 use std::collections::BTreeSet;
 

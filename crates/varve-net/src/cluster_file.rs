@@ -134,8 +134,8 @@ pub struct ClusterConfig {
     /// refuses inodes that have an access control list. Only mounts use it. See `journal/acls.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub acls: Option<bool>,
-    /// How long an open file's data and locks outlive an unresponsive client. The default is 60. Change
-    /// it only while no client is running.
+    /// How long an open file's data and locks outlive an unresponsive client. The default is 60. A client
+    /// uses the lowest term of its own file and of its servers, so the term may change while clients run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold_term_seconds: Option<std::num::NonZeroU16>,
     /// The term of leases, from which the metadata servers derive their failure timeouts. The default

@@ -3,6 +3,20 @@
 //! A grant bounds the cost of its client's unanswered and unsent writes. Each write consumes it, and
 //! it is refilled at once while space is plentiful. Otherwise only its client lowers it, or it
 //! expires. Grants grow only while they total under half of the free space.
+//!
+//! | Grant | Rule |
+//! |---|---|
+//! | Of an idle writer | At most 32 MiB and 256 inodes, and 1/256 of the free space. Above 64 clients, they share a quarter of it |
+//! | Of a busy writer | Three times what it buffers, while all grants total under half of the free space. It returns the excess within 2 s |
+//! | Of a client that exits or unmounts | Returns at once |
+//! | Of a client that dies or is cut off | Returns after `hold_term_seconds` (60) plus 10% |
+//! | After a restart of the server | It withholds the earlier grants, and up to half as much again, for that same time |
+//!
+//! A write waits up to 2.5 s for the excess. `ENOSPC` can still come while `df` shows other clients'
+//! grants as free.
+//!
+//! A server reserves 1/16 of its file system's bytes and inodes, at most 512 MiB and 1,024, for its own
+//! files.
 
 use std::time::Duration;
 

@@ -1,5 +1,39 @@
 //! The requests that change or export units: writes on the primary and on other copies, and the
 //! transfer of whole units. Stamps keep the copies equal.
+//!
+//! # Rules for the copies of a file
+//!
+//! The inode lists the copies, and the client writes to all of them. The data epoch orders the changes
+//! of that list.
+//!
+//! 1. Each copy has a server, that server's incarnation and a disk version, and is *in sync* or
+//!    *joining*. One in-sync copy is the *primary*. Adding or removing a copy, or recording an
+//!    incarnation, compares and raises the epoch, and keeps an exclusive lease. Write-sharing and an
+//!    aborted lease set the flag `may_differ`.
+//! 2. A server refuses an older epoch, another incarnation, and a disk version or confirmed truncation
+//!    that it lacks.
+//! 3. Each unit has a *stamp*: an epoch, a counter and a length. One stamp *covers* another if they are
+//!    equal, or if it is greater and of the request's epoch. A torn unit has a stamp that equals no
+//!    other.
+//! 4. The primary gives each write its stamp, and sends it before it writes. Every other copy applies
+//!    the write only if it has the previous stamp. A shared write of 32 KiB or more sends its bytes to
+//!    all copies at once. The others hold them in memory, up to 256 MiB per server, until the stamps
+//!    follow.
+//! 5. A copy that then does not cover the primary's stamp gets the primary's whole unit.
+//! 6. The client commits the copies' disk versions at the inode, in the same epoch. Only then does a
+//!    sync or a shared write return. After a refusal, it rereads the inode and repeats the write.
+//! 7. Without `may_differ`, a read uses any in-sync copy. With it, or under another client's lease, the
+//!    client reads the primary, and applies rules 5 and 6.
+//! 8. A client removes a copy that is unresponsive or has lost data, but only after another in-sync
+//!    copy has confirmed its disk version. An in-sync copy without space for an unfinished write
+//!    becomes the primary, and the client then applies rule 5 to the write's units. It is never
+//!    removed.
+//! 9. The worker adds a joining copy, compares all stamps and applies rule 5, while writes continue.
+//!    Units that the copy already had are verified. Its commit requires the same epoch. It makes the
+//!    copy in sync, and clears `may_differ` unless the file is write-shared.
+//! 10. A move is rule 9, a verification of the remaining copies, and then a removal. The deletion of
+//!     the old object is subject to rule 2, and removes the file only after its record is durable.
+//! 11. A file that lacks a copy or has `may_differ` is in its shard's durable queue.
 
 use bytes::Bytes;
 use varve_proto::{

@@ -1,5 +1,8 @@
 //! Checks all blocks in the background, and computes the checksums of torn ones, and of those
 //! from earlier formats.
+//!
+//! A pass reads from the device, at each start of the server and every seven days. It also reads all
+//! blocks of an object in which a read has found a bad one.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -5,6 +5,12 @@
 //! - Other overwrites go to the journal, and to the file once that is durable.
 //!
 //! All paths are atomic except an overwrite in place.
+//!
+//! That applies above 256 KiB to a file's sole writer, which sends it again after a crash. Its first
+//! record gives the units a stamp that equals no other, so a comparison of copies finds a torn unit.
+//! Writes to a shared file carry an ID, which their record stores, so a repeated one cannot overwrite a
+//! later write. A client needs one entry for each of its concurrent writes, and a server keeps the
+//! latest 65,536.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

@@ -1,4 +1,70 @@
-//! What a metadata server keeps about a regular file's data. `docs/data.md` describes the protocol.
+//! What a metadata server keeps about a regular file's data.
+//!
+//! # The protocol of file contents
+//!
+//! **Layout.** A file gets its layout at its first open: the client picks among the data servers that
+//! are up and have space, from a random first one. A file that was never opened, or has been inline
+//! since no data server was usable, has none, and costs nothing here. When one of these servers is
+//! nearly full, the writer adds a *segment*: the units beyond the end of the file go to other servers.
+//!
+//! **Epochs.** Every request carries the inode's *data epoch* and its unconfirmed truncations. A data
+//! server applies them durably before it serves that epoch, and refuses older epochs from then on.
+//! Raising the epoch therefore fences late writes. It also lets a truncation return without waiting for
+//! data servers.
+//!
+//! A file's epochs start at its creation time, and skip to the present time at their first change after
+//! a shard's start. An object whose epoch its inode never had is from a history that a recovery or a
+//! restore has discarded. It is cut to the file's size, or counts as lost if that history has made the
+//! file shorter.
+//!
+//! The first overwrite of an exclusive lease starts an epoch, which takes one more commit, and so does
+//! write-sharing. Each object records the epoch of its latest overwrite, and the time of the commit
+//! that preceded it. If the inode never had one of them, the object gives `EIO` until fsck accepts it.
+//! A crash leaves no such epoch, because the inode has each before a client uses it. A write-shared
+//! file gets a barrier at its first commit after its shard's start, so that its objects are checked
+//! first.
+//!
+//! **No writer.** A client reads the data servers, and then checks that the inode's *generation* is
+//! unchanged. The inode's lease answers that check without a request.
+//!
+//! **The exclusive lease** comes with a create, a truncation or the first write, and is stored in the
+//! inode. Its holder sends a batch of writes, which each data server answers once they are durable, and
+//! then commits the size at the inode. The commit at `close` also releases the lease. When another
+//! client wants to read or write, the metadata server recalls it. The holder answers at once, and again
+//! after its flush. The 1.1 s count only while the server reads its clients. Taking it from an expired
+//! holder raises the epoch, and truncates the objects to the committed size.
+//!
+//! A holder that only appends may answer a reader's recall with a flush instead, and keep the lease.
+//! Its next overwrite starts an epoch, so data servers refuse a read that could mix with it.
+//!
+//! **Inline contents** are committed whole, with a revision that orders repeated commits. To move them,
+//! the lease holder writes them to the data servers with its batch, whose commit removes them from the
+//! inode. Until then, readers ignore the objects, and a fence truncates these to 0. A buffered write
+//! reserves the data servers' space for that move, so a full shard may refuse it.
+//!
+//! **Write-sharing** starts when a client wants to write within a second of another's use. The metadata
+//! server keeps no list of writers: any client may write in the current epoch. Data servers journal
+//! each write and apply it once, however often it is repeated. The writer then commits its size and
+//! time at the inode, and so does a reader that sees it first. An append first reserves its range at
+//! the inode, which lists it as pending for readers. While a file has appenders, other writes reserve
+//! theirs too, and wait for the appends that they overlap.
+//!
+//! A truncation, a new modification time and the end of sharing each raise the epoch behind a
+//! *barrier*: no client uses the file until one has applied the epoch on all its data servers, and has
+//! committed their sizes and times at the inode. Any client that meets a barrier completes it, so none
+//! depends on the client that raised it. A call or repair that truncations have restarted twice makes
+//! the metadata server defer further ones, for up to 2 s at a time. A repair defers the first
+//! overwrites of leases too.
+//!
+//! **Lost disks.** Each commit stores its stripes' *disk versions*: the server's incarnation and
+//! journal position. Later requests carry them, and a disk whose history lacks one refuses them. A
+//! write is refused by any other incarnation than the inode's, so after a restart, the first writer
+//! records the new one and raises the epoch.
+//!
+//! **Reclaim.** The last unlink puts the inode in a durable queue. A worker in each metadata server
+//! reads the queue and waits one open lease term. It then closes each file that no node has renewed,
+//! deletes its objects, and removes the inode. The same worker confirms epochs, and ends the sharing of
+//! files that nobody uses.
 
 use std::ops::Range;
 

@@ -1,5 +1,4 @@
-//! The operations on a regular file's [`DataState`].
-//! `docs/data.md` describes the protocol.
+//! The operations on a regular file's [`DataState`]. `data_state.rs` describes the protocol.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -1,5 +1,11 @@
-//! What a file's inode records for the snapshots that have its contents. `docs/snapshots.md` describes
-//! the protocol.
+//! What a file's inode records for the snapshots that have its contents.
+//!
+//! A file's inode holds its *frozen size*: the bytes that snapshots share with it. Before a client
+//! changes one of them, it creates an unlinked inode, has each data server clone those units to that,
+//! and records it in the file. A reader of a snapshot checks that record after it has read, so it never
+//! returns newer bytes. Clones and removed files wait in the reclaim queue until no snapshot has them,
+//! and are repaired, moved and checked like other files. A worker beside each shard recalls the writers
+//! of the old epoch before the shard seals it.
 
 use std::ops::Range;
 

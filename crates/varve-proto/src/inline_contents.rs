@@ -1,4 +1,4 @@
-//! The contents of a small file, which its inode holds. `docs/data.md` describes the protocol.
+//! The contents of a small file, which its inode holds. `data_state.rs` describes the protocol.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,5 @@
-//! The queries with which a purge proves that files are unused. `docs/purge.md` has the proof.
+//! The queries with which a purge proves that files are unused.
+//! `varve-core/src/purge.rs` has the proof.
 
 use serde::{Deserialize, Serialize};
 

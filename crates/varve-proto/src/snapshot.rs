@@ -1,4 +1,4 @@
-//! Snapshots of the whole file system. `docs/snapshots.md` describes the protocol.
+//! Snapshots of the whole file system. `varve-core/src/snapshot.rs` describes the protocol.
 
 use std::fmt;
 

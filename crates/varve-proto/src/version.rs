@@ -1,4 +1,21 @@
-//! The versions of the wire format and of the disk format. `docs/storage.md` has the rules.
+//! The versions of the wire format and of the disk format.
+//!
+//! | Part | Rule |
+//! |---|---|
+//! | Connections | The hello, and a mount's socket attribute, carry a range of wire versions. Both ends use the highest that they share, and otherwise name both ranges |
+//! | Active version | The cluster map, each checkpoint and each shard's log hold the format that servers write. It is 5 from the first start of this release, and only `varve upgrade finalize` raises it, through the `access-list` of every server. Metadata servers then refuse peers that lack it |
+//! | An unknown version | The server refuses to start, or that shard stops. It is never treated as damage |
+//! | Saved requests | Their form is independent of the wire format, and so is the digest that identifies a retry |
+//! | Inodes and stripes | They end in a list of optional fields, such as the project ID. They and entries are followed by their snapshot epoch, unless it is 0 |
+//! | Stored types | They only gain enum variants at the end, which a test of their structure enforces. That includes transaction records and replies, whose one encoding serves messages too |
+//! | Earlier formats | The `migration` modules convert them. RocksDB's table format is pinned to 7 |
+//!
+//! A released format never changes, not even by an appended variant. A change raises the versions in
+//! `varve-proto`, and adds golden encodings (`varve-core/tests/formats.rs`) and images
+//! (`varve-cli/tests/fixtures`). New records, stored values and messages between servers wait for the
+//! active version. Messages to and from clients depend on their connection's version. New keys in the
+//! cluster file wait until all nodes are upgraded. The Cargo feature `next-release` is an example,
+//! against which `scripts/test-upgrade.sh` runs.
 
 use std::fmt;
 

@@ -1,6 +1,15 @@
 //! The part of a log that has left the memory, but that an absent replica still lacks.
 //!
 //! The driver keeps it in files, which need not be durable: without them, that replica is copied.
+//!
+//! While a replica is absent, each member writes the log that leaves its memory to files of 4 MiB, from
+//! which a leader serves that replica when it returns. The shards that lack a replica share 16 GiB on
+//! each server. For 12 of them, that is 12 minutes of 1.8 MB/s, which each of 64 shards logs at 180,000
+//! cross-server operations per second.
+//!
+//! The files take at most half of the free space beyond twice the reserve, and the oldest are deleted
+//! first. They have checksums, but are not synced, and a restart deletes them. A replica that needs a
+//! deleted or damaged one is copied.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,9 @@
 //! The cluster map, and the changes that servers propose for it.
+//!
+//! For each shard, the map holds a version, an *epoch* that each new leader raises, the leader, the
+//! *in-sync set*, and the *targets*: the servers that should hold copies. A *member* of the set is a
+//! server and an *incarnation*, which changes with each start and whenever the copy is replaced or
+//! found damaged. An entry changes only by compare-and-set on its version.
 
 use std::fmt;
 

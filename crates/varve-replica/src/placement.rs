@@ -1,6 +1,19 @@
 //! The map proposer's policy: which servers should hold each group, lead it, and vote.
 //!
 //! It changes only targets. Each group's leader then moves the in-sync set towards them.
+//!
+//! Before a lower count, a drain or a move takes a copy from a shard, each remaining copy is read in
+//! full, at the rate of a copy, and repaired if it is damaged. `set-replicas` does not lower the count
+//! of a shard whose damage cannot be repaired. It fails after 10 s of failed repairs, and the servers
+//! keep trying; set the previous count to cancel that. The verification reads the store's files from
+//! the disk, and writes the needed part of the update log again. A draining server that fails meanwhile
+//! keeps its store, but repairs no other copy until you cancel its drain.
+//!
+//! The copies of a failed, slow or flapping server are rebuilt on other servers after 10 minutes, which
+//! allows for a reboot. A shard that is down to one copy is rebuilt at once, and before all others. A
+//! server that returns rejoins if it is ready before its substitute, and after 3 s in sync receives its
+//! shards back, one every 2 s. It fetches only the log that it missed, if the leader still has that:
+//! each server keeps 1 GiB in memory, and 16 GiB on its disk.
 
 mod distribution;
 mod verification;

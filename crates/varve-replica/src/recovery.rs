@@ -1,4 +1,15 @@
 //! Forced recovery: the choice of a copy, and the preservation of the others.
+//!
+//! `varve recover` prefers an intact member, then the highest epoch, then the longest log. A usable
+//! copy that is ahead of such a member also counts as one. With an intact member nothing is lost,
+//! unless its disk was replaced with an older copy. After most voters have lost their disks, every copy
+//! counts as lacking changes, because nothing shows who the last members were. It first has each
+//! running copy read in full, at the rate of a copy.
+//!
+//! Before a shard restarts from a copy that lacks changes, the other shards decide its open
+//! transactions as for a lost disk. Its sessions expire, and it reuses no inode number. If a copy that
+//! seemed complete proves to be old, the shard stops again, and a second `varve recover` treats it this
+//! way.
 
 use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 

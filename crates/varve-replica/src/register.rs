@@ -6,6 +6,15 @@
 //! An empty disk proves nothing. A server that knows no chosen map needs the replies of all servers,
 //! and otherwise a read needs enough voters with a stored vote to meet every earlier majority. With
 //! fewer, it needs all servers too, and the result's entries are *unconfirmed*.
+//!
+//! The *voters* are 4 to 16 of the servers. Their count is even, so any two majorities share two
+//! voters, and one voter's old or empty disk is harmless. A ballot is abandoned after 10 s, and each
+//! server rewrites the register 11 s after its start, which repairs lost votes. A voter that is
+//! unresponsive for 5 s is replaced through a joint configuration. Without a majority of the voters,
+//! nothing fails over, but shards whose members are all up keep serving. One that lacks a member also
+//! needs half of the voters. With two members left, its changes need a third server.
+//!
+//! While entries are unconfirmed, all leaders stop, and a takeover needs all members with their disks.
 
 mod acceptor;
 mod proposals;

@@ -1,4 +1,10 @@
 //! The size and the load of each group, and the weights that placement derives from them.
+//!
+//! While all copies are in sync, the servers move leaders and copies until each has a similar load. A
+//! leader counts as three followers. A shard's weight is the mean of two ratios to the median shard:
+//! its store's size plus 64 MiB, and its requests per second over the last hour plus 1,000. Weights are
+//! rounded to powers of two, so similar shards count as equal, and a burst of some minutes moves
+//! nothing. A restart of all servers resets the request rates.
 
 use std::time::Duration;
 

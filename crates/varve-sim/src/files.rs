@@ -1,4 +1,25 @@
 //! One seeded run on file contents: random calls under faults, then recovery, then the checks.
+//!
+//! Up to 8 callers on 2 to 4 clients open, read, write, append to, truncate, stat, sync, lock, close
+//! and unlink up to 4 files. Offsets cluster at the boundaries of stripe units and at the end of the
+//! file. The open lease term is 3 s, and faults last up to 9 s.
+//!
+//! | Component | Faults |
+//! |---|---|
+//! | Data server | `kill -9` or power loss, also between any two disk operations of a request, checkpoint or start, and just after a deletion or repair; a slow or nearly full disk; one that clients or another program fill; requests that overtake each other |
+//! | Metadata server | `kill -9`, power loss and pauses |
+//! | Client | Pauses; death, also with a write on only some copies; broken connections; partitions from a data server, the metadata servers or all; timeouts; cancelled calls |
+//!
+//! | Check | Rule |
+//! |---|---|
+//! | Contents and sizes | Each byte and size that a call returns is from a change that no later one had replaced (`varve_check::coherence`). Only unsynced writes may be missed or lost, once their node has been unresponsive for the open lease term |
+//! | Locks | Conflicting locks exclude each other. A node that has lost its lock writes nothing more |
+//! | Times | Until the first failure, the modification time changes only with a write, and with each write if the clocks agree |
+//! | Errors | `ESTALE` needs an unresponsive node and another writer, and `ENOSPC` a full disk. A sync gives `ENOSPC` only after a fault that voids grants. Any other error is retryable, and needs a timeout or an append |
+//! | End | Every call returns. A power loss on all servers changes no file. No object is damaged, and removing the files frees all objects |
+//!
+//! In a run with evictions, half of the faults come with one. The evicted node may lose its locks and
+//! unsynced writes, but its reads must stay right.
 
 mod byte_limit;
 mod caller;

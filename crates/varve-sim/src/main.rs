@@ -17,7 +17,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run a range of seeds. Exits 1 if any fails.
     Run {
-        /// The first seed.
+        /// The first seed. Its range selects the kind of run: see docs/testing.md.
         #[arg(long, default_value_t = 0)]
         start: u64,
         /// The count of seeds.

@@ -1,5 +1,20 @@
 //! Runs with thousands of processes on links and CPUs of limited capacity. They check that too
 //! much load costs only waiting.
+//!
+//! These runs give each server a link and a CPU of limited capacity, and 2,500 processes that offer it
+//! 3,750 cross-server operations per second of the `climate` workload. Routing, pacing and admission
+//! are the production code, and every answer is checked. A run prints rates, latencies and messages per
+//! operation, and exits 1 if an expectation is not met. No call may fail in any scenario.
+//!
+//! | Scenario | Expected |
+//! |---|---|
+//! | `overload`, `slow-link`, `very-slow-link`, `slow-network` | A minimum rate, at most 2.2 requests per operation, no recovery and no change of the map. The usual p99 returns after the backlog |
+//! | `overload-with-lost-server` | Only that server's shards move, and 75% of the rate remains |
+//! | `flood` | The other clients keep 95% of their rate and a p99 below 300 ms, with no recovery and no change of the map |
+//! | `slow-server` | 98% of the rate, with no recovery and no change of the map |
+//! | `killed-server`, `paused-server`, `isolated-server`, `hung-disk` | 90% of the rate in the third second, and no call over 2 s |
+//! | `power-loss` | 90% of the rate in the fifth second after the start |
+//! | `restarted-server` | No call over 500 ms. The longest calls miss that limit, which is a known issue |
 
 mod generator;
 mod scenario;

@@ -1,4 +1,35 @@
 //! One seeded run: a workload under random faults, then two phases of recovery, then the checks.
+//!
+//! The seed selects 2 to 64 servers (most often 3 to 5), 2 to 4 clients, latencies, clock rates and
+//! settings. Settings include timeouts close to one round trip, frames of one message, 256-byte log
+//! segments, a checkpoint every 100 bytes and a cache that keeps one generation. Seeds with a window of
+//! 4 transactions per peer also limit recovery to 8 messages per tick.
+//!
+//! 1. Up to 16 concurrent callers run 64 to 400 operations on a few names, under faults. Each run
+//!    enables its own subset of the faults and favors its own kinds of operation. Faults follow log
+//!    writes and Paxos acceptances, so they hit work in progress.
+//! 2. Up to three servers stay dead, and all else is repaired.
+//! 3. All servers return. In a quarter of the runs, all then lose power at once.
+//!
+//! | Component | Faults |
+//! |---|---|
+//! | Server | `kill -9`; power loss on one, several or all, which loses or tears unsynced writes; power loss during the start; pauses |
+//! | Disk | Slow; full; a failed fsync that leaves its pages cached; an old copy; a newly formatted one |
+//! | Network | Slow links; heavy-tailed latency; broken connections that each end notices at its own time; partitions in one or both directions |
+//! | Clock | Rates 4.8% apart; wall-clock jumps of up to a year |
+//! | Client | Pauses; death with calls in flight; requests submitted again by other clients |
+//!
+//! | When | Check |
+//! |---|---|
+//! | Each durable log record | A transaction has one record and one outcome in all logs. Its coordinator logged it first or had reserved its ID, and a commit follows every prepare. A request ID commits once. |
+//! | Each acknowledged change | Every client's cache is read at that instant, and any hit goes into the history |
+//! | During phase 1 | fsck of a consistent cut. No server stops, except after a failed fsync. |
+//! | Phase 2 | The only locks are those of transactions that the recovery rules cannot decide: within 2 s if one death was the only server fault, and within 5 s otherwise. Directories on live servers can be read and changed, and a new job runs. |
+//! | Phase 3 | Every call gets a final result. No lock, unsettled transaction, waiting task or running request remains. |
+//! | End | The history is linearizable, with a final read of the whole tree. fsck finds nothing. In one run of 8, a server must refuse an old or empty disk. One seed in 32 runs twice, with identical traffic and logs. |
+//!
+//! Seeds with late votes add a fault that makes orphans: a server with a slow disk reaches only some
+//! others, and then fails together with some of those. Without replicas, their clients have no caches.
 
 mod administration;
 mod replicated;

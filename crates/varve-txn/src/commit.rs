@@ -1,4 +1,22 @@
 //! The normal path: prepare, vote, outcome, confirmation.
+//!
+//! The *coordinator* of a change follows from the request alone: it is the shard of the entry (the
+//! source entry, if the request names two), or the inode's owner shard. A *transaction record* holds
+//! the transaction ID, the participants, the request ID with its reply, and every participant's steps.
+//! A step is a precondition and an update, with the set of shards that perform it, so a mkdir with 16
+//! stripes has two steps. Every participant appends the whole record to its own log.
+//!
+//! 1. The coordinator checks and locks its own keys, and appends the record. It guesses remote state
+//!    ("the target name is absent") and states the guess as a precondition.
+//! 2. It ships the record, which a participant receives once the append is durable, or at once with
+//!    `late_vote`. One frame carries everything that is queued for a peer.
+//! 3. A participant checks and locks its keys and appends the record (*prepared*), or appends a
+//!    refusal. The coordinator receives its vote once that append is durable.
+//! 4. With a *prepared* vote from all, the transaction is committed. The coordinator applies it and
+//!    replies. It writes nothing before the reply. The outcome follows in the next frame to each peer.
+//!
+//! A change on one shard is a single append. Each shard appends the outcome before it applies and
+//! unlocks, and replay applies a transaction at its outcome record.
 
 use varve_proto::{MonotonicTime, ShardId, ShardSet, TransactionId};
 

@@ -3,6 +3,17 @@
 //! A participant appends such a record at once, and its vote has two parts: `Appended`, once its own
 //! append is durable, and `Proven`, once it knows that the coordinator's is. If the coordinator loses
 //! the record, the participants' copies are *orphans*, which never commit.
+//!
+//! It does so while its shard has all its copies in sync, and at least three.
+//!
+//! | Step | Rule |
+//! |---|---|
+//! | Reserve | Only a durably reserved sequence number is shipped as tentative. A restart skips the rest of the reservation, and announces it as settled |
+//! | Append | A participant checks, locks and appends at once, and marks the record as tentative in its log |
+//! | Prove | It receives the *proof*, a message of the coordinator, once that shard's append is durable |
+//! | Vote | The vote has two parts: that the participant's append is durable, and that it has the proof. The coordinator needs both |
+//! | Refuse | A participant that has no proof and has not restarted logs a refusal when recovery starts, or when it is queried. After a restart it may have voted, so it promises instead. One that has the proof logs it before a promise |
+//! | Abort an orphan | A shard that has forgotten a transaction says so when it is queried, and so does a coordinator without the record. A participant without a proof aborts on that answer, or on an announcement that covers the transaction |
 
 use varve_proto::{ShardId, TransactionId};
 

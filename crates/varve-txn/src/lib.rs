@@ -1,7 +1,8 @@
 //! Locks, atomic commit and recovery. This crate knows nothing of files and performs no I/O.
 //!
 //! Every participant logs the whole transaction. It is committed once all of them have, unless
-//! recovery chose to abort it first. `docs/protocol.md` gives the rules.
+//! recovery chose to abort it first. The modules `commit`, `late_vote`, `proposer` and
+//! `settlement` state the rules.
 
 mod acceptor;
 mod commit;

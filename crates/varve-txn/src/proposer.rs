@@ -1,4 +1,34 @@
 //! Recovery as a proposer: compare the participants' logs, and fix the result with Paxos.
+//!
+//! A restarted shard loads its checkpoint, replays its log, locks the keys of the transactions without
+//! an outcome, and serves every other key. The same procedure settles a transaction when a participant
+//! is down or has a new leader, or when the transaction is older than both 1 s and ten times the recent
+//! commit latency. That age is five times as high while its peers answer other transactions. Any
+//! participant may run it; after a coordinator's death they take turns, and ask the first for the
+//! outcome. A shard starts or repeats it with at most about 8,192 messages per 40 ms, the most overdue
+//! transactions first, so that recovery cannot overload a cluster that is already behind.
+//!
+//! The *acceptors* are the participants. With two participants, the record names a third shard as
+//! *witness*, which hears nothing unless recovery runs. If no third shard is reachable, the coordinator
+//! is the only acceptor.
+//!
+//! 1. The proposer queries the acceptors with a ballot. A known outcome ends the procedure. A
+//!    participant without the record logs a refusal, which also ends it. The others log a promise. A
+//!    coordinator that promises no longer commits on votes, and reports *unacknowledged* if it has not
+//!    restarted since it created the transaction.
+//! 2. With promises from a majority, the proposer chooses the accepted value with the highest ballot;
+//!    else *commit* if all participants other than the coordinator are prepared, and a promise shows
+//!    that the coordinator's append is durable; else *abort* if the coordinator reported
+//!    *unacknowledged*. Otherwise it keeps asking.
+//! 3. The value is the outcome once a majority has logged it as accepted in one ballot (single-decree
+//!    Paxos).
+//!
+//! | Failure | Result |
+//! |---|---|
+//! | A participant dies | The other acceptors abort what was unacknowledged |
+//! | The coordinator dies | The others commit what all of them hold with a proof, and abort the rest |
+//! | A shard restarts while another is dead | All settles, except perhaps transactions that involve both. A tentative record waits for its coordinator if all other participants have restarted without logging a proof |
+//! | Two acceptors of one transaction fail together | That transaction's keys may stay locked until one returns |
 
 use std::time::Duration;
 

@@ -2,6 +2,10 @@
 //!
 //! The coordinator announces that to the participants. A witness holds state only after a recovery,
 //! which the coordinator may not know of, so it asks.
+//!
+//! An announcement has ranges of settled sequence numbers, with exceptions for overdue ones. A shard
+//! logs it before it forgets, and ignores messages about transactions that it covers. Checkpoints carry
+//! the unsettled transactions, so a dead peer pins no log segment.
 
 use std::collections::{BTreeSet, VecDeque};
 

@@ -1,4 +1,20 @@
 //! `varve chaos`: records a contended load while servers fail, and checks the record.
+//!
+//! Each group is four callers on separate clients that contend on a few names with every kind of
+//! operation, time out, and submit requests again. A `climate` load runs beside them. Up to three
+//! servers at a time are killed (also just after a restart), paused, slowed in their disk or links, cut
+//! off in one or both directions, or given a failing fsync; sometimes all are killed. A server that
+//! exits without such a cause fails the run. With `--replicas 3`, disks are also erased, replaced by
+//! old copies, and made to hang.
+//!
+//! | Option | Further rounds, each with those faults beside or after it |
+//! |---|---|
+//! | `--grow` | The cluster starts with one server, grows to `--metadata-servers`, and is then replicated |
+//! | `--administration` | `set-replicas`; `drain-server`; `recover` after two members of a shard stay away; full disks; bad blocks on two servers; a lost disk whose copies outlast the retained log. The run lasts until each has happened |
+//! | `--command-pairs` | Two at once of `fsck --repair`, `set-shards`, `set-replicas`, `drain-server`, `set-data-replicas`, `drain-data-server` and `rebalance-data`. Half of the pairs meet faults, and a killed data server. Four more clients write files on four data servers, and compare every byte. Two of them are paused across each pair, for up to 30 s |
+//!
+//! After each such round, a striped mkdir must succeed, and every shard must regain its copies within
+//! two minutes.
 
 mod contents_load;
 mod mount_load;

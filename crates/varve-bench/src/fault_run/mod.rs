@@ -1,4 +1,33 @@
 //! `varve fault-run`: measures one kind of failure under an open-loop load.
+//!
+//! Each scenario starts its own cluster of `--metadata-servers` (16), offers `climate` at `--rate`
+//! (60,000), measures 3 s without a fault, and makes `--server` (0) faulty for `--duration` (6 s). In
+//! `pause` and `slow-disk`, the fault lasts 2 s beyond that measured window, so that the window's
+//! operations end under it. At the end it waits until all transactions are settled, and runs fsck. It
+//! prints each figure beside its target; a missed target shows as `MISSED` and in
+//! `missed_target_count`, and does not change the exit status. Every scenario requires 95% of `--rate`
+//! before the fault.
+//!
+//! | Scenario | Fault | Targets |
+//! |---|---|---|
+//! | `crashes` | SIGKILL of one, several or all servers | Every transaction has one outcome in all logs |
+//! | `pause` | SIGSTOP, while other clients stat and list directories striped over the server | Isolated operations complete 90% of their offered rate; their p99, at most 20 ms before the fault, is at most doubled after the first second. From then on, jobs start at 90% of their rate or more, and none gets a stripe on the server |
+//! | `slow-disk` | 200 ms per fsync, with the same readers | The same |
+//! | `broken-connections` | All peer connections of the server close, about three times a second | Every operation succeeds once |
+//! | `restart` | The server ignores votes and outcomes until 5,000 records lack one, and is killed; 40,000 processes on 1,000 clients wait for it | It answers within 1 s of its start, and from 2 s after it at the latest, every 0.5 s window has 90% of the earlier rate |
+//! | `dead-server` | SIGKILL without a restart | As `pause`. Within 2 s nothing is in doubt, jobs start, and every project directory on healthy servers can be listed and changed. Memory and log size at the end are at most 10% above those after a fifth of the duration, with at least 85% of the files |
+//!
+//! Every job touches every server, so sequential processes would soon all wait for the faulty one. The
+//! generator therefore computes, from the layouts and inode numbers in its replies, which servers each
+//! operation's lookups and participants are. An operation is *isolated* if it avoids the faulty
+//! servers, and its process always waits for it. Any other operation continues in the background if it
+//! is unanswered after 50 ms, and its process starts another job. Its answer is still checked. Once its
+//! timeout (120 s) has passed, the process purges the abandoned run, so that the namespace stops
+//! growing. A process also waits for a mkdir whose path is isolated, because the file system is
+//! expected to pick healthy servers. If it picks the faulty one, the process still waits, and the mkdir
+//! counts in `directories_placed_on_faulty_server`, by the time at which it was sent, instead of the
+//! isolated operations. The latency of isolated operations is grouped by the time at which they were
+//! due. An operation that was never sent counts as isolated, with the time that it waited.
 
 mod crashes;
 mod dead_server;

@@ -24,8 +24,35 @@ use crate::measurements::Counts;
 use crate::report::{Throughput, TimelinePoint, print_report, summarize_timeline, write_figure};
 use crate::threads::choose_thread_count;
 
+const TRACE_FORMAT_HELP: &str = "\
+A trace has one operation per line, in tab-separated fields: process, expected result, operation,
+arguments. A process is any text. The expected result is ok, any or an errno name. Each process runs
+its own lines in order, and processes run concurrently. Paths are absolute.
+
+  mkdir PATH STRIPE_COUNT     1 is single, and -1 is striped
+  create PATH                 Exclusive
+  link OLD NEW
+  rename OLD NEW
+  symlink TARGET PATH
+  unlink PATH
+  rmdir PATH
+  chmod PATH OCTAL_MODE
+  stat PATH [LINK_COUNT]      Does not follow a final symbolic link
+  readdir PATH [ENTRY_COUNT]
+  barrier ID COUNT            Waits until COUNT processes have reached ID. An ID can be reused
+  phase NAME                  Reports this process's following operations under NAME, at first main.
+                              The phase setup is not timed
+
+An invalid line, or a barrier that can never complete, is reported with its line number before
+anything runs. A wrong answer does not stop the replay, and the first 20 are listed. The report has the
+keys of `varve bench` for all timed phases together, and for each under phases.
+
+Limits: 64 KiB per line, 1 billion lines, 1 million processes, 10,000 phases. CRLF, a byte order mark,
+UTF-16 and blank lines are accepted.";
+
 /// Arguments of `varve replay`.
 #[derive(Debug, clap::Args)]
+#[command(after_long_help = TRACE_FORMAT_HELP)]
 pub struct ReplayArgs {
     /// One operation per line, tab-separated: process, expected result, operation, arguments
     trace: PathBuf,

@@ -1,8 +1,8 @@
 //! File data: reads and writes go directly to the data servers, in parallel.
 //!
 //! This logic has no I/O of its own. It reaches metadata servers through [`crate::engine`], and
-//! data servers, timers and tasks through [`crate::data_engine`]. `docs/data.md` describes the
-//! protocol.
+//! data servers, timers and tasks through [`crate::data_engine`].
+//! `varve-proto/src/data_state.rs` describes the protocol.
 //!
 //! It has three layers. [`protocol`] and [`state`] use neither each other nor the modules beside them.
 //! Those combine the two: `service` has the client's open files, and `open_file` one of them.

@@ -1,4 +1,14 @@
 //! The entries of the physical log.
+//!
+//! Each entry is the byte 255 and a `LogEntry` in `postcard` encoding. A shard's *logical position*
+//! counts its own record bytes, and is equal on all its replicas. A batch of disk version 1 holds the
+//! bare records of one shard.
+//!
+//! | Entry | Contents |
+//! |---|---|
+//! | `Records` | A shard, an epoch, a logical position and `LogRecord` values. They replace that shard's log from the position on |
+//! | `Base` | A shard's store and the position of its checkpoint, or that the server has no replica of it |
+//! | `State` | A value of the replication protocol: the cluster map, a vote, a watermark, or a replica's state |
 
 use serde::{Deserialize, Serialize};
 use varve_core::LogRecord;

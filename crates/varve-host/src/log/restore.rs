@@ -1,4 +1,16 @@
 //! Splits the physical log into the logs of its shards when a server starts.
+//!
+//! 1. The server syncs all segments and drops their cached pages. What it replays is therefore on the
+//!    disk, even after `kill -9` or a failed fsync.
+//! 2. It reads each complete batch from the position in `start` on, and keeps each shard's records
+//!    after its checkpoint in memory.
+//! 3. If it stops below the highest batch start in any intact fragment header, or below the end
+//!    position in `start`, durable data is damaged. Otherwise the rest is a torn tail: the server
+//!    erases its fragment headers, so that it cannot return.
+//!
+//! The server applies a shard's records when it begins to lead that shard: at once without replicas,
+//! and otherwise at a takeover. That runs beside the shards that it already serves, and other threads
+//! fetch the modified keys ahead of it.
 
 use std::collections::BTreeMap;
 

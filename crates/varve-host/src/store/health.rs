@@ -1,5 +1,29 @@
 //! What this process has learned about the damage of one store. A restart forgets it, so a read
 //! error that was transient leaves no trace.
+//!
+//! A damaged store stays in use and in the in-sync set, until a copy replaces it. Replicas that are
+//! damaged in different key ranges repair each other. A bad block hides its key range in all tables of
+//! that store. A damaged index or footer, or a missing or truncated file, hides the range of the whole
+//! table. A read error counts as a bad block.
+//!
+//! The tables of the latest checkpoints span all keys, and are equal on the replicas until they are
+//! compacted. A server fetches such a file from a replica that has it intact, verifies it in
+//! `store/table-check/`, and overwrites its own. If the ID near the end of the damaged file is gone, it
+//! asks for a file of the same size and first key. RocksDB reads no block of a wrong one. A store whose
+//! newest table is unreadable at a start writes no checkpoint, and supplies no keys, until that table
+//! is restored.
+//!
+//! | Damage | With replicas | Without |
+//! |---|---|---|
+//! | A table file | The shard moves to an intact copy. If all are damaged, calls that need the block wait up to 5 s for a repair, and then fail with `EIO` until one is done | Calls that need the block fail with `EIO`, or time out if another shard coordinates them. The store is no longer compacted, so its reads slow down over time |
+//! | The checkpoint's state, or a key that the log's replay needs | Another replica leads, and the server's other shards go on | The server exits |
+//! | RocksDB's manifest: wrong bytes, zeros before later records, a read error or a missing file | The server moves its stores to `store/damaged-N/` and copies all its replicas. Delete that directory once `varve status --check` succeeds | The server exits |
+//! | Batches or segments of the log, or read errors in up to 256 of its blocks | The server erases unreadable blocks, skips the batches, and copies each replica that may have had records in them | The server exits |
+//! | The log's `header` | The server restores it from `identity.toml` | The same |
+//! | Both blocks of `start`, more read errors in the log, or `identity.toml` | The server exits. Empty its directory, run `varve format` and start it | The server exits |
+//!
+//! The server has replicas only if both its cluster file and the latest readable cluster map in its log
+//! say so. It erases no block unless it can read such a map.
 
 use varve_proto::MonotonicTime;
 use varve_replica::StoreCondition;

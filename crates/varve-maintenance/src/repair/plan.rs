@@ -1,4 +1,12 @@
 //! Decides which copies of a file to add and remove.
+//!
+//! If too few servers are up, a draining or removed server that still runs takes the missing copy,
+//! until another server returns. Without one, a file gets fewer copies and is repaired later. If too
+//! few have space, writes give `ENOSPC`. If one copy runs out of space during a write, usually because
+//! another program has taken its grant, it becomes the primary, and the write is reverted on the others
+//! before it gives `ENOSPC`. A buffered write that has returned waits for space instead. No copy that
+//! is in sync is removed for a lack of space. If writers have died and left two full copies each with a
+//! block that the other lacks, reads of that 1 MiB unit give `ENOSPC` until one has space.
 
 use std::time::Duration;
 

@@ -1,4 +1,5 @@
-//! The inode as the configuration record of a file's copies. `docs/mirroring.md` has the rules.
+//! The inode as the configuration record of a file's copies.
+//! `varve-objects/src/mirroring.rs` has the rules.
 
 use varve_proto::{
     CopyChange, CopyId, CopyVersions, DataCopy, DataEpoch, DataServerId, DataState, Errno,

@@ -1,4 +1,9 @@
 //! link.
+//!
+//! A hard link names its source by inode or by entry. By entry, it holds that entry until the outcome,
+//! and links only a file whose owner shard is the coordinator, so both forms have the same
+//! participants. For any other source it changes nothing and returns the inode, which the client then
+//! links.
 
 use varve_proto::{
     ChangeOutput, DirectoryHandle, Errno, FileHandle, LinkSource, Name, NewFile, Node,

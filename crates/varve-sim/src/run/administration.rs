@@ -1,4 +1,9 @@
 //! Runs in which a cluster starts without replicas, grows and is administered, under random faults.
+//!
+//! They start with 1 to 4 servers and no replicas, grow, and run `set-replicas`. Four of these follow:
+//! added servers, added shards, another replica count, a failure domain, a drain and removal, empty
+//! disks that start first, and a recovery from one member. Each command meets the faults of phase 1,
+//! after which every call must end.
 
 use std::time::Duration;
 

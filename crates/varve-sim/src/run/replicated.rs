@@ -1,4 +1,14 @@
 //! The phases of a run with replicas that follow the random faults.
+//!
+//! These runs have 4 to 7 servers, 1 or 2 shards on each, and 2 or 3 replicas. Phase 1 is the same,
+//! without its fsck. Once all replicas are in sync again, phase 2 is one of these:
+//!
+//! - One or two servers stay dead or paused, and sometimes all others lose power. Every call must end.
+//! - One server restarts on an old, an empty or a damaged disk, alone or after a power loss on all. It
+//!   must catch up.
+//!
+//! Each new leader must have every record that any server has counted as durable, also by delivering an
+//! early frame, and all checkpoints of a shard at one position must have the same digest.
 
 use std::time::Duration;
 

@@ -1,4 +1,15 @@
 //! Runs with replicas whose disks have bad blocks or no space, and whose copies are slow.
+//!
+//! Each adds one of these faults to phase 1.
+//!
+//! | Fault | Required |
+//! |---|---|
+//! | Bad blocks on every copy, whose repair meets the random faults | All files return, unless the shard was down to one copy. No file is reported absent |
+//! | Bad blocks on every copy that may keep each from starting, and a restart of all servers | The copies merge |
+//! | An empty disk under continuous changes and checkpoints | Its copies finish |
+//! | A full disk on any member, sometimes with a restart of all servers | Growth gives `ENOSPC`, and removal succeeds |
+//! | A flipped bit in an update log | The server starts and catches up |
+//! | A shard that fails on one leader after another | It serves again, and no copy is marked |
 
 mod bad_blocks;
 

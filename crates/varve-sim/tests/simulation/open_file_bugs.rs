@@ -1,4 +1,4 @@
-//! The bugs of file contents that the README lists as open.
+//! The bugs of file contents that `docs/known-issues.md` lists.
 
 use std::rc::Rc;
 use std::time::Duration;

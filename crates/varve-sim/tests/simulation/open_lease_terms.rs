@@ -242,7 +242,7 @@ fn request_lock_before_its_holder_reconnects(
     [request_result, write_result]
 }
 
-/// docs/data.md gives the holder 12 s.
+/// After a time without any client, a shard gives the holder 12 s to reconnect.
 #[test]
 fn waiter_that_reconnects_first_does_not_take_a_lock() {
     for delay_seconds in 0..12 {
