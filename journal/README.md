@@ -35,6 +35,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [coherent-files](coherent-files.md) | Who may buffer or cache a file? |
 | | [inode-state-machine](inode-state-machine.md) | When may the mount answer a request, if the kernel applies each reply at any later time? |
 | | [kernel-facts](kernel-facts.md) | What happens if a kernel function is renamed, `/proc` is hidden or a thread is delayed? |
+| | [limits-of-fuse](limits-of-fuse.md) | Which behaviour of the kernel causes each deviation from POSIX? |
 | | [direct-io](direct-io.md) | How does a mount keep the kernel's pages and size right? |
 | | [silent-nodes](silent-nodes.md) | What may others do with the file of a node that does not answer? |
 | | [eviction-and-credentials](eviction-and-credentials.md) | Where is an eviction stored, what may the evicted node still read, and how do credentials change under load? |

@@ -41,6 +41,17 @@ The reference model keeps whole lists and shares no logic with the servers. It i
 `varve cp -a` sets the list last, after the owner and a mode that is narrowed as if the list were lost. In the other order, the mask would be the group's permission for a moment.
 It removes inherited lists, for which it reads each target directory's default list once.
 
+## The rules at 184bbd76
+
+| Subject | Rule |
+|---|---|
+| A change | Is one transaction with the mode, on all stripes. When it returns, every node applies it. Open files stay open |
+| Snapshots | Apply the lists of their time |
+| Library | The attributes `system.posix_acl_access` and `system.posix_acl_default`, whose values `Acl::from_xattr` and `to_xattr` convert. `check_access_of` tests a permission |
+| Cost | On a mount, each permission check by a user other than the owner takes one more FUSE request, also without any ACL. A metadata workload took 15.7 requests per operation instead of 11.5 |
+| `acls = false` in a mount's cluster file | Saves those requests. That mount cannot read or set ACLs. An inode that has one gives `EACCES` there, except to its owner and root outside snapshots |
+| `varve ls -l` | Marks an inode that has an access ACL with `+` |
+
 ## Instructions
 
 Under callgrind, `cargo bench -p varve-core -- climate 30000` went from 7,487 to 7,568 and 7,575 million instructions in two runs, or 1.1% to 1.2% more, with the clients included.

@@ -106,6 +106,16 @@ So the scale exaggerates the iterations: one chunk of a table costs as much as 3
 | Only a spacing of up to three round trips instead of 1 s | | 600 |
 | Only an event loop period of up to 32 ms. The guess that peers' packets fill the link was wrong: they take 16% | 220 | |
 
+## Overload that did more than queue calls
+
+Overload should only make calls wait their turn.
+Two cases did more in the simulator, on 6 servers with 22,500 cross-server operations offered per second:
+
+| Case | Effect |
+|---|---|
+| One server's link suddenly slows to an eighth of its capacity | The rate falls to about 10,000 per second. In 2 of 17 runs, the map changed, as when that server left two in-sync sets for lag |
+| One client floods the cluster from 300,000 processes | The other clients fall to 16,200 per second, with a p99 of 1.4 s. No leader changes |
+
 ## What was wrong at first
 
 | First design | Observation | Now |

@@ -60,6 +60,17 @@ distributions backport such changes, so the mount tests it.
 
 The mount then buffered its writes on 6.1.196, and fell back on 6.12.124.
 
+## The rules at 184bbd76
+
+| Event | From Linux 6.18 | Earlier |
+|---|---|---|
+| Buffered writes lack a server | `syncfs` and `sync` wait, until `--timeout` or a fatal signal | Both wait until the writes are durable, and ignore `--timeout` and signals |
+| They have lost their space | `syncfs` gives `ENOSPC` | Both wait for space |
+| They were discarded, or the mount was killed | `syncfs` fails | `syncfs` gives `EIO` once for each open file, as on ext4. From 6.15 on, only one of several concurrent calls fails, and after a kill only the first |
+
+The last `umount` waits for buffered writes for up to 5 s. Like `sync`, it also waits while the mount's process is stopped; `umount -f` does not.
+Before Linux 6.18, a waiting `sync` also delays programs that open the loop device, such as `losetup` and `blkid`.
+
 ## Buffering on Linux 6.6 to 6.14
 
 `durability/loss_reporter.rs` keeps the WRITE of one mapped page unanswered while the mount has buffered writes. The probe above had chosen its own order of the two aborts. A real kill does not.

@@ -59,14 +59,14 @@ A test of code that has since been replaced may be gone. Later bugs have their o
 | The history checker reached its state limit on the subsets of concurrent changes that were equal or renamed an entry to itself. | Seed 412383 | Such a rename is ordered like a read. Of equal changes, only the one that ends first is tried. | `renames_of_an_entry_to_itself_do_not_multiply_search_states`, `equal_concurrent_changes_do_not_multiply_search_states` in `crates/varve-check/tests/model/known_histories.rs` |
 | A burst of striped mkdirs delayed transactions beyond the 1 s timeout. Every participant then recovered all of them, and those messages kept the delay above the timeout forever, even without clients ([scale.md](scale.md#a-burst-that-never-ended)). | One of four 16-server clusters in a scaling run | Recovery has a message budget per tick, and coordinators share one window per participant. | `backlog_is_recovered_at_a_bounded_rate_and_in_turn` and `window_is_an_equal_share_of_the_total` in `crates/varve-txn` |
 | Single directories in a striped parent stayed on the parent's servers, so 16 of 64 held all of them. | Servers' counters in a scaling run | Any server is equally likely. | `single_directories_in_a_striped_parent_use_all_servers_equally` in `crates/varve-sim/tests/simulation/regressions.rs` |
-| A user could watch another user's private directory with `inotify`. | Review | The lookup refuses watches and handles. [Mount](../docs/mount.md#permissions) has the remaining cases. | `crates/varve-cli/tests/mount/watches.rs` |
+| A user could watch another user's private directory with `inotify`. | Review | The lookup refuses watches and handles. [Mount](../docs/mount.md#privileges) has the remaining cases. | `crates/varve-cli/tests/mount/watches.rs` |
 | A file that was open when a data disk was restored from an old copy read old bytes. | Review | The client rereads the inode after a data server starts. | `old_copy_of_a_data_disk_refuses_files_that_were_open_before_the_lost_change` in `crates/varve-cli/tests/data/fsck.rs` |
 | `Client::close` lost the buffered writes of a dropped file. | Review | It flushes them. | `closing_a_client_flushes_its_dropped_and_open_files` in `crates/varve-cli/tests/data/semantics.rs` |
 | `varve cp` truncated a file that it copied onto its own path on a mount. `cp`, `mv` and `ln -sf` could destroy a destination in three further cases. | Review | They refuse. | `cp_refuses_a_file_and_its_own_path_on_a_mount` in `crates/varve-cli/tests/data/commands.rs`, and the tests of those commands |
 | The watch guard recorded any failed `O_PATH` open as refused, so `EAGAIN` during a server pause made a later `rmdir` of the user's own directory give `EACCES`. | Review | Only `EACCES` is recorded. | `open_that_fails_during_a_server_pause_prevents_no_removal` in `crates/varve-cli/tests/mount/watches.rs` |
 | The record of a refused open was bound to a name and had no end. It refused the removal of a new directory of that name, or of one that the user had since been given. | Review | It names the inode and the thread's start time, and ends at the thread's next `rename` or `rmdir`, which checks the permissions again. | `refused_open_does_not_apply_to_a_replaced_or_accessible_directory`, `refused_open_applies_only_to_the_next_removal` in `crates/varve-cli/tests/mount/watches.rs` |
 | `mv -b` into a private directory renamed that directory to its backup name. | Rereading the guard | The record also applies to the source of a rename. | `move_into_a_private_directory_does_not_replace_it` in `crates/varve-cli/tests/mount/watches.rs` |
-| Watches and `O_PATH` opens below a mount point that covers a private directory give `ENOMEM`, and `mv` there replaces an empty target directory. | Review | **Not fixed**; [Mount](../docs/mount.md#permissions) states it. Exempting the mount points in the caller's mount table was tried: a user could then watch the covered directory through a detached bind mount. | That exemption fails `covered_directory_is_checked_by_its_own_mode` in `crates/varve-cli/tests/mount/watches.rs` |
+| Watches and `O_PATH` opens below a mount point that covers a private directory give `ENOMEM`, and `mv` there replaces an empty target directory. | Review | **Not fixed**; [Mount](../docs/mount.md#privileges) states it. Exempting the mount points in the caller's mount table was tried: a user could then watch the covered directory through a detached bind mount. | That exemption fails `covered_directory_is_checked_by_its_own_mode` in `crates/varve-cli/tests/mount/watches.rs` |
 | After a burst from 9,000 clients on a saturated network, their probes and retries kept it saturated, and almost nothing committed until they gave up. | The lab's run on separate machines | Clients back off per server: see [scale.md](scale.md#a-retry-storm). | `crates/varve-client/tests/engine/congestion.rs` |
 | With that backoff, a mkdir on healthy servers waited up to 4.8 s after a slow server had failed (P5). | The independent check on separate machines | A retry waits only for the congestion of the server that it is sent to. | `congestion_delays_only_retries_to_its_server` in `crates/varve-client/tests/engine/congestion.rs` |
 | A restarted coordinator that deferred to another proposer never learned its peers' votes. With two servers dead, its undecidable transactions filled its windows for live peers, and it refused changes on them (P5). | Simulator, seed 534,966 of 50385fa, with a window of 1 | After its own promise, a rejection frees the sender's slot. | `rejection_frees_the_window_slot_of_a_coordinator_that_has_promised` in `crates/varve-txn/src/proposer.rs` |

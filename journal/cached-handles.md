@@ -47,3 +47,18 @@ Seen by reading, not reproduced, and not fixed:
 - A mount that cannot reach itself within 1 s still replies with the file's size.
 - A truncation's reply can have a size that includes another node's later append, beyond a padded page.
 - A reader that is preempted between finding a padded page and reading the size could copy that page after it was dropped and the size was raised.
+
+## The rules at 184bbd76
+
+| Descriptor | `read` | `MAP_SHARED` |
+|---|---|---|
+| `O_RDONLY` | From the kernel's pages, after the mount has checked that they are current. They last until the file changes, and after its last `close` until the mount has seen a few thousand other files | Works |
+| `O_RDWR` | From the mount's cache or the data servers, with read-ahead | `ENODEV`, also for `PROT_READ`, unless the mount has `--writable-mappings` |
+
+Private mappings and execution always work. Mappings, `splice`, `sendfile` and `copy_file_range` show another node's write once it has returned.
+As on ext4, a read from the kernel's pages may get only part of an overwrite that runs at the same time. With `O_DIRECT` or `O_RDWR`, it gets all or none of each 1 MiB unit.
+
+The kernel also keeps each file's size. A write or truncation on any node or in the library returns only after each other mount that has the file open has
+given its kernel the change, or has been unresponsive for the open lease term. So keeping a file open slows its writers on other nodes: each write that extends it waits for a round trip to this mount, as does the first overwrite after a read here.
+While another node keeps appending, a `read` at the end of the file waits for up to 0.1 s, so that `tail -f` does not stall that node.
+A mount that was unresponsive for that long catches up within 2 s, and at once after an `open`, `stat`, lock or `lseek` from the end.

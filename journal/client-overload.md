@@ -94,6 +94,25 @@ during the call, which ends every channel, so client state is a likelier cause t
 that loses a call. `engine/watchdog.rs` now dispatches a stalled call again and replaces its channel. Its warning says whether
 the call was queued, sent or neither. A [later search](intermittent-failures.md#the-call-that-stalled-for-120-s) did not find the cause either.
 
+## The timers at 184bbd76
+
+| Event | Reaction |
+|---|---|
+| A connection fails | Its cached entries are dropped. Reconnection starts within 5 ms, and backs off to 200 ms |
+| A server that owes a reply is unresponsive for 250 ms | It gets one probe for all its shards. The client waits for up to 2 s instead while other servers report that the shard has not moved |
+| The answer states a valid leader lease for the shard | The request is queued. The client resends it only after 10 to 15 s plus four times the reported queue delay, or a change after 60 to 65 s plus the same |
+| No such answer arrives in 100 ms | The shard counts as unreachable, and the client asks other servers for its leader |
+| A server's queue is full | The request is sent again at the time that the server names. Only `timeout` ends the call |
+| A read of the root, or of a striped directory's permissions, has no reply for 20 ms | It also goes to another replica or stripe |
+| A coordinator refuses a change | Retries back off from 1 ms to 200 ms, or to 1 s while the blocking server is unreachable |
+| A server reports a queueing delay, or its round trip grows | Both lengthen these times. The first probe comes after at most 1 s, or 4 s while other servers answer. On a congested link, the client also spaces its packets |
+| A session has no free slot (65,536 changes in progress on one shard) | Another session is opened |
+
+Queues and sessions are per shard, so calls that wait for one shard delay no others. With replicas, a client that loses its
+last connection tries each other server once, so that it still learns of new ones. An idle client that has
+opened no file has no timer. After its first open, it wakes every 500 ms, renews its open files and space grants, and keeps its
+connections to data servers alive.
+
 ## What misses its target
 
 After a lost server, the longest call should take 2 s. It takes 1.6 to 2.1 s with 6 servers (up to 2.25 s for a hung disk), and

@@ -93,6 +93,30 @@ On a loaded machine, batches of 128 MiB instead of 64 raised the library's write
 four alternating runs; 224 MiB added nothing. For shared writes, buffered I/O or an `fallocate` before each write on the
 data server made no difference beyond the noise.
 
+## The rules at 184bbd76
+
+| Subject | Rule |
+|---|---|
+| Times | A write sets the modification and change times from its node's clock. A later flush does not move them, nor a time that `utimens` has set since. In a write-shared file, a write from a slower clock advances them by 1 ns |
+| Append | Each append gets its own range, across nodes, and a read that reaches the range waits until it is written. A refused append gives its range back. If another program has taken its space and a later append has a range, it waits for space instead. If it times out or its node dies, the range can be a hole. After a death, such a read first waits for up to 70 s, which is a known issue |
+| Truncation | One that is delayed applies only if no other node has written or truncated the file since its node sent it. Otherwise a waiting caller sends it again. One that has timed out or was dropped takes effect before its node's next write, or never |
+| Locks | `flock` and `fcntl` locks hold across nodes and server restarts. Changing a lock syncs the node's writes. Waiters are served in no particular order: each polls at an eighth of the time that it has waited, between 1 and 500 ms |
+| Deadlocks | If processes wait for each other's `fcntl` locks, on any nodes and files, the last one to wait gets `EDEADLK`. The search covers 64 waiting processes, and omits open file description locks, as on Linux |
+
+| The file has | Writes | Reads | `stat` |
+|---|---|---|---|
+| No writer | | With read-ahead and a cache | Cached |
+| One writing node, which has the *exclusive lease* | Buffered, appends too, and flushed after about a second. A mount may flush each write | Likewise on that node, within 1 s of an answer from the file's shard. Another node's read has the buffers flushed first | Asks that node, without a flush |
+| A writer and other active nodes: it is *write-shared* | Durable when they return | Without read-ahead | Asks the metadata server |
+
+A node that keeps writing at the end of a file, as to a log, keeps its lease beside readers such as `tail -F`, from about its 32nd write and until it pauses for 0.5 s or overwrites.
+Their reads then ask that node, and have no read-ahead.
+
+Write large blocks to a write-shared file: each write waits for the disks of all copies, and then
+the metadata log. An append waits for that log twice. About a second after the other nodes stop, the writer regains its lease,
+even if they keep the file open. About a second after the writes stop, readers read ahead again. A node returns its
+exclusive lease 5 s after its last flush, so its next write needs the file's shard.
+
 ## What went wrong
 
 - `handle_tick` asked the driver for a tick, so every client with a data connection used a whole core. The tests only

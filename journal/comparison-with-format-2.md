@@ -75,7 +75,7 @@ in thousands of cross-server operations per second:
 No run isolated the other causes, so these are suspects:
 
 - **Writing small files took 24% longer on a mount and 52% longer in an import.** Each file was synced on two data servers, and here
-  all of them share one disk. [One copy against two](../docs/data.md#speed) showed a similar cost for new files, 38%.
+  all of them share one disk. [One copy against two](file-data.md#figures-before-030) showed a similar cost for new files, 38%.
 - **A repeated import takes three times as long.** It now reads both sides, [by design](import.md). That does not explain `--quick`,
   which reads no contents and takes 1.8 times as long as the old second pass.
 

@@ -28,6 +28,16 @@ Both calls first list extents, and then write only if the lease's generation, it
 
 The next step is for write replies to say how many holes they filled, which would make overwrites exact.
 
+## The rules at 184bbd76
+
+| Call | Rule |
+|---|---|
+| `SEEK_DATA`, `SEEK_HOLE` | They work in blocks of 4 KiB, and never report data as a hole. They report no holes in a snapshot, while another node writes, or if `st_blocks` shows none |
+| `st_blocks` | It counts one copy, and can be too high: an overwrite or a truncation counts as if it had removed holes. After writes from several nodes at once, or a lost lease, all existing holes count as data. It can be too low for buffered writes into holes, and for an append into a last block that is a hole |
+| `FALLOC_FL_PUNCH_HOLE` | It frees the whole blocks of the range, and is durable when it returns. It sends zeros for the data in the range, so it takes as long as a write, and is no more atomic |
+| `fallocate` with mode 0 | It writes zeros to the holes in the range, and gives `ENOSPC` or `EDQUOT` like a write. After an error the file can be partly extended. If another node has the file open it gives `EOPNOTSUPP`, after which glibc's `posix_fallocate` writes each block |
+| Other modes of `fallocate` | `EOPNOTSUPP` |
+
 ## Bugs
 
 - A punch on small disks freed only one copy. Wrong guesses were a new journal segment and the repair of another file. In fact the data servers validated `CheckSpace` like a shared write,

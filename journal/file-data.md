@@ -79,6 +79,49 @@ Larger batches gain nothing. Overlap gained under 10% in two rounds of three, an
 several on a connection, so it was not built. Over these and three further rounds, one writer reached 53 to 100% of
 `fio`, with a median of 66%.
 
+## Limits and failures at 184bbd76
+
+| Item | Limit |
+|---|---|
+| File size | 15 TiB, then `EFBIG` |
+| Stripes | 1 MiB units over up to 8 data servers in each of up to 16 segments |
+| Ranges that one process locks in one file | 4,096, then `ENOLCK`. Any number of processes may lock a file |
+| Truncations to increasing sizes while one of the file's data servers is down, or an append is unfinished | 16; the next waits for it |
+| A client's buffered writes | 256 MiB per file. Above 512 MiB in all, about 1 MiB per file whose servers are up. 1 GiB in all |
+| A client's cache of bytes that it has read | 128 MiB. It outlasts `close`, and omits sequential reads of files above 32 MiB |
+| A client's read-ahead | 32 MiB per reader, 256 MiB in all |
+
+With two copies, calls continue on the other one. This table applies to a stripe that has no other.
+
+| Event | Effect |
+|---|---|
+| A data server is down | Reads of its stripes and syncs of writes to them wait until it returns. So do writes beyond the client's grant, and the truncation of a write-shared file. With a timeout they then fail (`EIO`; exit status 75). Buffered writes are kept in either case. New files avoid the server |
+| A node is cut off from it for over `hold_term_seconds`, while others reach it | That node's append to a write-shared file can lose its range, and then gives `EIO` |
+| Its disk is nearly full | New files avoid it. So does the further growth of existing files, except while they are write-shared |
+| Its disk is full | A write to a range that it holds gives `ENOSPC`. Earlier writes have their space |
+| Another program takes the space of buffered writes | Until there is space for them, syncs and truncations of their file give `ENOSPC`, as the writer's reads may, other nodes' reads of it wait, and removing it frees nothing. That is a known issue |
+| `fsync` fails on its disk | It acknowledges nothing more, and exits with the cause |
+| A read or write fails on its disk | The call gives `EIO` |
+| An object is missing, truncated or corrupt, or the disk was reformatted | Reads and writes of that stripe give `EIO`, never zeros |
+| The disk is an older copy, such as a restored snapshot | Stripes that were written or truncated since give `EIO`, and `varve fsck` reports them. Other files are unaffected |
+
+## Figures before 0.3.0
+
+The figures for mounts are from before they stopped keeping a closed file's pages, and have not been measured since.
+
+`scripts/measure-data-speed` times large and small files on a one-machine cluster, alternately with the bare disk.
+`scripts/measure-shared-writes` times 16 mounts that write one file, alternately with a file for each.
+
+Medians of three runs on a 32-core virtual machine with 4 data servers on one disk, which writes 3,100 to 4,200 MB/s:
+
+| | One copy | Two copies |
+|---|---|---|
+| A file of 2 GiB through the library: write; read from disk | 2,360; 2,950 MB/s | 1,420; 2,850 MB/s |
+| The same through a mount | 1,730; 1,660 MB/s | 1,270; 1,630 MB/s |
+| New files of 8 KiB, with `inline_file_bytes = 0`: one caller; 256 callers | 290; 16,700 per second | 210; 12,000 per second |
+| 16 mounts write 1 MiB blocks: a file each; one file | 2,530; 1,120 MB/s | 1,300; 720 MB/s |
+| 16 mounts write 4 KiB blocks of one file | 23 MB/s | 17 MB/s |
+
 ## Other programs while servers are killed
 
 Two mounts with `--timeout 120` ran the programs below, while a random one of four metadata and four data servers was

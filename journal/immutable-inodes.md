@@ -12,3 +12,12 @@ The client now reads one byte of each unit, which makes its copies equal, and th
 **Repair goes on.** Changes that only move or compare copies bypass the flag. Otherwise an immutable file would never regain a lost copy.
 
 `chattr +a` is not done: a lease holder would have to refuse its own overwrites, including those through mappings.
+
+## The rules at 184bbd76
+
+| Subject | Rule |
+|---|---|
+| Calls that give `EPERM` | `open` for writing, writes, truncations, and changes of the mode, owner, times or extended attributes. Links, renames and removals of the inode. In a directory, any change of an entry |
+| Calls that still work | Reads, locks, changes of the project ID, the repair of copies, and `varve fsck --repair` |
+| Writers | Their buffered writes are stored first, and their later ones give `EPERM`. A running write to a file that several nodes write can give `EIO`, and may then have been applied. If a node keeps writing for 4 s, setting the flag gives `EBUSY` |
+| Mounts | `access` and `statx` ignore the flag. It is also the unlisted extended attribute `system.varve.immutable`. Directories always pass on their project ID, so changes of `chattr`'s `P` are ignored |

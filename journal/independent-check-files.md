@@ -100,7 +100,7 @@ One case of each of the first two rows was also run on a build from before its f
 | After 9fff198 | The same | 2 in 678 truncations | 2fc9d39 |
 | After 2fc9d39 | The thread that opened the file has exited, and other processes call `stat` | 6 in 1,743 truncations | 0301e5c |
 
-The manual still lists [narrower conditions](../docs/mount.md#limits-of-fuse) under which such a write may store zeros. They contradict P6, and no case tries them.
+The manual still lists [narrower conditions](../docs/semantics.md#deviations-from-posix) under which such a write may store zeros. They contradict P6, and no case tries them.
 
 **The cached read** is outside P6, as [argued](reads-during-resizing.md#a-part-of-an-extending-write): it starts before the write returns. It did
 break the manual's atomicity rule, which now excepts it. The limit is one of cached reads, not of FUSE as a whole, since direct reads pass.

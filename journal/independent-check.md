@@ -69,7 +69,7 @@ had no wrong answer.
 | Calls on healthy servers, all successful; the longest | 44,721; 865 ms | 140,520; 1,028 ms |
 
 - Two reads after the load took 61 s, each of a file with a failed append. That matches the rule for
-  [appends](../docs/data.md#semantics): a reserved range that is never flushed delays readers for a hold term, which
+  [appends](../docs/semantics.md#file-contents): a reserved range that is never flushed delays readers for a hold term, which
   begins again when the server restarts. The audit does not bound this delay.
 - In the runs on two servers, `climate` ended 30 to 106 s after the recorder, probably because its set-up waits for all
   servers. One of the three client machines measured no fault at all, so the load during those faults was below the

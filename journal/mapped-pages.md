@@ -46,6 +46,16 @@ thread woke up then got the old size: 1 to 5 of 500 calls, in 10 of 12 runs. Now
 1 s. The next 8 runs had no wrong size. The byte model then found the same mistake for writes, as a false end of file. A read now checks
 the kernel's size again after raising it.
 
+## The rules at 184bbd76
+
+The mount covers such reads of its own files, by storing their bytes through the caller's mapping. So the option needs `CAP_SYS_PTRACE`, or else a mount for one user without Yama. It also needs Linux 6.16.
+The mount does not start otherwise. With the option:
+
+- No `read` uses the kernel's pages, and each `mmap` drops them.
+- A read with `io_uring` gives `EOPNOTSUPP` if its process has a writable shared mapping on the mount. So does any read of an untraceable caller, while a file is open with `O_RDWR` and has been mapped or spliced.
+- A file that is open with `O_RDWR` has pages only while this node has its exclusive lease. Another node's read, write or truncation waits until they are written back and dropped.
+  So any nodes may map the file, and each sees every earlier store and write. Like a write, the first page fault under each lease waits for the other mounts that have the file open.
+
 ## `splice`, mappings and `copy_file_range`
 
 | Option | Result |

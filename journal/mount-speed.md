@@ -1,6 +1,6 @@
 # Speed of the mount
 
-All figures are from a 32-core virtual machine that other work shared. The current ones are in docs/mount.md.
+All figures are from a 32-core virtual machine that other work shared. [Performance](../docs/performance.md) has the current ones.
 
 ## Problem and limit
 

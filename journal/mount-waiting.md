@@ -34,6 +34,21 @@ the rename arrives that could time out.
   memory is gone, and the signal is not always still pending. `PF_SIGNALED` of its main thread is reliable.
 - A test expected a rename into an unreachable directory to time out. It waits in its path walk, where it holds no lock.
 
+## The rules at 184bbd76
+
+By default, only these calls time out:
+
+| Call | Fails if its shard has been unreachable for 10 s, and for as long |
+|---|---|
+| A rename between directories, and the lookups of any rename | Any other shard has served |
+| A change in a directory, its listing, or a lookup of a name that the kernel has not cached | Another stripe of that directory has served |
+| Any change or listing, while a rename, link or removal on this mount is blocked behind a waiting call | Any other shard has served |
+
+A signal that the program handles ends the wait for a lock at once. With `--timeout`, it also ends any other call after 3 s: a
+change then gives `EIO`, and other calls give `EINTR`. Stopping a process takes effect when its call ends, and does not fail
+it. A killed process exits without waiting for its buffered writes, which the mount keeps, but it waits for the write-back of its
+mappings. After `umount`, the mount's process keeps such writes until they are durable or it gets SIGKILL.
+
 ## Failed lookups on older kernels
 
 Linux 6.1 and 6.12 drop a dentry after any error but `ENOMEM` and `EINTR`, with the mounts below it.

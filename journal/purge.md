@@ -47,6 +47,15 @@ The walk costs in proportion to PATH, prunes excluded and moved trees, and works
 
 The reference model has no times that shards choose, so it does not cover `unused_since`. The simulator's `purge::*` does, with random faults.
 
+## Figures before 0.3.0
+
+| Instructions per file | On the servers | In the command |
+|---|---|---|
+| `varve usage` | 5,600 | |
+| One walk of `varve purge`, which uses up to 32 threads | 15,600 | 5,500 |
+
+They are callgrind's counts for a release build on x86-64, with 200,000 files of `varve bench populate`, and for `usage` also 70,000 of `/usr/share`.
+
 ## Cost
 
 A release build on 32 cores at a load of 140 to 180, so times are high. Instructions are from callgrind on one server with 200,000 empty files of `populate`, in directories of 22, and 70,000 files of `/usr/share`.

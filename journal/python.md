@@ -26,6 +26,10 @@ Their operations are unordered, so two changes of one name would have a result t
 | `unlink_many` | 43,100 to 54,800 | 10 to 13 µs |
 | `stat_many` | 35,700 to 46,000 | 17 to 20 µs |
 
+## Figures before 0.3.0
+
+One `link_many` of 100,000 files between two striped directories made 26,000 links per second in each of three runs. Its cluster of four metadata servers, with three replicas, was on the same overloaded machine with 32 cores.
+
 ## Tests
 
 The crate is a development dependency of the end-to-end tests, so their build includes the module, and they need neither maturin nor pytest. The test of the Debian package builds the wheel, beside the binary.

@@ -40,6 +40,19 @@ With a debug build at a load of 200 on 32 cores, 4 shards and 30,000 IDs: `quota
 A mount wrote 256 MiB in 0.6 to 1.0 s without a byte limit, and in 0.8 to 0.9 s with one. 1,000 small files took 11 to 16 s and 15 to 27 s. That is noisy, but each has one more round trip,
 for its allowance. The create's reply now has the first 64 KiB, in a variant of its own, if half the budget covers that. It starts no round, so no create waits or fails for bytes. In the simulator, the first write then takes no time. The recount was not timed on a large store.
 
+## Precision at 184bbd76
+
+Without failures, usage does not pass a limit, except by the `mkdir` and directory `chown` calls and the creates in `/` that are running when it is reached.
+One writer with a limit of 1 GiB stores exactly 1 GiB.
+
+| Event | Largest deviation |
+|---|---|
+| Several files are being written near the limit | `EDQUOT` comes early by their unused allowances. Each is at most the file's size (but 64 KiB for a smaller or new file), 64 MiB, and half its shard's budget. It returns at `close`, or about 6 s after the last write. That of a write-shared file returns at its removal, or within 10 s of the last write |
+| A removal on another shard | It makes room once that shard has applied it, which is at most one message later than its return. After 64 refusals in a row, that can take 20 ms |
+| A first byte limit, or a lower one | Buffered writes and allowances stay valid |
+| A failover | The limit can be exceeded by the failed shards' allowances and budgets |
+| A shard stays down or is cut off | The others continue after at most 2 s, and use the last usage that they know of it. That is 0 if they have not asked since their start. Each side of a partition can use the whole remainder |
+
 ## Two bugs of allowances
 
 **A write-shared file kept its allowance.** A reservation ended with the file's generation, or with the open lease of its holder. A write-shared file has no holder, and its generation outlasts

@@ -72,6 +72,29 @@ All servers share the disk here, which favors inline files. The runs are too sho
 for a move for write-sharing, 163 met a full shard, 592 a silent holder, and only 8 repeated a commit. Of 11 seeded bugs, the seeds catch 6 within 83 seeds,
 and scripted tests the others. The seeds did not report the two that need a silent holder (at most 500 seeds or 130 s), and were not run on the other three.
 
+## The rules at 184bbd76
+
+A file of up to 16 KiB is *inline*: its inode holds its bytes. One metadata commit stores them with the size, and `open` fetches them.
+`inline_file_bytes` in the clients' cluster file sets the limit, from 0 to 65536. It applies to later writes.
+
+| Subject | Rule |
+|---|---|
+| Moving | A file moves to its data servers, atomically, when it is written beyond the limit, becomes write-shared, or grows while its shard is full. It can be inline again after a truncation to 0 |
+| Copies | Inline bytes have the replicas of their shard, whatever the count of data copies is. They need no data server |
+| Space | They take their size on each of those replicas' disks, which `df` does not show. If these disks are sized for inodes alone, lower the limit |
+| Links and renames | They neither send nor log the bytes. Other changes of the inode, such as `chmod`, log them again |
+
+`scripts/measure-small-files programs climate --files 500 --duration 2` compares values of `inline_file_bytes`. Medians of three runs
+on an idle 32-core virtual machine with 16 metadata servers, for files with a median size of 4 KB:
+
+| Milliseconds per file on a mount | 0 | 4096 | 16384 | 65536 |
+|---|---|---|---|---|
+| `tar -x` | 8.4 | 6.5 | 5.4 | 5.6 |
+| `git checkout` | 4.7 | 3.5 | 3.0 | 2.8 |
+
+At 4,000 cross-server operations per second, their p99 in `climate` is 7.9 ms with empty files. With files of 16 KiB, it is
+9.5 ms if they are inline, and 16 ms otherwise.
+
 ## Left alone
 
 The reply to `GetFileState` and its grant each carry the contents. An inline file whose layout lacks a copy counts as degraded until it is repaired.

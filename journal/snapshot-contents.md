@@ -115,6 +115,21 @@ One run of a test build (`opt-level = 1`), with 3 metadata and 3 data servers on
 | `varve restore` | 0.17 s | 2.7 s | 2.8 s |
 | `varve backup` | | 12.4 s; after one append and one rename, 0.34 s | 2.8 s |
 
+## Costs at 184bbd76
+
+A snapshot keeps the old version of each entry, inode and directory stripe that changes after it. `varve status` shows their size.
+After a deletion, each shard frees up to 200,000 of them per second.
+
+| First change of a file after a snapshot | Cost |
+|---|---|
+| Appending, renaming, changing attributes | None |
+| Removing, replacing, truncating to 0 | Nothing is copied. The old contents keep their space |
+| Overwriting | The call waits while the data servers copy each MiB that it touches into a *clone*. A write of over half the file, or one that needs a ninth clone since the last snapshot or a 257th in all, copies the whole file |
+| Other truncations | The call waits for a clone of **the whole file** |
+
+`varve status` shows the size of these old contents, counting one copy and including holes; its JSON key is `snapshot_content_bytes`. They are added within three minutes. None count toward a quota.
+Their space returns within three minutes of the deletion of the last snapshot that has them.
+
 ## Next steps
 
 - Clone only the cut bytes for a truncation above 0, and let sequential overwrites clone growing ranges.

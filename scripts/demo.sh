@@ -36,7 +36,7 @@ if "$VARVE" mount "$mount_point"; then
         mkdir -p demo/scratch/run-1 demo/archive demo/index
         tar -C "$sources" -c docs | tar -C demo/scratch/run-1 -x
         mv demo/scratch/run-1 demo/archive
-        ln demo/archive/run-1/docs/commands.md demo/index
+        ln demo/archive/run-1/docs/guide.md demo/index
         diff -r "$sources/docs" demo/archive/run-1/docs
         ls -l demo/index
     )

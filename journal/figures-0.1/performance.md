@@ -2,7 +2,7 @@
 
 This was a page of the manual at 5b4a1df, which had no replicas. [Performance](../../docs/performance.md) has the current figures.
 
-This page covers metadata on one machine. [Scale](scale.md) has the figures for separate machines, [Data](../../docs/data.md) those
+This page covers metadata on one machine. [Scale](scale.md) has the figures for separate machines, [Data](../file-data.md#figures-before-030) those
 for file contents, and [Mount](../../docs/mount.md) those for system calls.
 
 ## Method

@@ -171,7 +171,7 @@ iterations, up to 24 ms with 64, and new stripes avoid servers for which many tr
 ## Congestion
 
 Servers and clients share a network, so a burst that saturates it also breaks the servers' links, and transactions abort. Clients
-then [back off](../../docs/library.md#caching-and-failures). On one machine, nine generators started 120,000 jobs at once from 9,000 clients,
+then [back off](../client-overload.md#the-timers-at-184bbd76). On one machine, nine generators started 120,000 jobs at once from 9,000 clients,
 three times the lab's count, with `tc tbf` limiting all packets together:
 
 ```sh

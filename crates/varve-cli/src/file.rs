@@ -24,6 +24,7 @@ use crate::text::VarvePath;
 #[derive(clap::Subcommand)]
 pub(crate) enum FileCommand {
     /// Make directories
+    #[command(after_long_help = crate::help::MKDIR)]
     Mkdir(create::MkdirArgs),
     /// Create files, or set their times to now
     Touch(create::TouchArgs),
@@ -34,16 +35,21 @@ pub(crate) enum FileCommand {
     /// Print the targets of symbolic links
     Readlink(inspect::ReadlinkArgs),
     /// Rename or move files and directories, atomically
+    #[command(after_long_help = crate::help::MV)]
     Mv(names::MvArgs),
     /// Make hard or symbolic links
+    #[command(after_long_help = crate::help::LN)]
     Ln(names::LnArgs),
     /// Remove files, or trees in parallel
+    #[command(after_long_help = crate::help::RM)]
     Rm(remove::RmArgs),
     /// Remove empty directories
     Rmdir(remove::RmdirArgs),
     /// Change modes
+    #[command(after_long_help = crate::help::ATTRIBUTES)]
     Chmod(attributes::ChmodArgs),
     /// Change owners and groups
+    #[command(after_long_help = crate::help::ATTRIBUTES)]
     Chown(attributes::ChownArgs),
     /// Show which servers hold a directory, or set the default for its new subdirectories
     Layout(layout::LayoutArgs),

@@ -12,6 +12,7 @@ mod entry_access;
 mod file;
 mod fsck;
 mod growth;
+mod help;
 mod log_dump;
 mod manual;
 mod metadata_server;
@@ -44,6 +45,7 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 #[derive(Parser)]
 #[command(name = "varve", version)]
 #[command(after_help = "Exit status: 0 success, 1 failure, 2 usage error, 75 retryable failure.")]
+#[command(after_long_help = help::VARVE)]
 enum Command {
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
@@ -67,6 +69,7 @@ enum Command {
     /// Run one data server in the foreground
     Data(varve_data::DataArgs),
     /// Mount the file system with FUSE
+    #[command(after_long_help = help::MOUNT)]
     Mount(varve_fuse::MountArgs),
     /// The parent process of a background mount
     #[command(hide = true)]
@@ -77,29 +80,38 @@ enum Command {
     #[command(flatten)]
     File(file::FileCommand),
     /// Copy files into, out of or within the cluster
+    #[command(after_long_help = help::CP)]
     Cp(copy::CpArgs),
     /// Copy a file or a tree out of a snapshot
+    #[command(after_long_help = help::RESTORE)]
     Restore(copy::RestoreArgs),
     /// Keep a directory on another file system equal to a tree, by copying what has changed
+    #[command(after_long_help = help::BACKUP)]
     Backup(copy::BackupArgs),
     /// Write files to stdout
     Cat(copy::CatArgs),
     /// List a tree, or search it, in parallel
+    #[command(after_long_help = help::FIND)]
     Find(tree::find::FindArgs),
     /// Sum the sizes and count the inodes of trees, in parallel
+    #[command(after_long_help = help::DU)]
     Du(tree::du::DuArgs),
     /// Remove the files of a tree that nobody has used for some time
+    #[command(after_long_help = help::PURGE)]
     Purge(tree::purge::PurgeArgs),
     /// Sum all files by user, group or project, and by the time since their last use
+    #[command(after_long_help = help::USAGE)]
     Usage(usage::UsageArgs),
     /// Take, list, compare and delete snapshots of the file system
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
     /// Set or show the limits and the usage of users, groups and projects
     #[command(subcommand)]
+    #[command(after_long_help = help::QUOTA)]
     Quota(quota::QuotaCommand),
     /// Set or show project IDs
     #[command(subcommand)]
+    #[command(after_long_help = help::PROJECT)]
     Project(quota::ProjectCommand),
     /// Show which servers are down, slow, full or in doubt
     Status(status::StatusArgs),

@@ -17,6 +17,7 @@ use crate::text::{
 pub(crate) enum SnapshotCommand {
     /// Take a snapshot of the whole file system, and wait until it is complete
     #[command(mut_arg("timeout", extend_timeout))]
+    #[command(after_long_help = crate::help::SNAPSHOT_CREATE)]
     Create {
         name: SnapshotName,
         #[command(flatten)]
@@ -32,6 +33,7 @@ pub(crate) enum SnapshotCommand {
     },
     /// Take a snapshot named like SERIES-20270110T040000Z, and then delete the oldest of the series
     #[command(mut_arg("timeout", extend_timeout))]
+    #[command(after_long_help = crate::help::SNAPSHOT_ROTATE)]
     Rotate {
         series: SnapshotName,
         /// The number of snapshots that remain in the series
@@ -41,6 +43,7 @@ pub(crate) enum SnapshotCommand {
         client: ClientArgs,
     },
     /// List what was added (+), removed (-), renamed (R) and modified (M) between two snapshots
+    #[command(after_long_help = crate::help::SNAPSHOT_DIFF)]
     Diff {
         old: SnapshotName,
         new: SnapshotName,

@@ -21,6 +21,16 @@
 //! Methods named after a system call take paths. Methods that end in `_at` take a directory handle
 //! and a name, and those that end in `_of` take the handle of the inode itself.
 //!
+//! Paths are bytes. They start at the file system's root, with or without a leading slash, as do
+//! absolute symbolic links. They resolve as in Linux, except that `..` returns to the directory that
+//! the walk came from, even if a concurrent rename has moved the child. The timeout covers the walk
+//! too; in `mkdir_all` and in a listing it applies to each step.
+//!
+//! The client caches names, absent names, attributes, link targets, extended attributes and listings.
+//! Servers revoke these leases before a change, so the cache returns no outdated answer. A program
+//! that blocks the client's runtime delays other clients' changes to them by up to one lease term.
+//! Queues and sessions are per shard, so calls that wait for one shard delay no others.
+//!
 //! All protocol logic is in [`engine`], which has no I/O and no clock of its own. [`Connector`]
 //! drives it with tokio and TLS; a simulator can drive the same code deterministically.
 

@@ -18,6 +18,22 @@ use crate::engine::{Engine, EngineConfig};
 use crate::{BootClock, Client, ClientOptions};
 
 /// A mount on this machine. Its clients need no cluster file and no credentials.
+///
+/// The mount's process runs their calls on the node's connections and leases, with the user, groups
+/// and capabilities that the thread had when it connected. Paths start at the file system's root.
+///
+/// | Subject | Rule |
+/// |---|---|
+/// | File locks, device files, `with_credentials`, an append of over 1 MiB | Refused |
+/// | `find_extent`, `punch_hole`, `allocate` | `EOPNOTSUPP` |
+/// | `OpenOptions::execute` | Also needs read permission |
+/// | A read-only mount or bind mount | Changes give `EROFS`. Only the mount that contains the given path counts |
+/// | A bind mount of a subdirectory | Anything outside that directory gives `EACCES`. The user needs search permission on its ancestors |
+/// | A container | The mount must run as root if the container has its own network. Users and groups are the cluster's, not those of a user namespace |
+/// | Handles | Valid only on the client that received them, and otherwise `EACCES`. A file's handle may expire when 8 million other files have been received since its last use |
+/// | Saved requests | Only their user can submit them, through any mount; others get `EPERM`. A user may leave 65,536 unacknowledged in 10 minutes |
+/// | Each user's share | 512 clients and 65,536 open files. 1,024 calls in progress per shard and 256 MiB of reads and writes, beyond which calls wait; a listing counts as 32 |
+/// | The mount's process ends | Changes in progress give `OutcomeUnknown`, and later calls `Rejected` |
 #[derive(Debug, Clone)]
 pub struct MountConnector {
     mount_point: PathBuf,

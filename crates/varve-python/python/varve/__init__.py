@@ -2,6 +2,8 @@
 
 Paths mean what they mean to `os`. Each call runs in the mount's process, with the caller's permissions and without the GIL.
 `timeout` is the number of seconds for which each operation is retried while a server is unavailable.
+The kernel resolves each distinct directory once, under the mount's timeout. A path outside a Varve mount gives `EOPNOTSUPP`.
+Ctrl-C ends a call, with an unknown outcome for the changes in progress. Changes cause no `inotify` event.
 """
 
 from ._bulk import link_many, mkdir_many, rename_many, stat_many, unlink_many
