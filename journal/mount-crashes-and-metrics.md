@@ -17,7 +17,7 @@ The supervisor is the parent, because `wait` needs no protocol. It has its own s
 It mounts again only if the path still has the device that it served. Otherwise an old, detached mount could replace its successor with other options.
 
 An independent test found that `syncfs` on the new mount confirmed writes that the crash had lost. The new process cannot know whether there were any, so its first `syncfs` fails.
-It also cannot know their files, so `fsync` of a new descriptor still succeeds, as on any other node. Two replacements at once could detach each other, and then abort the other's connection at their exit, so they take a lock.
+[A table of their files](bug-bytes-55-fsync-after-crash.md) came later. Two replacements at once could detach each other, and then abort the other's connection at their exit, so they take a lock.
 
 It also found that a replacement dropped the mounts inside the old one, so that a write under a read-only bind mount succeeded. No path reaches them to move them, so such a mount stays disconnected.
 

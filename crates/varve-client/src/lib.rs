@@ -67,7 +67,7 @@ pub use file::{
     ChangeListener, ChangeOutcome, ExtentKind, FileChange, FileSubscription, OpenOptions, PageLease,
 };
 #[doc(hidden)]
-pub use file::{handover, internal};
+pub use file::{crash_record, handover, internal};
 pub use file_backend::File;
 pub use file_calls::DataSpace;
 pub use listing::DirectoryReader;

@@ -1,5 +1,6 @@
 //! When writes become durable, and what `sync`, `syncfs` and the unmount wait for.
 
+mod crash_table;
 mod loss_reporter;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,6 +12,7 @@ use futures::future::{BoxFuture, join_all};
 use varve_client::Error;
 use varve_proto::Errno;
 
+pub(crate) use self::crash_table::{CrashTable, Predecessor, inherit_table};
 pub(crate) use self::loss_reporter::LossReporter;
 use crate::block_mount::{BlockMount, ErrorScope, SyncBarrier, SyncTarget};
 use crate::file_system::FileSystem;

@@ -48,7 +48,7 @@ pub(crate) struct MountPoint {
 }
 
 /// Returns the device number of the file system at `path`, without a request to it.
-fn read_device(directory: impl AsFd, path: &Path) -> Result<(u32, u32), Errno> {
+pub(crate) fn read_device(directory: impl AsFd, path: &Path) -> Result<(u32, u32), Errno> {
     let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
     let status = rustix::fs::statx(directory, path, flags, StatxFlags::empty())?;
     Ok((status.stx_dev_major, status.stx_dev_minor))

@@ -23,7 +23,7 @@ use crate::command::TRANSITION_TIMEOUT;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
-use crate::durability::{Buffering, Durability};
+use crate::durability::{Buffering, CrashTable, Durability, Predecessor, inherit_table};
 use crate::exit_watchdog::ExitWatchdog;
 use crate::file::OpenFiles;
 use crate::file_system::FileSystem;
@@ -187,6 +187,16 @@ impl Session {
             durability.require_sync()?;
         }
         let is_new_mount = saved.is_none();
+        if rustix::process::geteuid().is_root() && !flags.contains(&MountOption::RO) {
+            let predecessor = match (is_new_mount, options.replaces_mount) {
+                (false, _) => Predecessor::Restarted,
+                (true, true) => Predecessor::Crashed,
+                (true, false) => Predecessor::None,
+            };
+            let is_mappable = mapping_mode == MappingMode::Writable;
+            let table = CrashTable::open_table(mount_point.device, predecessor, is_mappable)?;
+            file_system.client.set_crash_record(Box::leak(Box::new(table)))?;
+        }
         if let Some(saved) = saved {
             saved.restore_mount(restarter)?;
         }
@@ -301,6 +311,10 @@ fn open_session<F: fuser::Filesystem>(
             return Ok((session, Box::new(move || unmounter.unmount())));
         }
     };
+    if replaces_mount {
+        inherit_table(MountPoint::new(path)?.device, mount.read_device()?)
+            .context("cannot copy the crashed mount's list of unsynced files")?;
+    }
     let connection = mount.attach(path, replaces_mount)?;
     let unmount = create_unmounter(path.into());
     match fuser::Session::from_fd(adapter, connection, config.acl, config) {

@@ -23,6 +23,14 @@ def write_durably(path, data, offset):
     os.close(descriptor)
 
 
+def open_buffering_file(name: str) -> int:
+    """Returns a descriptor whose small writes need no server: the client has its space grants."""
+    descriptor = os.open(name, os.O_WRONLY | os.O_CREAT)
+    for _ in range(5):
+        os.pwrite(descriptor, b"old", 0), os.fsync(descriptor), time.sleep(0.1)
+    return descriptor
+
+
 def iterate_for(seconds):
     """Yields 0, 1, ... for that long."""
     deadline, index = time.monotonic() + seconds, 0

@@ -3,6 +3,7 @@
 use varve_cluster::testing::require_root;
 
 use crate::fixture::MountedCluster;
+use crate::unresponsive_mounts::start_with_inline_limit;
 
 const PRELUDE: &str = r#"
 import select, subprocess
@@ -35,7 +36,11 @@ write_file(f"{SECOND}/marker", b"marker")
 "#;
 
 fn run_script(script: &str) {
-    let Some(mounts) = require_root().then(MountedCluster::start).flatten() else { return };
+    run_script_on(require_root().then(MountedCluster::start).flatten(), script);
+}
+
+fn run_script_on(mounts: Option<MountedCluster>, script: &str) {
+    let Some(mounts) = mounts else { return };
     let program = env!("CARGO_BIN_EXE_varve");
     mounts.run_contents_script(&format!("\nVARVE = {program:?}{PRELUDE}{script}"));
 }
@@ -83,6 +88,47 @@ for launcher, options, expected_result in ([], [], -1), (["setarch", "--uname-2.
     while list_mounts():
         subprocess.run(["umount", "--lazy", "--no-canonicalize", PATH], check=True)
     wait_for_exit(supervisor)
+"#,
+    );
+}
+
+#[test]
+fn fsync_of_a_new_descriptor_reports_the_writes_that_a_crash_has_lost() {
+    let start_mounts = || start_with_inline_limit(Some(0));
+    run_script_on(
+        require_root().then(start_mounts).flatten(),
+        r#"
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+lost_names = ["reported", "rewritten", "unopened"]
+descriptors = {name: open_buffering_file(f"{PATH}/{name}") for name in [*lost_names, "synced"]}
+
+def sync_new_descriptor(name: str) -> str:
+    with open(f"{PATH}/{name}", "rb") as file:
+        return get_errno_name(os.fsync, file.fileno())
+
+for descriptor in descriptors.values():
+    os.write(descriptor, b"synced"), os.fsync(descriptor)
+with pause_servers("data-0", "data-1"):
+    for name in lost_names:
+        os.write(descriptors[name], b"lost")
+    kill_mount()
+wait_until(is_served)
+# The list survives a second crash and a restart.
+kill_mount(), wait_until(is_served)
+if tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 18):
+    subprocess.run([VARVE, "mount", "--restart", PATH], check=True)
+
+reader, writer = os.open(f"{PATH}/reported", os.O_RDONLY), os.open(f"{PATH}/reported", os.O_WRONLY)
+assert os.pread(reader, 100, 0) == b"synced" and os.write(writer, b"S") == 1
+assert [get_errno_name(os.fsync, descriptor) for descriptor in (reader, writer, reader, writer)] == ["EIO", "EIO", "ok", "ok"]
+os.close(reader), os.close(writer)
+with open(f"{PATH}/rewritten", "wb", buffering=0) as file:
+    file.write(b"new"), os.fsync(file.fileno())
+assert [sync_new_descriptor(name) for name in ("reported", "rewritten", "synced", "marker")] == ["ok"] * 4
+read_file(f"{PATH}/unopened")
+assert [sync_new_descriptor("unopened") for _ in range(2)] == ["EIO", "ok"]
+kill_mount(), wait_until(is_served)
+assert [sync_new_descriptor(name) for name in descriptors] == ["ok"] * 4
 "#,
     );
 }

@@ -20,14 +20,6 @@ def read_text(path: str) -> str:
     return ""
 
 
-def open_buffering_file(name: str) -> int:
-    """Returns a descriptor whose small writes need no server: the client has its space grants."""
-    descriptor = os.open(name, os.O_WRONLY | os.O_CREAT)
-    for _ in range(5):
-        os.pwrite(descriptor, b"old", 0), os.fsync(descriptor), time.sleep(0.1)
-    return descriptor
-
-
 class Mount:
     def __init__(self, command: list[str], path: str) -> None:
         self.process = subprocess.Popen(command)

@@ -214,6 +214,7 @@ impl<'a> Batch<'a> {
         }
         state.cache.record_commit(self.epoch, &writes.unwrap_or_default());
         state.finish_batch();
+        self.file.try_remove_mark(&mut state);
         if is_release {
             state.remove_lease();
             state.cache.apply_transition(generation, Sharing::None);

@@ -157,6 +157,7 @@ impl Client {
             let client = self.with_credentials(saved.credentials);
             let file = service.create_file(&client, saved.inode, state);
             *file.lock_owners.lock() = saved.lock_owners;
+            file.restore_mark();
             file
         };
         let inodes: Vec<Arc<OpenFile>> = saved.inodes.into_iter().map(restore_inode).collect();

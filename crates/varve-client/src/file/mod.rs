@@ -9,6 +9,7 @@
 
 mod allowance;
 pub(crate) mod attributes;
+pub mod crash_record;
 mod flush;
 mod flush_wait;
 pub mod handover;
@@ -286,7 +287,9 @@ impl FileBackend for InProcessFile {
         Box::pin(self.shared.flush_foreign_writes(&self.client)).await?;
         let mut state = self.shared.state.lock();
         let loss_count = state.losses.mark_reported();
-        state.losses.get_errors().check_since(self.reported_loss_count.swap(loss_count, Relaxed))
+        self.shared.forget_crash_loss();
+        self.shared.try_remove_mark(&mut state);
+        state.losses.check_for_sync(self.reported_loss_count.swap(loss_count, Relaxed))
     }
 
     async fn flush(&self) -> Result<(), Error> {

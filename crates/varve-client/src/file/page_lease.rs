@@ -32,6 +32,7 @@ impl Drop for PageLease {
             state.release_lease();
             self.0.request_flush(&mut state);
         }
+        self.0.try_remove_mark(&mut state);
         drop(state);
         self.0.progress.notify_waiters();
     }
@@ -81,7 +82,9 @@ impl OpenFile {
                 AccessMode::Exclusive => {
                     let _order = self.lease_order.read().await;
                     if self.lock_if_exclusive().is_some_and(|mut state| state.try_hold_pages()) {
-                        return Ok(PageLease(self.clone()));
+                        let lease = PageLease(self.clone());
+                        let is_marked = self.try_mark_pages(&mut self.state.lock());
+                        return if is_marked { Ok(lease) } else { Err(Errno::EIO.into()) };
                     }
                 }
                 // A repeated shared write of this client finishes first.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Once, Weak};
+use std::sync::{Arc, Once, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -15,6 +15,7 @@ use varve_proto::{
     ClientId, DataServerStatus, DataState, FileState, InodeId, MonotonicTime, ShardId,
 };
 
+use super::crash_record::CrashRecord;
 use super::hold::renew_open_leases;
 use super::open_file::OpenFile;
 use super::recall::PendingCreates;
@@ -48,6 +49,7 @@ pub struct DataService {
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
     /// See [`Client::check_discarded_writes`].
     pub(crate) unreported_loss: Arc<Mutex<Option<Error>>>,
+    pub(super) crash_record: OnceLock<&'static dyn CrashRecord>,
     /// A shard has sent `Notice::ByteLimits`.
     pub(super) has_byte_limits: Arc<AtomicBool>,
     pub(super) unreported_uses: UnreportedUses,
@@ -79,6 +81,7 @@ impl DataService {
             subscriptions: Subscriptions::new(),
             reconnections: Mutex::default(),
             unreported_loss: Arc::default(),
+            crash_record: OnceLock::new(),
             has_byte_limits: has_byte_limits.clone(),
             unreported_uses: UnreportedUses::default(),
             files: Mutex::default(),
@@ -171,6 +174,9 @@ impl DataService {
         let mut state =
             State::new(self.holder, file_state, expiry, |version| self.open_blocks(inode, version));
         state.open_lease.record_contact(link_time);
+        if self.crash_record.get().is_some_and(|record| record.has_loss(inode)) {
+            state.losses.record_crash_loss();
+        }
         let file = self.create_file(client, inode, state);
         files.insert(inode, Arc::downgrade(&file));
         file

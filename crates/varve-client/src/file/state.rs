@@ -72,6 +72,9 @@ pub(super) struct PageHold {
     pub(super) is_truncating: bool,
 }
 
+/// Its drop removes a file from the [`super::crash_record::CrashRecord`].
+pub type UnsyncedMark = Box<dyn Send>;
+
 pub(super) struct State {
     pub(super) cache: InodeCache,
     pub(super) open_lease: OpenLease,
@@ -79,6 +82,7 @@ pub(super) struct State {
     pub(super) publication: PublicationState,
     pub(super) flush_queue: FlushQueue,
     pub(super) losses: LossLog,
+    pub(super) unsynced_mark: Option<UnsyncedMark>,
     pub(super) read_ahead: ReadAheadUnits,
     /// The size that quotas permit while the file has this generation.
     pub(super) allowance: super::allowance::Allowance,
@@ -129,6 +133,7 @@ impl State {
             publication: PublicationState::default(),
             flush_queue: FlushQueue::default(),
             losses: LossLog::default(),
+            unsynced_mark: None,
             read_ahead: ReadAheadUnits::default(),
             append_streak: AppendStreak::default(),
             holder,

@@ -101,6 +101,10 @@ impl OpenFile {
             }
             owner_shard.check_deadline(deadline)?;
         };
+        if size == 0 {
+            self.state.lock().losses.dismiss_crash_loss();
+            self.forget_crash_loss();
+        }
         if output == ChangeOutput::BarrierRaised {
             complete_barrier(owner_shard).await?;
         }

@@ -55,7 +55,10 @@ impl OpenFile {
             return Ok(None);
         }
         state.order_set_id_clearing(client);
-        if !state.try_reserve_space(&self.service.engine, offset..offset + data.len() as u64) {
+        if !self.try_mark_unsynced(&mut state)
+            || !state.try_reserve_space(&self.service.engine, offset..offset + data.len() as u64)
+        {
+            self.try_remove_mark(&mut state);
             return Ok(None);
         }
         self.buffer_write(&mut state, client, offset, data);

@@ -108,6 +108,10 @@ impl DetachedMount {
         })
     }
 
+    pub(crate) fn read_device(&self) -> rustix::io::Result<(u32, u32)> {
+        crate::mount_point::read_device(&self.root, Path::new(""))
+    }
+
     /// Mounts the file system on `path`, and returns its `/dev/fuse`. With `replaces_mount`, it takes
     /// the position of a disconnected mount, so that no call reaches the directory below both.
     pub(crate) fn attach(self, path: &Path, replaces_mount: bool) -> std::io::Result<OwnedFd> {
