@@ -4,7 +4,7 @@
 formed, leases lapsed, clients probed, transactions entered recovery and leaders were deposed, and each of these added load.
 
 **Decision.** Overload forms a queue per client at the coordinator, where a change holds no lock and starts no timer. Only heartbeats,
-on their own connection, declare a server failed. [The protocol](../docs/protocol.md#overload) has the rules, and
+on their own connection, declare a server failed. [The last section](#the-values-of-the-rules-in-030) has the rules, and
 [the lab run](lab-run.md) the method and the final figures. All rates here are from that setup, in cross-server operations per second.
 
 ## Each rule's gain

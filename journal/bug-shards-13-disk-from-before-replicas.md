@@ -9,7 +9,7 @@ contents, and acknowledged a create that vanished when the others started.
 knew better, but did not say so.
 
 **Fix.** A client whose cluster file has replicas says so in its hello. A server that knows of none closes that connection, so the call
-waits. If the client's file is old too, no running program knows of the replicas, and the first window of "Old disks" in docs/protocol.md
+waits. If the client's file is old too, no running program knows of the replicas, and the first window of `varve-core/src/incarnation.rs`
 applies.
 
 **Test.** `disk_and_cluster_file_from_before_the_replicas_serve_no_client_that_knows_of_them` (`failover`).

@@ -12,7 +12,7 @@ Each hop also waits for the receiver's next iteration, so it costs milliseconds 
 | Participants act on a record before it is durable | An earlier experiment on separate machines lowered the median of changes from 66 to 45 ms. One change of leader then gave 53 of 100 generators a wrong answer: recovery infers from a participant's record that the coordinator has it. Rules that repair this keep keys locked while the coordinator's shard is down |
 | Replicas report to the receiver, which holds the message | **Chosen.** The same six hops, and no change to recovery. It costs three reports per batch and receiving server |
 
-[Replication](../docs/replication.md#direct-acknowledgements) has the rules. A receiver evaluates the condition that the leader would, on the same
+[`direct_ack.rs`](../crates/varve-host/src/direct_ack.rs) has the rules. A receiver evaluates the condition that the leader would, on the same
 acknowledgements. A follower that starts to join after the stamp must acknowledge the whole log up to then, so the stamp cannot miss a later member.
 
 - A follower learns the receivers from a request that shares the packet of its batch. An idle shard sends no report.

@@ -12,7 +12,7 @@ to drop the wait gave wrong answers after one change of leader.
 |---|---|
 | Participants vote at once | Recovery must ask the coordinator's shard, so its death keeps keys locked on healthy shards. That breaks P5 |
 | Append early, vote late; an unvoted participant promises | An exhaustive model showed that it blocks without a quorum, and is unsafe where a promise counts as a vote |
-| The same, but an unvoted participant refuses | **Chosen.** [Protocol](../docs/protocol.md#late-votes) has the rules. The model passes with 2 participants and a witness (349,401 states), and with 3 (2,484,317) |
+| The same, but an unvoted participant refuses | **Chosen.** [`late_vote.rs`](../crates/varve-txn/src/late_vote.rs) has the rules. The model passes with 2 participants and a witness (349,401 states), and with 3 (2,484,317) |
 
 The model has no deposed leaders and no changes of membership, so the simulator had to cover those.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 With one of 16 metadata servers dead, no striped directory could be listed, and a disk that was 0.1 s old was served if
-its peers were down. [docs/replication.md](../docs/replication.md) has the rules that fix this. They were model-checked
+its peers were down. [`varve-replica`](../crates/varve-replica/src/lib.rs) has the rules that fix this. They were model-checked
 first, without timing, checkpoints, copies or handovers. This entry covers what building them added.
 
 A majority log was ruled out beforehand. If A and B commit a record, A dies and B returns on an old disk, then B and C

@@ -3,7 +3,7 @@
 This was a page of the manual at 5b4a1df, which had no replicas. [Performance](../../docs/performance.md) has the current figures.
 
 Measured behaviour of 16 metadata servers under faults, at an offered 60,000 cross-server operations per second (about 168,000
-of all kinds). [Benchmarks](../../docs/benchmarks.md#varve-fault-run) defines the scenarios, [Protocol](../../docs/protocol.md) the fault model,
+of all kinds). [Benchmarks](../../docs/benchmarks.md#fault-runs) defines the scenarios, [Architecture](../../docs/architecture.md#fault-model) the fault model,
 and [Scale](scale.md#power-loss) has real power loss.
 
 The servers and the load generator shared a KVM guest with 32 AMD EPYC cores and one virtual disk. Its host had other load, so

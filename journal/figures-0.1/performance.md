@@ -235,7 +235,7 @@ The figures are medians in ms from one run, built without LTO, on 18 of the 32 c
 - link, readlink and the reads of extended attributes look the file up first. By handle, they skip that round trip, as does a link from
   a single directory.
 - A rename that replaces a name on another server takes two transactions. Moving a directory into a newer one first lowers
-  the target's rank, which [prevents cycles](../../docs/protocol.md).
+  the target's rank, which [prevents cycles](../../docs/architecture.md#commit).
 
 ### Command line
 

@@ -110,7 +110,7 @@ closed meanwhile had the right SHA-256 afterwards.
 
 ### While a second server is dead
 
-This is a [fault run](../../docs/benchmarks.md#varve-fault-run) on 16 servers of 8 cores. **Only servers 0 to 3 were populated**, with 125 million files each.
+This is a [fault run](../../docs/benchmarks.md#fault-runs) on 16 servers of 8 cores. **Only servers 0 to 3 were populated**, with 125 million files each.
 Its 3,000 clients and 40,000 processes ran on 100 machines, most of one core and 96% busy. Logs lost power, and the page cache was dropped before each start.
 
 ```sh
@@ -193,7 +193,7 @@ commits almost nothing until callers give up.
 |---|---|
 | Store | 46 bytes per empty file with the generator's names, which compress well. Allow 150 for other names and compaction (an estimate) |
 | Log | 1 GiB with the reserve, on a device with a fast `fdatasync` |
-| Memory | 1.5 GiB plus `--store-cache-mib`. The default suited 125 million files; see [Storage](../../docs/storage.md#store) |
+| Memory | 1.5 GiB plus `--store-cache-mib`. The default suited 125 million files; see `varve mds --help` |
 | Cores | 4. One thread serves requests, so faster cores help more than further ones |
 | Rate | About 100,000 creates, or 16,000 cross-server operations of `climate`, per second at saturation |
 | Open files | One per client and peer, plus one per 32 MiB of store |
