@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use varve_check::history::Recorder;
-use varve_core::{LogRecord, TransactionRecord};
-use varve_proto::{MetadataServerId, RequestId, ShardId, ShardSet, TransactionId};
+use varve_core::{LogRecord, SnapshotRecord, TransactionRecord};
+use varve_proto::{MetadataServerId, RequestId, ShardId, ShardSet, SnapshotEpoch, TransactionId};
 use varve_txn::{EngineRecord, Header, Outcome};
 
 use crate::description::decode_all;
@@ -56,6 +56,8 @@ pub struct LogAudit {
     early_aborts: BTreeMap<TransactionId, ShardSet>,
     /// The end of each coordinator's reserved sequence numbers.
     reservations: BTreeMap<ShardId, u64>,
+    /// The highest snapshot epoch that each shard has logged.
+    snapshot_epochs: BTreeMap<ShardId, SnapshotEpoch>,
     answers: Answers,
     /// Its clock dates the commits.
     pub(crate) recorder: Option<Recorder>,
@@ -104,9 +106,20 @@ impl LogAudit {
                     assert!(has_record, "shard {shard} has a false proof for {id}");
                     transaction.unproven.remove(&shard);
                 }
+                LogRecord::Snapshot(SnapshotRecord::Epoch(epoch)) => {
+                    self.observe_epoch(shard, epoch)
+                }
+                LogRecord::Snapshot(SnapshotRecord::Catalog(catalog)) => {
+                    self.observe_epoch(shard, catalog.get_retention().bound)
+                }
                 _ => {}
             }
         }
+    }
+
+    fn observe_epoch(&mut self, shard: ShardId, epoch: SnapshotEpoch) {
+        let highest_epoch = self.snapshot_epochs.entry(shard).or_default();
+        *highest_epoch = epoch.max(*highest_epoch);
     }
 
     fn is_reserved(&self, id: TransactionId) -> bool {
@@ -115,6 +128,11 @@ impl LogAudit {
 
     fn observe_prepare(&mut self, shard: ShardId, record: TransactionRecord, time: u64) {
         let id = record.header.id;
+        let epoch = record.get_epoch();
+        assert!(
+            epoch <= self.snapshot_epochs.get(&shard).copied().unwrap_or_default(),
+            "shard {shard} prepared transaction {id} before it entered {epoch:?}"
+        );
         let is_tentative = self.tentative_marks.remove(&(id, shard));
         let is_reserved = self.is_reserved(id);
         let transaction = self.transactions.entry(id).or_insert_with(|| {

@@ -16,7 +16,7 @@ use varve_check::workload::Namespace;
 use varve_client::{Client, DiffPaths, Error, SnapshotChange, SnapshotChangeKind};
 use varve_core::{StoreKey, StoreReader};
 use varve_proto::{
-    Attributes, Credentials, Errno, HistorySize, Node, Query, Snapshot, SnapshotName,
+    Attributes, Credentials, Errno, HistorySize, InodeId, Node, Query, Snapshot, SnapshotName,
 };
 use varve_txn::coverage::record_mark;
 
@@ -48,8 +48,8 @@ struct State {
     chain_length: usize,
     /// Each has its index as its name.
     snapshots: Vec<RequestedSnapshot>,
-    /// All copies of a shard may have bad blocks, so a read may fail until they are merged.
-    allows_damage: bool,
+    /// The inodes that some disk cannot read. Only a `stat` of one of them may give `EIO`.
+    damaged_inodes: Vec<InodeId>,
 }
 
 pub(crate) struct SnapshotLoad {
@@ -66,29 +66,44 @@ fn create_name(index: usize) -> SnapshotName {
     index.to_string().parse().expect("a number is a valid name")
 }
 
-async fn read_tree(client: &Client) -> Result<Tree, Error> {
+/// Returns `None` if a damaged inode has given `EIO`.
+async fn read_tree(client: &Client, state: &RefCell<State>) -> Result<Option<Tree>, Error> {
     let (mut tree, mut unread) = (Tree::new(), vec![(String::new(), client.get_root())]);
     while let Some((parent_path, directory)) = unread.pop() {
         for entry in client.read_directory_of(directory).await?.collect_entries().await? {
             let path = format!("{parent_path}/{}", entry.name);
-            tree.insert(path.clone(), client.stat_at(directory, entry.name).await?);
+            let is_damaged = state.borrow().damaged_inodes.contains(&entry.node.get_inode());
+            match client.stat_at(directory, entry.name).await {
+                Err(Error::Errno(Errno::EIO)) if is_damaged => {
+                    record_mark("snapshot_read_met_damage");
+                    return Ok(None);
+                }
+                result => tree.insert(path.clone(), result?),
+            };
             if let Node::Directory(child) = entry.node {
                 unread.push((path, child));
             }
         }
     }
-    Ok(tree)
+    Ok(Some(tree))
+}
+
+fn has_damaged_copy(cluster: &Cluster, inode: InodeId) -> bool {
+    let key = StoreKey::Inode(inode).encode();
+    cluster.get_all_servers().iter().map(|server| cluster.get_disk(server)).any(|disk| {
+        let ids = disk.list_stores().into_iter().filter(|id| id.shard == inode.get_owner_shard());
+        ids.filter_map(|id| disk.find_store(id)).any(|store| store.get_value(&key).is_err())
+    })
 }
 
 /// Reads snapshot `index`, and panics if it is wrong. Returns `None` after a temporary failure.
 async fn check_snapshot(client: &Client, state: &RefCell<State>, index: usize) -> Option<Tree> {
     let was_confirmed = state.borrow().snapshots[index].is_confirmed;
-    let result = async { read_tree(&client.open_snapshot(&create_name(index)).await?).await }.await;
-    let allows_damage = state.borrow().allows_damage;
+    let name = create_name(index);
+    let result = async { read_tree(&client.open_snapshot(&name).await?, state).await }.await;
     let snapshot = &mut state.borrow_mut().snapshots[index];
     let tree = match result {
-        Ok(tree) => tree,
-        Err(Error::Errno(Errno::EIO)) if allows_damage => return None,
+        Ok(tree) => tree?,
         Err(Error::Errno(Errno::ENOENT | Errno::EBUSY)) if !was_confirmed => return None,
         Err(Error::Errno(Errno::ENOENT | Errno::ESTALE)) if snapshot.may_be_deleted => return None,
         Err(error) if error.is_retryable() => return None,
@@ -162,14 +177,15 @@ impl SnapshotLoad {
         }
     }
 
-    /// Lets reads fail with `EIO` until `check_snapshots`.
-    pub(crate) fn allow_damage(&mut self) {
-        self.state.borrow_mut().allows_damage = true;
+    /// Lets a `stat` of each of `inodes` fail with `EIO`, if it starts before that inode's repair.
+    pub(crate) fn allow_damage(&mut self, inodes: &[InodeId]) {
+        self.state.borrow_mut().damaged_inodes = inodes.to_vec();
     }
 
     /// Sometimes starts a call. The caller has just started an operation of the workload.
     pub(crate) fn advance_load(&mut self, cluster: &mut Cluster) {
         self.tasks.retain(|task| !task.is_finished());
+        self.state.borrow_mut().damaged_inodes.retain(|inode| has_damaged_copy(cluster, *inode));
         let snapshot_count = self.state.borrow().snapshots.len();
         match self.random.u32(..40) {
             _ if self.tasks.len() >= 3 => {}
@@ -265,7 +281,7 @@ impl SnapshotLoad {
             "a call on a snapshot has not ended"
         );
         let (state, last_index) = (self.state.clone(), self.state.borrow().snapshots.len());
-        state.borrow_mut().allows_damage = false;
+        state.borrow_mut().damaged_inodes.clear();
         cluster.apply_fault(Fault::RestartClient(0));
         cluster.run_task(0, async move |client| {
             // Snapshots complete in the order of their requests.

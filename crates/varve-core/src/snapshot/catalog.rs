@@ -26,7 +26,7 @@ fn get_epoch(snapshot: &Snapshot) -> Option<SnapshotEpoch> {
 }
 
 impl Catalog {
-    pub(super) fn get_retention(&self) -> Retention {
+    pub fn get_retention(&self) -> Retention {
         Retention {
             epochs: self.snapshots.iter().filter_map(get_epoch).collect(),
             bound: self.bound,

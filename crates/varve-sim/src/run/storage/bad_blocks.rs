@@ -56,7 +56,7 @@ impl Run {
         });
         self.wait_for_equal_checkpoints(shard);
         // A snapshot is checked by reading all its files.
-        self.snapshots.iter_mut().for_each(|it| it.allow_damage());
+        self.snapshots.iter_mut().for_each(|it| it.allow_damage(&inodes));
         let encode_key = |inode| StoreKey::Inode(InodeId(inode)).encode();
         let blocks = inodes.chunks(FILES_PER_BLOCK);
         self.add_bad_blocks(
