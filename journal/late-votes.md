@@ -87,7 +87,7 @@ Its first version failed 3 of the next 2,000 seeds: that time can follow the rep
 
 With that check, the next 410,000 seeds passed. So about 1.01 million have passed in all, on several builds up to 8318f3ed, and about 810,000 of them without replicas. The first timings preceded that.
 
-108,057 more seeds with replicas passed at 8318f3ed. In seed 1000001108030, a leader changed during the final checks, which the simulator counts as a failure. The history had passed, and the cause is open.
+108,057 more seeds with replicas passed at 8318f3ed. In seed 1000001108030, a leader changed during the final checks, which the simulator counts as a failure. The history had passed. The cause was [a report after a pause](bug-shards-43-takeover-after-short-pause.md).
 
 A million on one commit take about 22 core-hours. Build with `cargo build --profile simulation -p varve-sim`, and run `target/simulation/varve-sim run --start S --count N`:
 

@@ -24,7 +24,7 @@ pub(crate) struct LinkReport {
 #[derive(Default)]
 struct ServerLinks {
     report: LinkReport,
-    /// When it last reported that it hears this server.
+    /// When it last reported that it hears this server, plus the delay of its next heartbeat.
     mutual_time: MonotonicTime,
     /// Since when this server has heard it without interruption.
     heard_start: Option<MonotonicTime>,
@@ -54,11 +54,17 @@ impl Connectivity {
         peer: MetadataServerId,
         report: LinkReport,
         now: MonotonicTime,
+        settings: &Settings,
     ) {
         let links = self.servers.entry(peer).or_default();
-        links.report = report;
+        let previous = std::mem::replace(&mut links.report, report);
         if report.heard_servers.contains(self.server) {
             links.mutual_time = now;
+        } else if previous.heard_servers.contains(self.server) {
+            // After a pause, `peer` can report before it has read its frames. Only the latest
+            // heartbeat interval of that pause counts as a broken link.
+            let delay = (now - links.mutual_time).saturating_sub(2 * settings.tick_interval);
+            links.mutual_time = links.mutual_time + delay;
         }
     }
 
@@ -88,7 +94,7 @@ impl Connectivity {
                 }
             }
         }
-        self.record_report(self.server, report, now);
+        self.record_report(self.server, report, now, settings);
         let chosen_servers = self.choose_yielding_servers(stable_servers, health);
         for (&server, links) in &mut self.servers {
             links.choice_start =
@@ -97,7 +103,7 @@ impl Connectivity {
                 report.yielding_servers.insert(server);
             }
         }
-        self.record_report(self.server, report, now);
+        self.record_report(self.server, report, now, settings);
         if self.should_yield(self.server) {
             self.yield_deadline = now + settings.stabilization_delay;
         }

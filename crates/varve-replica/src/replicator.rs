@@ -313,7 +313,8 @@ impl Replicator {
         match body {
             Body::Heartbeat { map_sequence, report, links } => {
                 self.environment.health.record_report(peer, report);
-                self.environment.connectivity.record_report(peer, links, self.environment.now);
+                let Environment { connectivity, now, settings, .. } = &mut self.environment;
+                connectivity.record_report(peer, links, *now, settings);
                 self.send_later_map(peer, map_sequence);
             }
             Body::Map(map) => self.adopt_map(map),

@@ -70,3 +70,22 @@ fn handover_redirects_a_busy_client_without_a_probe() {
     assert!(cluster.get_host(LEADER).unwrap().get_replicator().is_ready_to_stop());
     assert_eq!(get_counters(&mut cluster).probe_count, probe_count);
 }
+
+/// The first heartbeat after the pause can omit the peers whose frames the server has yet to read.
+#[test]
+fn pause_below_the_failure_timeout_changes_no_leader() {
+    for delay in (0..100).step_by(5) {
+        let mut cluster = Cluster::start_cluster(ClusterConfig {
+            replica_count: 3,
+            ..ClusterConfig::new(4, delay.into())
+        });
+        cluster.wait_until_replicated();
+        cluster.run_for(SECOND + MILLISECOND * delay);
+        cluster.apply_fault(Fault::PauseServer(LEADER));
+        cluster.run_for(MILLISECOND * 390);
+        cluster.apply_fault(Fault::ResumeServer(LEADER));
+        cluster.run_for(SECOND);
+        let leader = cluster.find_leader(LEADER.to_unreplicated_shard());
+        assert_eq!(leader, Some(LEADER), "after a delay of {delay} ms");
+    }
+}
