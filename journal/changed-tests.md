@@ -131,7 +131,7 @@ A model that had written none of these changes reviewed them, and made the resto
 | `unknown_disk_versions_*` | Weaker: no log that needs recovery | A second test kills the servers |
 | `interrupted_copy_resumes_*` | Weaker: the erased server never had to finish | It must in some seed of each of the four faults. It does in all 24 |
 | `discard_changes`, `is_stopped`, `refusal_of_unproven_record_before_fsync` | The earlier assessments were read and accepted | Unchanged |
-| `EIO` of snapshot reads in storage runs; `snapshot_prepares_newer_epoch` | Still weaker | Not restored |
+| `EIO` of snapshot reads in storage runs; `snapshot_prepares_newer_epoch` | Still weaker | [Restored later](snapshots.md#the-simulator) |
 
 ## Review of the forced races and the restorations
 

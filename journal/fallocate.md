@@ -43,3 +43,8 @@ The next step is for write replies to say how many holes they filled, which woul
 - A punch on small disks freed only one copy. Wrong guesses were a new journal segment and the repair of another file. In fact the data servers validated `CheckSpace` like a shared write,
   which has one unit. So each larger write without a grant lost its other copies until the repair. That bug was older than these calls.
 - xfstests' `generic/263` hung in a FALLOCATE that ended between two mapped pages. Its exclusion had an empty range, which overlaps a set of pages but removes none.
+
+## Checks
+
+The byte-level model treats a punch like a truncation's zeros, in a range and without a size. Simulator runs from `PUNCH_SEED_OFFSETS` punch under all the faults of file contents, and the audit's editors punch through the library and through mounts.
+The first generator also drew empty ranges. Seed 2080000000194 then failed, because such a call succeeds on a node that has lost its lock. It changes nothing, and `fallocate` refuses a length of 0, so the ranges now have at least one byte.

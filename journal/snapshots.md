@@ -53,10 +53,10 @@ The client therefore compares the merged times of each such directory in both sn
 It found that a replay could add and remove one row in the same generation of the store, and that cleanup waited for the periodic checkpoint, so that it never ended on an idle shard.
 
 Seed 1625000000023 failed by the test's fault. It puts bad blocks on all three copies of files that the workload avoids, but the check of a snapshot reads all files, and got the documented `EIO`.
-Such runs now allow `EIO` until the repair, and all storage runs end by reading all their snapshots.
+Such runs now allow `EIO` only for a `stat` of one of those files, and only while some disk cannot read its inode. All storage runs end by reading all their snapshots.
 
-It catches the 11 seeded bugs. A twelfth, *a participant prepares a newer epoch without entering it*, passed 320 seeds and is not in the table. The model needs that rule for its unordered snapshots.
-Here such a record exists only after a failed hold or a restart, and both discard the cut. The mutants `ValueTakesRecordEpoch` and `ClientCarriesEpoch` are other designs, and have no counterpart. Nor have `RecordHasNoEpoch` and `RestartForgetsRecordEpoch`, which concern the same rule.
+It catches the 12 seeded bugs. One, *a participant prepares a newer epoch without entering it*, first passed 320 seeds. The model needs that rule for its unordered snapshots.
+Here such a record exists only after a failed hold or a restart, and both discard the cut, so no client sees the bug. The audit of the logs now checks the rule itself. The mutants `ValueTakesRecordEpoch` and `ClientCarriesEpoch` are other designs, and have no counterpart. Nor have `RecordHasNoEpoch` and `RestartForgetsRecordEpoch`, which concern the same rule.
 
 ## Measurements
 

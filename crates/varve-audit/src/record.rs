@@ -185,9 +185,10 @@ pub struct SharedFileHistory {
 pub enum Edit {
     Write { write_id: u32, offset: u32, cell_count: u32 },
     Truncate { size: u32 },
+    Punch { offset: u32, cell_count: u32 },
 }
 
-/// Writes and truncations of one file, by one node after another.
+/// Writes, truncations and punches of one file, by one node after another.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct EditHistory {
     pub edits: Vec<Edit>,

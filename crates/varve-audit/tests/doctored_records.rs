@@ -268,6 +268,24 @@ fn truncated_cells_that_return_are_rejected() {
 }
 
 #[test]
+fn punch_that_keeps_cells_or_changes_the_size_is_rejected() {
+    let correct = EditHistory {
+        edits: vec![
+            Edit::Write { write_id: 1, offset: 0, cell_count: 8 },
+            Edit::Punch { offset: 2, cell_count: 10 },
+        ],
+        confirmed_count: 2,
+        reads: vec![(2, vec![create_extent(1, 0, 2), create_extent(0, 0, 6)])],
+    };
+    let doctors: &[Doctor<EditHistory>] = &[
+        ("cell 2", |it| it.reads[0].1 = vec![create_extent(1, 0, 8)]),
+        ("cell 0", |it| it.reads[0].1 = vec![create_extent(0, 0, 8)]),
+        ("cell 8", |it| it.reads[0].1[1].cell_count = 10),
+    ];
+    assert_doctors_are_caught(correct, History::Edits, doctors);
+}
+
+#[test]
 fn two_lock_holders_and_lost_updates_are_rejected() {
     let create_section = |write_id: u32| CriticalSection {
         interval: create_interval(10 * u64::from(write_id)),

@@ -46,6 +46,10 @@ pub enum FileOperation {
     Truncate {
         size: u64,
     },
+    /// Zeroes `range`, and keeps the size. It is durable when it returns.
+    Punch {
+        range: Range<u64>,
+    },
     Read {
         offset: u64,
         length: u64,

@@ -65,6 +65,9 @@ pub const FIRST_FILE_SEED: u64 = 2_000_000_000_000;
 /// In the runs at these offsets from each first seed of file contents, an administrator evicts clients.
 pub const EVICTION_SEED_OFFSETS: std::ops::Range<u64> = 90_000_000_000..QUOTA_SEED_OFFSETS.start;
 
+/// In the runs at these offsets, callers also punch holes.
+pub const PUNCH_SEED_OFFSETS: std::ops::Range<u64> = 80_000_000_000..EVICTION_SEED_OFFSETS.start;
+
 const MAX_SHARD_COUNT: usize = 4;
 const OPEN_LEASE_TERM: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -156,7 +159,11 @@ impl FileRun {
         if is_mirrored {
             draw_mirroring(&mut config, &mut random);
         }
-        let workload = Rc::new(Workload::draw_workload(&mut random, config.inline_file_bytes));
+        let mut workload = Workload::draw_workload(&mut random, config.inline_file_bytes);
+        if PUNCH_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED)) {
+            workload.add_punches(&mut random);
+        }
+        let workload = Rc::new(workload);
         if is_tracing {
             println!("{config:#?}\n{workload:?}");
         }

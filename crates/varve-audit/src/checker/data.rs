@@ -103,6 +103,10 @@ fn compute_cell(edits: &[Edit], position: u32) -> Cell {
         Edit::Write { write_id, offset, .. } if position >= offset => {
             Some((write_id, position - offset))
         }
+        Edit::Punch { offset, cell_count } if (offset..offset + cell_count).contains(&position) => {
+            cell.and(Some((0, 0)))
+        }
+        Edit::Punch { .. } => cell,
         _ => cell.or(Some((0, 0))),
     })
 }
@@ -126,7 +130,9 @@ pub(super) fn check_edits(history: &EditHistory) -> anyhow::Result<()> {
         let variants: Vec<_> = (0..1 << unconfirmed.len()).map(select_edits).collect();
         // Both sides are linear between these positions.
         let edit_bounds = edits.iter().flat_map(|edit| match *edit {
-            Edit::Write { offset, cell_count, .. } => [offset, offset + cell_count],
+            Edit::Write { offset, cell_count, .. } | Edit::Punch { offset, cell_count } => {
+                [offset, offset + cell_count]
+            }
             Edit::Truncate { size } => [0, size],
         });
         let extent_ends = locate_extents(extents).map(|(offset, it)| offset + it.cell_count);

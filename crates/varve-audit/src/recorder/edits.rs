@@ -1,4 +1,4 @@
-//! Writes and truncations by one node after another, and files that stay open without a name.
+//! Writes, truncations and punches by one node after another, and files that stay open without a name.
 
 use std::io;
 
@@ -51,6 +51,7 @@ fn apply_edit(file: &OpenFile, edit: Edit) -> io::Result<()> {
             file.write_cells(offset, write_id, cell_count)
         }
         Edit::Truncate { size } => file.truncate_cells(size),
+        Edit::Punch { offset, cell_count } => file.punch_cells(offset, cell_count),
     }
 }
 
@@ -58,6 +59,9 @@ fn run_editor(recorder: &Recorder, directory: &str) -> anyhow::Result<Vec<EditHi
     let mut files = Vec::new();
     while let Some(path) = recorder.make_file(directory) {
         files.push((edit_file(recorder, &path).context(path.clone())?, path));
+        let path = format!("{directory}/{}", recorder.allocate_id());
+        let history = link_temporary_file(recorder, &path).context(path.clone())?;
+        files.extend(history.map(|history| (history, path)));
     }
     let read_back = |(mut history, path): (EditHistory, String)| {
         let extents = recorder.get_verifier_endpoint().read_file(&path).context(path)?;
@@ -65,6 +69,17 @@ fn run_editor(recorder: &Recorder, directory: &str) -> anyhow::Result<Vec<EditHi
         Ok(history)
     };
     files.into_iter().map(read_back).collect()
+}
+
+/// Writes a file from `O_TMPFILE`, and links it to `path`. Returns `None` after an outage.
+fn link_temporary_file(recorder: &Recorder, path: &str) -> io::Result<Option<EditHistory>> {
+    let cell_count = fastrand::u32(1..*select_item(&SIZE_BOUNDS));
+    let edit = Edit::Write { write_id: recorder.allocate_id(), offset: 0, cell_count };
+    let result = select_item(&recorder.endpoints)
+        .link_temporary_file(path, |file| apply_edit(file, edit))
+        .and_then(OpenFile::confirm_writes);
+    let history = EditHistory { edits: vec![edit], confirmed_count: 1, reads: Vec::new() };
+    Ok(recorder.tolerate_outage(result)?.map(|()| history))
 }
 
 /// Stops at the first failed edit, which may still take effect at any time.
@@ -82,7 +97,9 @@ fn edit_file(recorder: &Recorder, path: &str) -> io::Result<EditHistory> {
                 let (offset, cell_count) =
                     (fastrand::u32(..size_bound), fastrand::u32(1..size_bound / 3));
                 let write = Edit::Write { write_id: recorder.allocate_id(), offset, cell_count };
-                let edit = *select_item(&[write, write, Edit::Truncate { size: offset }]);
+                let (truncation, punch) =
+                    (Edit::Truncate { size: offset }, Edit::Punch { offset, cell_count });
+                let edit = *select_item(&[write, write, write, truncation, truncation, punch]);
                 history.edits.push(edit);
                 apply_edit(&file, edit)?;
             }

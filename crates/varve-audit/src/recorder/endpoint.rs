@@ -2,11 +2,14 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
-use std::os::fd::IntoRawFd;
+use std::os::fd::{AsRawFd, IntoRawFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rustix::fs::{FlockOperation, fcntl_lock, flock};
+use rustix::fs::{
+    AtFlags, CWD, FallocateFlags, FlockOperation, Mode, OFlags, fallocate, fcntl_lock, flock,
+    linkat,
+};
 use tokio::runtime::Runtime;
 use varve_client::proto::{LockClass, LockMode, LockRequest};
 use varve_client::{Client, File};
@@ -91,6 +94,39 @@ impl<'a> Endpoint<'a> {
         }
     }
 
+    /// Creates a file without a name, calls `write_file`, and then links the file to `path`.
+    pub(super) fn link_temporary_file(
+        &self,
+        path: &str,
+        write_file: impl FnOnce(&OpenFile) -> io::Result<()>,
+    ) -> io::Result<OpenFile<'a>> {
+        match self {
+            Self::Library(client, runtime) => {
+                let (parent, name) = runtime.block_on(client.resolve_parent(path))?;
+                let options = varve_client::OpenOptions::WRITE;
+                let create = client.create_temporary_file(parent, INITIAL_MODE, options, true);
+                let (file, _) = runtime.block_on(create)?;
+                let handle = file.get_handle();
+                let file = OpenFile::Library(Box::new(file), runtime);
+                write_file(&file)?;
+                runtime.block_on(client.link_at(handle, parent, name))?;
+                Ok(file)
+            }
+            Self::Mount(root) => {
+                let path = root.join(path);
+                let parent = path.parent().expect("`path` is below the mount");
+                let (flags, mode) =
+                    (OFlags::TMPFILE | OFlags::WRONLY, Mode::from_raw_mode(INITIAL_MODE.into()));
+                let descriptor = rustix::fs::open(parent, flags, mode)?;
+                let source = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
+                let file = OpenFile::Mount(descriptor.into());
+                write_file(&file)?;
+                linkat(CWD, source, CWD, &path, AtFlags::SYMLINK_FOLLOW)?;
+                Ok(file)
+            }
+        }
+    }
+
     pub(super) fn read_file(&self, path: &str) -> io::Result<Vec<Extent>> {
         self.open_file(path, Access::Read)?.read_cells(0, u32::MAX)
     }
@@ -153,6 +189,19 @@ impl OpenFile<'_> {
         match self {
             Self::Library(file, runtime) => Ok(runtime.block_on(file.truncate(to_bytes(size)))?),
             Self::Mount(file) => file.set_len(to_bytes(size)),
+        }
+    }
+
+    pub(super) fn punch_cells(&self, offset: u32, cell_count: u32) -> io::Result<()> {
+        let (offset, length) = (to_bytes(offset), to_bytes(cell_count));
+        match self {
+            Self::Library(file, runtime) => {
+                Ok(runtime.block_on(file.punch_hole(offset..offset + length))?)
+            }
+            Self::Mount(file) => {
+                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                Ok(fallocate(file, flags, offset, length)?)
+            }
         }
     }
 

@@ -72,7 +72,7 @@ impl Register {
     }
 
     fn get_written_value<'a>(self, call: &'a FileCall, segment: &Range<u64>) -> Option<Value<'a>> {
-        use FileOperation::{Append, Truncate, Write};
+        use FileOperation::{Append, Punch, Truncate, Write};
         match (&call.operation, self) {
             (Write { offset, data } | Append { offset: Some(offset), data }, Self::Contents) => {
                 slice_segment(*offset, data, segment)
@@ -83,6 +83,9 @@ impl Register {
             (Append { offset: None, data }, Self::Contents) => Some(Value::AnyByteOf(data)),
             (Append { offset: None, .. }, Self::IsBelowSize) => Some(Value::IsBelowSize(true)),
             (Truncate { size }, Self::Contents) => (segment.start >= *size).then_some(Value::Zeros),
+            (Punch { range }, Self::Contents) => {
+                range.contains(&segment.start).then_some(Value::Zeros)
+            }
             (Truncate { size }, Self::IsBelowSize) => {
                 Some(Value::IsBelowSize(segment.start < *size))
             }
@@ -262,6 +265,7 @@ fn get_boundaries(call: &FileCall) -> [u64; 2] {
         | FileOperation::Append { offset: Some(offset), data }
         | FileOperation::Read { offset, data, .. } => [*offset, offset + data.len() as u64],
         FileOperation::Truncate { size } | FileOperation::GetSize { size } => [0, *size],
+        FileOperation::Punch { range } => [range.start, range.end],
         _ => [0, 0],
     }
 }

@@ -1,4 +1,4 @@
-//! When each write, append and truncation may take effect, and when it may be lost.
+//! When each write, append, truncation and punch may take effect, and when it may be lost.
 
 use std::ops::Range;
 
@@ -27,7 +27,9 @@ pub(super) fn collect_updates<'a>(
             FileOperation::Write { .. } | FileOperation::Append { .. } => {
                 find_confirmation_time(calls, call)
             }
-            FileOperation::Truncate { .. } => call.is_successful.then_some(call.end_time),
+            FileOperation::Truncate { .. } | FileOperation::Punch { .. } => {
+                call.is_successful.then_some(call.end_time)
+            }
             _ => continue,
         };
         let earlier_eviction = evictions.iter().find(|eviction| {

@@ -168,3 +168,19 @@ fn sync_must_not_confirm_a_write_after_an_eviction() {
     ]);
     assert_eq!(find_violation(&calls), Some(3));
 }
+
+#[test]
+fn punch_zeroes_its_range_and_keeps_the_size() {
+    let check_read = |data| {
+        let punch = Punch { range: 2..8 };
+        find_violation(&create_history(&[
+            (0, create_write(0, "aaaa")),
+            (1, punch),
+            (2, create_read(data)),
+        ]))
+    };
+    assert_eq!(check_read("aa\0\0"), None);
+    for data in ["aaaa", "a\0\0\0", "aa", "aa\0\0\0\0\0\0"] {
+        assert_eq!(check_read(data), Some(2), "{data:?}");
+    }
+}

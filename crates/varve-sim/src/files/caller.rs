@@ -26,6 +26,7 @@ enum CallKind {
     Write,
     Append,
     Truncate,
+    Punch,
     Read,
     ReadSequentially,
     Stat,
@@ -92,6 +93,10 @@ impl Workload {
         }
         workload
     }
+
+    pub(super) fn add_punches(&mut self, random: &mut Rng) {
+        self.kinds.extend(vec![CallKind::Punch; random.draw_from(&[2, 8])]);
+    }
 }
 
 struct OpenFile {
@@ -135,6 +140,12 @@ impl Caller {
             },
             CallKind::Truncate if open_file.is_writable => {
                 FileOperation::Truncate { size: self.draw_offset() }
+            }
+            CallKind::Punch if open_file.is_writable => {
+                let offsets = [self.draw_offset(), self.draw_offset()];
+                FileOperation::Punch {
+                    range: offsets[0].min(offsets[1])..offsets[0].max(offsets[1]) + 1,
+                }
             }
             CallKind::Lock if open_file.is_writable => {
                 let owner = open_file.handle.number;
@@ -311,6 +322,7 @@ async fn execute_operation(
         FileOperation::Write { offset, data } => file.write_at(*offset, data).await?,
         FileOperation::Append { offset, data } => *offset = Some(file.append(data).await?),
         FileOperation::Truncate { size } => file.truncate(*size).await?,
+        FileOperation::Punch { range } => file.punch_hole(range.clone()).await?,
         FileOperation::Read { offset, length, data } => {
             *data = file.read_at(*offset, *length as usize).await?.into()
         }

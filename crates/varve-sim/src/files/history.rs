@@ -246,26 +246,29 @@ impl History {
 /// The time must differ between two stats that surround a change, and only then. That holds until
 /// the first failure or unresponsive period.
 fn check_modify_times(inode: InodeId, calls: &[FileCall], stats: &[(usize, Timestamp)]) {
-    use FileOperation::{Append, Truncate, Write};
+    use FileOperation::{Append, Punch, Truncate, Write};
     let failures = calls.iter().filter(|call| !call.is_successful);
     let failure_time = failures.map(|call| call.start_time).min().unwrap_or(u64::MAX);
     let changes: Vec<_> = calls
         .iter()
         .filter(|call| matches!(call.operation, Write { .. } | Append { .. } | Truncate { .. }))
         .collect();
+    // A punch of a range without data changes nothing.
+    let punches = calls.iter().filter(|call| matches!(call.operation, Punch { .. }));
     for &[(first_index, first_time), (second_index, second_time)] in stats.array_windows() {
         let first = &calls[first_index];
         let second = &calls[second_index];
         let end_time = first.end_time.max(second.end_time);
-        let is_valid = if first_time == second_time {
-            !changes.iter().any(|change| {
-                first.end_time < change.start_time && change.end_time < second.start_time
-            })
-        } else {
-            changes
-                .iter()
-                .any(|change| first.start_time < change.end_time && change.start_time < end_time)
-        };
+        let is_valid =
+            if first_time == second_time {
+                !changes.iter().any(|change| {
+                    first.end_time < change.start_time && change.end_time < second.start_time
+                })
+            } else {
+                changes.iter().copied().chain(punches.clone()).any(|change| {
+                    first.start_time < change.end_time && change.start_time < end_time
+                })
+            };
         assert!(
             is_valid || failure_time < end_time,
             "inode {inode}: stat {first_index} returned {first_time:?}, and stat {second_index} {second_time:?}"

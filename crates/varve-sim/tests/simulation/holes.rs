@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use varve_client::ExtentKind;
 use varve_proto::{DataServerId, STRIPE_UNIT_BYTES};
-use varve_sim::{Cluster, DataFault, Fault};
+use varve_sim::{
+    Cluster, DataFault, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED,
+    Fault, PUNCH_SEED_OFFSETS,
+};
 
-use crate::file_support::{create_config, open_on_both_clients};
+use crate::file_support::{check_seeds, create_config, open_on_both_clients};
 use crate::support::SECOND;
 
 const FILE_BYTES: u64 = 3 * STRIPE_UNIT_BYTES;
@@ -48,5 +51,12 @@ fn punch_and_allocation_survive_a_power_loss_and_keep_a_concurrent_write() {
         expected[offset as usize] = 2;
         let bytes = cluster.run_task(1, async move |_| other_file.read_at(0, 1 << 30).await);
         assert!(bytes.unwrap() == expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn seeds_with_punches_pass() {
+    for first_seed in [FIRST_FILE_SEED, FIRST_MIRROR_SEED, FIRST_INLINE_SEED, FIRST_SNAPSHOT_SEED] {
+        check_seeds(first_seed + PUNCH_SEED_OFFSETS.start, 40, &[]);
     }
 }
