@@ -111,6 +111,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [performance](figures-0.1/performance.md), [scale](figures-0.1/scale.md), [fault-tolerance](figures-0.1/fault-tolerance.md) | What were the figures of 0.1? |
 | Format 5 | [format-5](format-5.md) | What does the format hold for rolling upgrades, and how do old disks open? |
 | | [test-cycle](test-cycle.md) | Where does the time of CI go? |
+| | [short-manual](short-manual.md) | Where does each kind of fact belong, and which examples were wrong? |
 | | [client-layers](client-layers.md) | What belongs in the client library, and which names changed? |
 | | [cached-handles](cached-handles.md) | When may the kernel keep a file's pages? |
 | | [cost-of-format-5-fixes](cost-of-format-5-fixes.md) | What became faster or slower with these fixes? |
