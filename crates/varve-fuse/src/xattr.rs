@@ -15,12 +15,16 @@ const DEFAULT_STRIPE_COUNT_NAME: &[u8] = b"user.varve.default_stripe_count";
 const CROSS_SERVER_COUNT_NAME: &[u8] = b"user.varve.cross_server_count";
 /// The kernel reads this before writes. The mount is `nosuid`, so it could have no effect.
 const CAPABILITY_NAME: &[u8] = b"security.capability";
+/// SELinux labels a FUSE mount as a whole, and ignores this attribute. `ls -l` walks to each file once more to
+/// read it, unless it is unsupported.
+const SELINUX_LABEL_NAME: &[u8] = b"security.selinux";
 /// Includes other file systems' access control lists, which `ls` and `cp` ask for.
 const SYSTEM_PREFIX: &[u8] = b"system.";
 
 fn is_unsupported(client: &Client, name: &[u8]) -> bool {
     let is_applied_acl = is_acl_xattr(name) && client.get_config().has_kernel_acls;
-    name.starts_with(SYSTEM_PREFIX) && !is_field_xattr(name) && !is_applied_acl
+    name == SELINUX_LABEL_NAME
+        || (name.starts_with(SYSTEM_PREFIX) && !is_field_xattr(name) && !is_applied_acl)
 }
 
 pub(crate) fn convert_xattr_change(value: &[u8], flags: XattrFlags) -> XattrChange {

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
 
 use libc::{EAGAIN, EIO, ENOLCK};
 use rustix::fs::{FlockOperation, XattrFlags};
@@ -113,4 +114,22 @@ print(ctypes.get_errno())
         false => format!("{}\n", libc::EOPNOTSUPP),
     };
     assert_eq!(output, expected);
+}
+
+/// After any other error, `ls -l` reads the label of each file.
+#[test]
+fn selinux_labels_are_unsupported_unlike_other_security_attributes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    if Path::new("/sys/fs/selinux/enforce").exists() {
+        return;
+    }
+    let output = mounts.run_race(
+        r#"
+os.mknod("file")
+for name in ("security.selinux", "security.other"):
+    print(capture_errno(os.getxattr, "file", name), capture_errno(os.setxattr, "file", name, b"value"))
+print(*os.listxattr("file"))
+"#,
+    );
+    assert_eq!(output, "ENOTSUP ENOTSUP\nENODATA ok\nsecurity.other\n");
 }
