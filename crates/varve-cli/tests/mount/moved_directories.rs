@@ -139,6 +139,29 @@ print(os.listdir("y/z"), os.listdir("b/c"), capture_errno(os.rename, "b", "b", d
     assert_eq!(output, "['x'] [] EINVAL\n");
 }
 
+/// A covered mount cannot move its dentries, so the kernel keeps `x` as the parent of `y`.
+#[test]
+fn rename_onto_a_cached_name_uses_the_true_ancestors() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let output = mounts.run_race(
+        r#"
+import atexit, subprocess
+cases = [("absent", "removed"), ("directory", "directory"), ("file", "file")]
+descriptors = {}
+for top, _ in cases:
+    os.makedirs(f"{top}/x/y/directory"), os.mknod(f"{top}/x/y/file"), os.mknod(f"{top}/x/y/removed")
+    descriptors[top] = os.open(top, os.O_PATH), os.open(f"{top}/x/y", os.O_PATH)
+subprocess.run(["mount", "-t", "tmpfs", "none", FIRST], check=True)
+atexit.register(subprocess.run, ["umount", FIRST], check=True)
+for top, target in cases:
+    os.rename(f"{SECOND}/{top}/x/y", f"{SECOND}/{top}/y"), os.unlink(f"{SECOND}/{top}/y/removed")
+    source_parent, target_parent = descriptors[top]
+    print(capture_errno(os.rename, "x", target, src_dir_fd=source_parent, dst_dir_fd=target_parent))
+"#,
+    );
+    assert_eq!(output, "ok\nok\nENOTDIR\n");
+}
+
 #[test]
 fn moved_directory_keeps_its_lock_and_its_working_directories() {
     let Some(mounts) = MountedCluster::start() else { return };

@@ -104,8 +104,11 @@ impl Namespace {
                 record.walk.contended_entries.iter().any(|it| it.0 == parent && it.1 == key.name);
             (record.get_adjacent_entries().iter().rfind(|it| it.key != *key).cloned(), is_contended)
         });
-        if let Some(source) = source.as_ref().filter(|_| !is_contended) {
-            Box::pin(self.check_rename_ancestors(caller, source, key, cached_number)).await?;
+        if let Some(source) = &source {
+            // A contended target gets an alias, but the source may have none: after `ESTALE` for a cached
+            // target, the kernel repeats only that lookup.
+            let target_number = cached_number.filter(|_| !is_contended);
+            Box::pin(self.check_rename_ancestors(caller, source, key, target_number)).await?;
         }
         let result = self.read_entry_as(caller, parent, key, cached_number).await;
         let node = result.as_ref().ok().map(|contents| contents.attributes.node);
