@@ -10,6 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
+use varve_client::proxy::FIRST_ALIAS_NUMBER;
 use varve_proto::{
     Attributes, DirectoryHandle, FileHandle, FileKind, InodeId, Name, Node, Permissions,
 };
@@ -18,9 +19,6 @@ use crate::convert::convert_inode;
 use crate::dentry_table::DentryTable;
 use crate::lookup::EntryContents;
 use crate::namespace::PendingRefresh;
-
-/// No inode number reaches this: it would take 2^49 transactions on one server.
-const FIRST_ALIAS: u64 = 1 << 63;
 
 /// A name in a directory that the kernel has cached.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
@@ -98,7 +96,7 @@ impl InodeTable {
                 CachedInode::new(Node::Directory(root)),
             )]),
             dentries: DentryTable::default(),
-            last_alias: FIRST_ALIAS,
+            last_alias: FIRST_ALIAS_NUMBER,
         }
     }
 

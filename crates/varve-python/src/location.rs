@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use pyo3::pybacked::PyBackedBytes;
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{Mode, OFlags};
+use varve_client::proxy::read_file_identity;
 use varve_client::{Client, ClientOptions, Error, MountConnector};
 use varve_cluster::read_mount_table;
 use varve_proto::{DirectoryHandle, Errno, InodeId, Name};
@@ -127,10 +128,7 @@ impl Locator {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let descriptor = rustix::fs::open(OsStr::from_bytes(path), flags, Mode::empty())
             .map_err(io::Error::from)?;
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let status =
-            rustix::fs::statx(&descriptor, "", flags, StatxFlags::MNT_ID | StatxFlags::INO)
-                .map_err(io::Error::from)?;
+        let status = read_file_identity(&descriptor, Path::new(""))?;
         let path = std::fs::read_link(format!("/proc/thread-self/fd/{}", descriptor.as_raw_fd()))?;
         let open_mount = || Self::open_mount(self.timeout, status.stx_mnt_id);
         let mount = self.mounts.entry(status.stx_mnt_id).or_insert_with(open_mount).clone()?;

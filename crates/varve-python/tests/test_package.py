@@ -65,6 +65,17 @@ class Operations(MountTest):
         self.assertEqual(set(os.listdir(os.fsencode(self.second / "index"))), {b"%d\xff" % index for index in range(100)})
         self.assertEqual((self.second / source).stat().st_nlink, 101)
 
+    def test_directories_that_another_mount_has_moved_are_usable(self) -> None:
+        os.mkdir("archive")
+        names = ["first", "second", "third"]
+        for name in names:
+            os.mkdir(name)
+            self.addCleanup(os.close, os.open(name, os.O_PATH))
+            os.rename(self.second / name, self.second / "archive" / name)
+        # A thread whose previous walk has ended at a moved directory gets an alias for the next one.
+        varve.mkdir_many(f"archive/{name}/child" for name in names)
+        self.assertEqual([os.listdir(self.second / "archive" / name) for name in names], [["child"]] * 3)
+
     def test_mkdir_has_its_stripe_count_and_the_umask(self) -> None:
         self.addCleanup(os.umask, os.umask(0o027))
         varve.mkdir_many(["a", "b/"], stripe_count=3)

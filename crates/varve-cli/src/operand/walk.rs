@@ -6,7 +6,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstat, open, readlinkat, statx};
+use rustix::fs::{CWD, Mode, OFlags, fstat, open, readlinkat};
+use varve_client::proxy::read_file_identity;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::limits::MAX_SYMLINK_DEPTH;
 use varve_proto::{
@@ -208,8 +209,7 @@ impl<'a> Walk<'a> {
     /// moved or a mount has covered, and that path may now name another directory.
     pub(super) fn check_same_directory(&self, local_path: &Path) -> anyhow::Result<()> {
         let Level { node, mount_id: Some(mount_id), .. } = *self.get_level() else { return Ok(()) };
-        let status =
-            statx(CWD, local_path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::MNT_ID)?;
+        let status = read_file_identity(CWD, local_path)?;
         let is_same = |node: Node| {
             node == Node::Directory(self.client.get_root()) || node.get_inode().0 == status.stx_ino
         };

@@ -1,12 +1,13 @@
 //! Finds a mount's socket, and creates clients that use it.
 
 use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 
 use ring::rand::SystemRandom;
-use rustix::fs::{AtFlags, CWD, StatxFlags, XattrFlags};
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, XattrFlags, statx};
 use varve_net::FrameDecoder;
 use varve_proto::codec::decode_value;
 use varve_proto::{SnapshotEpoch, VersionRange, WIRE_VERSIONS};
@@ -16,6 +17,10 @@ use super::connection::ProxyConnection;
 use super::message::{ClusterDescription, ConnectionRequest, SOCKET_XATTR_NAME};
 use crate::engine::{Engine, EngineConfig};
 use crate::{BootClock, Client, ClientOptions};
+
+/// A mount's second node numbers of an inode start here. No inode number reaches this: it would take
+/// 2^49 transactions on one server.
+pub const FIRST_ALIAS_NUMBER: u64 = 1 << 63;
 
 /// A mount on this machine. Its clients need no cluster file and no credentials.
 ///
@@ -147,8 +152,19 @@ fn generate_id() -> u128 {
     u128::from_le_bytes(bytes.expose())
 }
 
+/// Returns the inode number and the mount ID of `path`, relative to `directory`. It needs the inode's
+/// servers only if the kernel has cached a node number from `FIRST_ALIAS_NUMBER` as the inode number.
+pub fn read_file_identity(directory: impl AsFd, path: &Path) -> io::Result<Statx> {
+    let mask = StatxFlags::INO | StatxFlags::MNT_ID;
+    let read_status = |flags| statx(&directory, path, AtFlags::EMPTY_PATH | flags, mask);
+    match read_status(AtFlags::STATX_DONT_SYNC)? {
+        status if status.stx_ino < FIRST_ALIAS_NUMBER => Ok(status),
+        _ => Ok(read_status(AtFlags::STATX_FORCE_SYNC)?),
+    }
+}
+
 fn read_mount_id(path: &Path) -> io::Result<u64> {
-    Ok(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?.stx_mnt_id)
+    Ok(statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?.stx_mnt_id)
 }
 
 fn read_description(stream: &mut UnixStream) -> io::Result<ClusterDescription> {
