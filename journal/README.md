@@ -70,6 +70,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [import](import.md) | What may a repeated import skip? |
 | | [parallel-tree-walk](parallel-tree-walk.md) | How do `find`, `du` and `rm -r` use all servers? |
 | | [fsck](fsck.md) | How are 2 billion files checked under load? |
+| | [administrators-manual](administrators-manual.md) | Where are the rules written down, and what did running the runbook show? |
 | Correctness | [simulator](simulator.md) | What made the simulator find bugs? |
 | | [file-simulation](file-simulation.md) | What does the simulator find in file data? |
 | | [byte-level-model](byte-level-model.md) | When is the kernel's file size wrong? |
