@@ -51,7 +51,8 @@ pub use overload::{LoadShape, Scenario, Window};
 pub use probe::Probe;
 pub use run::{
     ACL_SEED_OFFSETS, FIRST_ADMINISTRATION_SEED, FIRST_LATE_VOTE_SEED, FIRST_ORPHAN_SEED,
-    FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, QUOTA_SEED_OFFSETS, RunReport, run_seed,
+    FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, QUOTA_SEED_OFFSETS, RunReport,
+    TEMPORARY_FILE_SEED_OFFSETS, run_seed,
 };
 pub use scheduler::Machine;
 pub use server::ExitCause;

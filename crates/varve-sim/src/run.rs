@@ -74,6 +74,9 @@ const ORPHAN_SEED_COUNT: u64 = 50_000_000_000;
 pub const QUOTA_SEED_OFFSETS: std::ops::Range<u64> = 100_000_000_000..SNAPSHOT_SEED_OFFSET;
 /// The seeds at these offsets have access control lists and umasks.
 pub const ACL_SEED_OFFSETS: std::ops::Range<u64> = 90_000_000_000..QUOTA_SEED_OFFSETS.start;
+/// The seeds at these offsets create and link files from `O_TMPFILE`, unless they take snapshots: those
+/// would wait for the files' writer.
+pub const TEMPORARY_FILE_SEED_OFFSETS: std::ops::Range<u64> = 40_000_000_000..50_000_000_000;
 
 /// Callers start beyond the concurrency after this long without progress, up to twice as many, so
 /// that work goes on while most of them wait for a faulty server.
@@ -178,6 +181,8 @@ impl Run {
         let mut options = GeneratorOptions {
             has_acls,
             has_inode_fields: has_quotas,
+            has_temporary_files: TEMPORARY_FILE_SEED_OFFSETS
+                .contains(&(seed % (2 * SNAPSHOT_SEED_OFFSET))),
             name_count: random.draw_from(&[2, 3, 4, 6]),
             directory_count: random.draw_from(&[3, 6, 12]),
             favored_kind_count: random.draw_from(&[0, 1, 2, 3]),

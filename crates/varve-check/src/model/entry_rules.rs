@@ -74,10 +74,20 @@ fn is_link_protected(caller: &Credentials, inode: &Inode) -> bool {
         && (!is_regular || sets_id || !inode.permits(caller, READ | WRITE))
 }
 
+/// Returns whether `inode` has no link, and can get none.
+fn is_deleted(inode: &Inode) -> bool {
+    matches!(
+        inode.contents,
+        Contents::File { link_count: 0, file: NewFile::Temporary { is_linkable: false, .. } }
+    )
+}
+
 fn plan_link_removal(key: InodeId, inode: &Inode) -> Update {
     let mut inode = inode.clone();
     match &mut inode.contents {
-        Contents::File { link_count: link_count @ 2.., .. } => *link_count -= 1,
+        // A temporary file has a data state, so it stays until a reclaim worker runs.
+        Contents::File { link_count, file: NewFile::Temporary { .. } }
+        | Contents::File { link_count: link_count @ 2.., .. } => *link_count -= 1,
         _ => return Update::Inode(key, None),
     }
     Update::set_inode(key, inode)
@@ -148,22 +158,33 @@ impl Model {
             NewFile::CharacterDevice { .. } | NewFile::BlockDevice { .. } => {
                 errnos.insert_if(caller.uid != 0, Errno::EPERM);
             }
-            // It is outside the model, like the open files that alone can use it.
-            NewFile::Temporary { .. } => return Err(errnos),
             NewFile::Regular
+            | NewFile::Temporary { .. }
             | NewFile::OpenRegular { .. }
             | NewFile::LeasedRegular { .. }
             | NewFile::Fifo
             | NewFile::Socket => {}
         }
-        let slot = self.find_free_slot(caller, location, replaces_file, errnos)?;
+        let is_temporary = matches!(file, NewFile::Temporary { .. });
+        let slot = if is_temporary {
+            // The name only selects the owner shard.
+            let slot = self.find_slot(caller, location, &mut errnos).ok_or(errnos)?;
+            let slot = Slot { child: None, ..slot };
+            slot.check_write_access(caller, &mut errnos);
+            errnos.into_result().map(|()| slot)?
+        } else {
+            self.find_free_slot(caller, location, replaces_file, errnos)?
+        };
         let gid = slot.get_child_gid(caller);
         if mode & 0o010 != 0 && !is_member_or_root(caller, gid) {
             mode &= !0o2000;
         }
-        let contents = Contents::File { file: file.clone(), link_count: 1 };
+        let contents = Contents::File { file: file.clone(), link_count: u32::from(!is_temporary) };
         let inode =
             slot.create_inode(contents, Permissions { mode, uid: caller.uid, gid }, caller.umask);
+        if is_temporary {
+            return Ok(vec![Update::set_inode(new_inode, inode)]);
+        }
         Ok(slot.plan_insertion(new_inode, inode))
     }
 
@@ -208,7 +229,7 @@ impl Model {
         replaces_file: bool,
     ) -> Plan {
         let mut errnos = ErrnoSet::default();
-        errnos.insert_if(source.is_none(), Errno::ENOENT);
+        errnos.insert_if(source.is_none_or(|(_, inode)| is_deleted(inode)), Errno::ENOENT);
         let is_protected =
             source.is_some_and(|(_, inode)| inode.is_immutable || is_link_protected(caller, inode));
         errnos.insert_if(is_protected, Errno::EPERM);
@@ -216,7 +237,12 @@ impl Model {
         let (key, inode) = source.ok_or(errnos)?;
         let mut inode = inode.clone();
         match &mut inode.contents {
-            Contents::File { link_count, .. } => *link_count += 1,
+            Contents::File { link_count, file } => {
+                *link_count += 1;
+                if let NewFile::Temporary { is_linkable, .. } = file {
+                    *is_linkable = false;
+                }
+            }
             Contents::Directory { .. } => return Err(Errno::EPERM.into()),
         }
         Ok(slot.plan_insertion(key, inode))

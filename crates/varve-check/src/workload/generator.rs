@@ -2,6 +2,7 @@
 
 mod acls;
 mod conditions;
+mod temporary_files;
 
 use std::collections::BTreeMap;
 
@@ -38,6 +39,8 @@ pub struct GeneratorOptions {
     pub has_inode_fields: bool,
     /// Whether some calls set or read access control lists, and callers have a umask.
     pub has_acls: bool,
+    /// Whether some calls create or link files from `O_TMPFILE`. No reclaim worker may run.
+    pub has_temporary_files: bool,
 }
 
 impl Default for GeneratorOptions {
@@ -54,6 +57,7 @@ impl Default for GeneratorOptions {
             has_conditional_changes: true,
             has_inode_fields: false,
             has_acls: false,
+            has_temporary_files: false,
         }
     }
 }
@@ -78,6 +82,8 @@ pub struct Generator {
     large_directory: Option<DirectoryHandle>,
     entries: BTreeMap<Location, Node>,
     removed_nodes: Vec<Node>,
+    /// The latest files from `O_TMPFILE`, whether they have links or not.
+    temporary_files: Vec<FileHandle>,
     /// Favored results of the draws that select the kind of a change and of a query.
     favored_draws: Vec<[u32; 2]>,
 }
@@ -104,6 +110,7 @@ impl Generator {
             large_directory,
             entries,
             removed_nodes,
+            temporary_files: Vec::new(),
             favored_draws,
         }
     }
@@ -123,6 +130,9 @@ impl Generator {
             if self.is_chosen(30) {
                 return (caller, self.generate_acl_call());
             }
+        }
+        if self.options.has_temporary_files && self.is_chosen(30) {
+            return (caller, self.generate_temporary_file_call());
         }
         let call = match (self.random.u32(..100), self.large_directory) {
             (0..15, Some(directory)) => self.generate_large_directory_call(directory),
@@ -378,6 +388,10 @@ impl Generator {
 
     pub fn observe_change(&mut self, change: &Change, result: &Result<ChangeOutput, Errno>) {
         match (change, result) {
+            (
+                Change::Create { file: NewFile::Temporary { .. }, .. },
+                Ok(ChangeOutput::Created { node: Node::File(file), .. }),
+            ) => self.add_temporary_file(*file),
             (
                 Change::Create { parent, name, .. }
                 | Change::Mkdir { parent, name, .. }

@@ -5,9 +5,11 @@ use std::rc::Rc;
 use varve_client::{Error, File, OpenOptions};
 use varve_proto::limits::DEFAULT_OPEN_LEASE_TERM;
 use varve_proto::{Errno, FileHandle, Node};
-use varve_sim::{Cluster, Fault, SimulatedShardAccess};
+use varve_sim::{
+    Cluster, FIRST_REPLICATED_SEED, Fault, SimulatedShardAccess, TEMPORARY_FILE_SEED_OFFSETS,
+};
 
-use crate::file_support::run_with_workers;
+use crate::file_support::{check_seeds, run_with_workers};
 use crate::open_lease_terms::{start_default_cluster, start_reclaim_worker};
 use crate::support::*;
 
@@ -83,5 +85,12 @@ fn entry_from_before_the_link_reclaims_no_file_that_has_been_unlinked_since() {
         run_with_workers(&mut cluster, &shard, 10 * SECOND);
         let bytes = cluster.run_task(0, async move |_| file.read_at(0, FILE_BYTES).await);
         assert_eq!(bytes.unwrap(), [7; FILE_BYTES][..], "unlinked after {unlink_seconds} s");
+    }
+}
+
+#[test]
+fn seeds_with_temporary_files_pass() {
+    for (first_seed, count) in [(0, 150), (FIRST_REPLICATED_SEED, 30)] {
+        check_seeds(first_seed + TEMPORARY_FILE_SEED_OFFSETS.start, count, &[]);
     }
 }

@@ -27,6 +27,8 @@ impl Generator {
     fn choose_filter(&mut self) -> Option<AttributeFilter> {
         let filter = AttributeFilter::default();
         match self.random.u32(..12) {
+            // The model does not know for how long a file's writer makes a filter give `EBUSY`.
+            _ if self.options.has_temporary_files => None,
             0 | 1 => Some(AttributeFilter { uid: Some(0), ..filter }),
             2 => Some(AttributeFilter { gid: Some(0), ..filter }),
             3 => Some(AttributeFilter { max_size: Some(0), ..filter }),
