@@ -23,4 +23,14 @@ which gives up the rule that every participant logs the whole transaction. That 
 **Uncached keys.** A plan stops at its first missing key. So a batch read its up to 128 keys one after another, and planned again after each. `rm -r` of 200,000 files took 1.9 s in a debug build, and of 800,000 over a minute,
 which is probably this. The coordinator and each participant now start all reads of a batch together.
 
+**After that fix,** with a release build of 184bbd76 on 8 servers, 16 shards and three replicas, one run each at a load average near 90. Log bytes are `log_batch_bytes` of all servers, and CPU time is that of their processes.
+
+| Per file | Files | Time, s | Log bytes | Server CPU, µs |
+|---|---|---|---|---|
+| `bench unlink`, less the cost of its creates in another run | 699,000 | 2.8 | About 360 | About 19 |
+| `rm -r` of one striped directory | 947,000 | 3.1 | 728 | 14 |
+| `rm -r` of `populate`, with its 36,000 directories | 800,000 | 3.5 | 1,713 | 29 |
+
+The tree's transactions have 5.1 participants on average, and the single directory's 2.8. The tree still misses the goal for log bytes.
+
 `find --delete` still removes singly: it prints each name, and its filters are per file.

@@ -60,4 +60,5 @@ Failover with 3,000 clients, and the time to rebuild a server with 125 million f
 An exhaustive model with the rule of `takeover.rs` has no safety violation within the fault model, in 11 configurations of 1 to 18 million
 states; a twelfth was stopped beyond 30 million. Ignoring unlisted logs, as the first design did, loses an acknowledged batch in 16 steps.
 One case blocks: in a set of two, the joiner restarts before it has recorded its membership, and the leader returns on an old, unlisted disk.
+Neither disk then shows that it was a member, so the two look like replaced disks with unfinished copies, and a takeover could lose acknowledged records. The shard waits.
 Forced recovery and damaged stores are not modelled.

@@ -56,7 +56,7 @@ Seed 1625000000023 failed by the test's fault. It puts bad blocks on all three c
 Such runs now allow `EIO` only for a `stat` of one of those files, and only while some disk cannot read its inode. All storage runs end by reading all their snapshots.
 
 It catches the 12 seeded bugs. One, *a participant prepares a newer epoch without entering it*, first passed 320 seeds. The model needs that rule for its unordered snapshots.
-Here such a record exists only after a failed hold or a restart, and both discard the cut, so no client sees the bug. The audit of the logs now checks the rule itself. The mutants `ValueTakesRecordEpoch` and `ClientCarriesEpoch` are other designs, and have no counterpart. Nor have `RecordHasNoEpoch` and `RestartForgetsRecordEpoch`, which concern the same rule.
+Here such a record exists only after a failed hold or a restart, and both discard the cut, so no client sees the bug. The audit of the logs now checks the rule itself, and fails at the 18th seed. The mutants `ValueTakesRecordEpoch` and `ClientCarriesEpoch` are other designs, and have no counterpart. Nor have `RecordHasNoEpoch` and `RestartForgetsRecordEpoch`, which concern the same rule.
 
 ## Measurements
 

@@ -90,6 +90,7 @@ The job is one minute of the lab's load, after 30 s of warm-up: 3.68 million cro
 | The fill | 1.7 million files per second. Compaction used both of its threads, and the rate fell by a tenth from the first third to the last |
 
 After a takeover, a shard scans all its inodes for files that lack a copy. Four shards of 31 million files had not finished after 5 minutes, with two takeovers each.
+The pacing explains that: a pause of 10 ms after each 1,024 inodes adds up to 303 s, and each takeover starts again. Files in the repair queue do not wait for the scan.
 
 Leased keys are limited to 750,000 per shard, so they would have stopped at 3 million.
 
