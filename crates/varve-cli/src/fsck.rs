@@ -86,8 +86,9 @@ pub(crate) fn run_replace_disk(args: ReplaceDiskArgs) -> Result<()> {
         runtime.block_on(varve_cluster::Redundancy::fetch_reports(&config, &credentials));
     anyhow::ensure!(
         config.replica_count == 1 && redundancy.is_none(),
-        "the cluster keeps replicas: run `varve format` and start the server, which then copies its \
-         shards from the others"
+        "the cluster keeps replicas, so it needs no replace-disk. If the disk of metadata server \
+         {server} is intact, start the server. Only if it is lost, run `varve format` on an empty one, \
+         and start the server, which then copies its shards from the others"
     );
     runtime.block_on(check_servers_are_stopped(&config, &credentials, &args))?;
     let retire_old_disk =

@@ -80,13 +80,22 @@ impl Redundancy {
         self.statuses.get(server.to_index())?.as_ref().ok()
     }
 
+    /// Returns those of `servers` that did not respond, in ascending order and without repetitions.
+    pub fn filter_down_servers(
+        &self,
+        servers: impl IntoIterator<Item = MetadataServerId>,
+    ) -> Vec<MetadataServerId> {
+        let servers = MetadataServerSet::from_iter(servers);
+        servers.iter().filter(|&server| self.find_status(server).is_none()).collect()
+    }
+
     /// Returns why the map cannot change, unless it can.
     pub fn describe_missing_quorum(&self) -> Option<String> {
         let has_responded = |server| self.find_status(server).is_some();
         let has_vote = |server| self.find_status(server).is_some_and(|status| status.has_vote);
         let format_absent_servers = |servers: &mut dyn Iterator<Item = MetadataServerId>| {
-            let servers = servers.filter(|server| !has_responded(*server));
-            Vec::from_iter(servers.map(|server| server.to_string())).join(", ")
+            let servers = self.filter_down_servers(servers);
+            Vec::from_iter(servers.iter().map(|server| server.to_string())).join(", ")
         };
         let voters = self.map.voters.iter().copied();
         if self.map.sequence == 0 {

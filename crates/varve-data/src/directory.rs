@@ -64,7 +64,10 @@ impl Identity {
     ) -> anyhow::Result<Self> {
         let text = match fs::read_to_string(directory.join(IDENTITY_FILE_NAME)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                bail!("it is not formatted as a data server: {IDENTITY_FILE_NAME} is missing")
+                bail!(
+                    "it is empty or not formatted as a data server: {IDENTITY_FILE_NAME} is missing. \
+                     Check that the server's volume is mounted; only a new disk needs `varve format`"
+                )
             }
             result => result.context(IDENTITY_FILE_NAME)?,
         };

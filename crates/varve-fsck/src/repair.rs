@@ -132,7 +132,10 @@ pub async fn repair_cluster(
         {
             let server = repairer.cluster.connections[shard.to_index()].server;
             bail!(
-                "the store of shard {shard} on metadata server {server} is corrupt, so replace its disk first: {fault}"
+                "the store of shard {shard} on metadata server {server} is corrupt, so the repair \
+                 cannot run: {fault}. Replacing its disk discards all its shards. Do that only while \
+                 `varve status` shows other copies of them in sync, or after you have copied out the \
+                 files that you need"
             );
         }
         report_findings(&report.findings)?;

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use varve_cluster::Redundancy;
 use varve_core::Replacement;
 use varve_fsck::retire_disk;
@@ -57,7 +57,16 @@ pub(super) async fn recover_shards(
     let (redundancy, lost_shards) = loop {
         let (redundancy, lost_shards) = find_lost_shards(operator).await?;
         if let Some(cause) = redundancy.describe_missing_quorum() {
-            anyhow::bail!("{cause}; format and start the lost ones first");
+            let down_servers =
+                redundancy.filter_down_servers(redundancy.map.iterate_used_servers());
+            ensure!(
+                !down_servers.is_empty(),
+                "nothing was changed: {cause}. All of them run, so check the network between them"
+            );
+            bail!(
+                "nothing was changed: {cause}. {}. Format only a server whose disk is lost",
+                describe_restart(&down_servers)
+            );
         }
         if lost_shards.is_empty() {
             return write_stdout("Every shard has a leader, so there is nothing to recover.\n");
@@ -100,7 +109,19 @@ pub(super) async fn recover_shards(
             options.accept_damage.iter().chain(damaged_shards.iter().map(|it| &it.0))
         )
     );
-    ensure!(options.accept_data_loss, "nothing was changed; to recover, add --accept-data-loss");
+    if !options.accept_data_loss {
+        let entries = lost_shards.iter().map(|shard| &redundancy.map.groups[shard.to_index()]);
+        let members = entries.flat_map(|entry| &entry.members).map(|member| member.server);
+        let down_servers = redundancy.filter_down_servers(members);
+        ensure!(
+            !down_servers.is_empty(),
+            "nothing was changed; to recover, add --accept-data-loss"
+        );
+        bail!(
+            "nothing was changed. {}. To recover without them, add --accept-data-loss",
+            describe_restart(&down_servers)
+        );
+    }
 
     // The complete copies come first, because they help to decide the others' transactions.
     let (complete, mut incomplete): (Vec<_>, Vec<_>) =
@@ -139,6 +160,15 @@ pub(super) async fn recover_shards(
         recoveries.len()
     );
     Ok(())
+}
+
+/// A server that is down may have an intact disk, so this advice precedes any that discards data.
+fn describe_restart(down_servers: &[MetadataServerId]) -> String {
+    format!(
+        "Metadata servers {} are down: start or reconnect those whose disks are intact, which loses \
+         nothing",
+        join_servers(down_servers)
+    )
 }
 
 fn format_option_value(indexes: impl IntoIterator<Item = impl ToString>) -> String {
@@ -313,8 +343,9 @@ async fn check_members_are_stopped(
     }
     ensure!(
         unresponsive_servers.is_empty(),
-        "nothing was changed: metadata servers {} do not respond, and may still be running. Stop \
-         them or power them off, and then use --accept-data-loss --confirm-stopped {}",
+        "nothing was changed: metadata servers {} do not respond, and may still be running. \
+         Reconnect or restart them, which loses nothing. To recover without them, stop them or power \
+         them off, and then use --accept-data-loss --confirm-stopped {}",
         join_servers(&unresponsive_servers),
         format_option_value(
             options.confirm_stopped.iter().chain(unresponsive_servers.iter().map(|it| &it.0))

@@ -1,5 +1,6 @@
 //! Replicated clusters of real processes, under load.
 
+mod advice;
 mod damaged_stores;
 mod empty_disks;
 mod faults;

@@ -128,7 +128,7 @@ fn shard_that_lost_two_copies_in_a_power_loss_needs_explicit_recovery() {
     cluster.start_servers(&servers).unwrap();
 
     let output = cluster.run_command(["recover"]);
-    output.expect_failure(1, &["--accept-data-loss"]);
+    output.expect_failure(1, &["start or reconnect those whose disks", "--accept-data-loss"]);
     assert!(output.stdout.contains(&format!("longest log is on server {survivor}")), "{output:?}");
     assert!(cluster.run_successfully(["status"]).contains("shard 0 has no leader"));
     cluster.run_successfully(["recover", "--accept-data-loss"]);

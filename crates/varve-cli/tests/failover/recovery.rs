@@ -21,7 +21,9 @@ fn unresponsive_member_needs_a_confirmation_and_its_rejected_copy_stays_usable()
     cluster.start_server(outdated).unwrap();
 
     let option = format!("--confirm-stopped {unresponsive}\n");
-    cluster.run_command(["recover", "--accept-data-loss"]).expect_failure(1, &[&option]);
+    cluster
+        .run_command(["recover", "--accept-data-loss"])
+        .expect_failure(1, &["Reconnect or restart them", &option]);
     cluster.run_successfully(
         ["recover", "--accept-data-loss"].into_iter().chain(option.split_whitespace()),
     );

@@ -327,7 +327,8 @@ async fn undecodable_value_is_reported_and_blocks_repair() {
         stores.put_value(2, &StoreKey::Inode(fixture.get_inode("/two/file")), &255u8)
     });
     let expected_faults = ["dangling_entry /two/file", "invalid_key -", "wrong_usage -"];
-    fixture.cluster.run_command(["fsck", "--repair"]).expect_failure(1, &["server 2 is corrupt"]);
+    let expected_texts = ["server 2 is corrupt", "Replacing its disk discards all its shards"];
+    fixture.cluster.run_command(["fsck", "--repair"]).expect_failure(1, &expected_texts);
     assert_eq!(list_faults(&run_fsck(&fixture.cluster, &[])), expected_faults);
 }
 

@@ -370,4 +370,5 @@ fn unusable_directories_are_refused_with_the_cause() {
     assert!(get_error(DataServerId(0)).contains("format version 99"));
     fs::remove_file(path.join("identity.toml")).unwrap();
     assert!(get_error(DataServerId(0)).contains("not formatted"));
+    assert!(get_error(DataServerId(0)).contains("Check that the server's volume is mounted"));
 }
