@@ -7,18 +7,15 @@
 
 mod verification;
 
-use std::cell::RefCell;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use memchr::memmem;
-use rustc_hash::FxHashMap;
 
 pub(crate) use self::verification::{is_verified, observe_request, set_verified, verify_symbols};
 use crate::system_call::{RenameKind, SystemCall};
+use crate::thread_files::ThreadFile;
 
 /// Holds the innermost frames, of which about ten matter.
 const STACK_BUFFER_BYTES: usize = 2048;
@@ -29,12 +26,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_READ_COUNT: usize = 100;
 /// Bound on the wait for a caller to sleep, where a missing hint has a lasting cost.
 const MAX_SLEEP_POLL_COUNT: usize = 5000;
-const MAX_STACK_FILE_COUNT: usize = 128;
-
-thread_local! {
-    /// Open `/proc/TID/stack` files. Opening and closing one costs a third as much as reading it.
-    static STACK_FILES: RefCell<FxHashMap<u32, File>> = RefCell::default();
-}
 
 /// The kernel function that waits for a reply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -126,24 +117,8 @@ fn read_unverified_stack<T>(
     classify: impl FnOnce(&str) -> T,
 ) -> std::io::Result<T> {
     let mut buffer = [0; STACK_BUFFER_BYTES];
-    let byte_count =
-        STACK_FILES.with_borrow_mut(|files| read_stack_file(files, thread_id, &mut buffer))?;
+    let byte_count = ThreadFile::Stack.read_start(thread_id, &mut buffer)?;
     Ok(classify(str::from_utf8(&buffer[..byte_count]).map_err(std::io::Error::other)?))
-}
-
-/// A file belongs to one thread, not to its ID, so it fails after that thread's exit.
-fn read_stack_file(
-    files: &mut FxHashMap<u32, File>,
-    thread_id: u32,
-    buffer: &mut [u8],
-) -> std::io::Result<usize> {
-    if let Some(Ok(byte_count)) = files.get(&thread_id).map(|file| file.read_at(buffer, 0)) {
-        return Ok(byte_count);
-    } else if files.len() >= MAX_STACK_FILE_COUNT {
-        files.clear();
-    }
-    let file = File::open(format!("/proc/{thread_id}/stack"))?;
-    files.entry(thread_id).insert_entry(file).get().read_at(buffer, 0)
 }
 
 /// Each line of `stack` is `[<0>] function.suffix+0x1/0x2 [module]`, the innermost first.

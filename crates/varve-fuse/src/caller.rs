@@ -13,6 +13,7 @@ use varve_proto::limits::MAX_GROUP_COUNT;
 use varve_proto::{Capabilities, CapabilitySet, Credentials, Errno, IdRange, UserNamespace};
 
 use crate::job_id::get_job_id;
+use crate::thread_files::ThreadFile;
 
 /// Holds `/proc/TID/status` in one read, unless the thread has hundreds of groups.
 const STATUS_BUFFER_BYTES: usize = 4096;
@@ -123,12 +124,18 @@ impl Caller {
     }
 
     fn read_groups(self) -> Result<Vec<u32>, Errno> {
-        let status = read_status_text(self.thread_id).map_err(|error| self.report_error(error))?;
-        // Parsing all fields would take longer than reading them.
-        let line = status.lines().find_map(|line| line.strip_prefix("Groups:"));
-        let groups: Vec<u32> = line
-            .and_then(|line| line.split_whitespace().map(|text| text.parse().ok()).collect())
-            .ok_or_else(|| self.report_error("the status has no valid `Groups` line"))?;
+        let report_error = |error| self.report_error(error);
+        let mut buffer = [0; STATUS_BUFFER_BYTES];
+        let byte_count =
+            ThreadFile::Status.read_start(self.thread_id, &mut buffer).map_err(report_error)?;
+        let groups = match parse_groups(&buffer[..byte_count]) {
+            None => {
+                parse_groups(read_status_text(self.thread_id).map_err(report_error)?.as_bytes())
+            }
+            groups => groups,
+        };
+        let groups =
+            groups.ok_or_else(|| self.report_error("the status has no valid `Groups` line"))?;
         let group_count = groups.len();
         if group_count > MAX_GROUP_COUNT {
             tracing::warn!(self.uid, group_count, MAX_GROUP_COUNT, "too many supplementary groups");
@@ -209,6 +216,15 @@ impl Caller {
     }
 }
 
+/// Returns `None` unless `status` has its whole `Groups` line. Parsing all fields would take longer than
+/// reading them.
+fn parse_groups(status: &[u8]) -> Option<Vec<u32>> {
+    const PREFIX: &[u8] = b"\nGroups:";
+    let rest = &status[memchr::memmem::find(status, PREFIX)? + PREFIX.len()..];
+    let line = str::from_utf8(&rest[..memchr::memchr(b'\n', rest)?]).ok()?;
+    line.split_whitespace().map(|text| text.parse().ok()).collect()
+}
+
 pub(crate) fn read_status_text(thread_id: u32) -> std::io::Result<String> {
     let mut bytes = Vec::with_capacity(STATUS_BUFFER_BYTES);
     std::fs::File::open(format!("/proc/{thread_id}/status"))?.read_to_end(&mut bytes)?;
@@ -230,6 +246,12 @@ mod tests {
             let caller = Caller { uid: 1000, gid: 1000, thread_id, call_label: 0 };
             assert_eq!(caller.read_groups().as_ref(), Ok(&expected_groups));
         }
+    }
+
+    #[test]
+    fn truncated_groups_line_is_not_parsed() {
+        assert_eq!(parse_groups(b"Name:\tcat\nGroups:\t10 200 \nNStgid"), Some(vec![10, 200]));
+        assert_eq!(parse_groups(b"Name:\tcat\nGroups:\t10 20"), None);
     }
 
     #[test]

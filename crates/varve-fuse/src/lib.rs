@@ -47,6 +47,7 @@ mod snapshots;
 mod socket;
 mod supervisor;
 mod system_call;
+mod thread_files;
 mod thread_state;
 mod usage;
 mod xattr;
