@@ -19,6 +19,10 @@ All earlier options tried to lower the size sooner. But an append reads the size
 the notice once it has the lock. The truncation then returns, its node gives up the lease, and the size is lowered as usual. Page faults and the lease need no such lock.
 
 **What remains** needs a call that overlaps the truncation, as bytes-11 does. If a write on this node holds the lock, it may be waiting for the truncating node, so the mount only queues behind it.
-A lock range with `SEEK_END` uses the size without the file's lock, and SETLK shows only the resulting range. It is wrong until the truncating node has written back its pages.
+A lock range with `SEEK_END` uses the size without the file's lock, and SETLK shows only the resulting range. It was wrong until the truncating node had written back its pages.
+
+**Lock ranges.** The mount cannot delay that call before the kernel has computed the range. But the kernel keeps no copy of a FUSE lock, so the mount may grant another range. It reads `l_whence` from the caller's memory, and
+computes the range again from the file's size. That takes a thread, so it does so only on an open file whose kernel size has ever been too large. Untraceable and 32-bit callers keep the kernel's range.
+`lock_from_the_end_follows_the_truncation_of_a_file_that_both_mounts_map` got the start 300 for 100.
 
 **Test.** `append_offset_follows_the_truncation_of_a_file_that_both_mounts_map` got the offset 310 for 110 in its first round.

@@ -21,3 +21,17 @@ must be seen asleep, or must use two more clock ticks of CPU time. No thread lea
 - **An overtaken write.** Its caller drops its pages and then raises the size, after the reply. If it waits for a short READ of such a page, the mount must answer, and cannot delay the raise.
   Only a truncation that first waits for all running writes would prevent that. `preempted_reader_gets_no_padding_beside_an_overtaken_write` is the expected failure. The other runs of the model exclude this order.
 - **An unknown thread.** From Linux 6.5, `sendfile` and `splice` of a cached page send no request. A thread that has inherited the descriptor, and has sent no request on the file, is not waited for.
+
+## A second attempt at both
+
+Neither has a fix that keeps working programs working.
+
+| Option | Result |
+|---|---|
+| Never cache a partial last page | Impossible. `read`, `splice` and a fault each need that page to be up to date before they continue, and the only other reply to its READ is an error. Any open file's size may change |
+| Direct handles for files that may change | The same refusal of shared mappings as above. From Linux 6.5, `splice` also uses the pages of direct handles |
+| Fail the READ that an overtaken write waits for with `EINTR`, unless a page fault has sent it | Built and reverted ("Refuse a read of the page that an overtaken write waits for"). The model then shows no padding in 10,000 seeds without faults. But the kernel hides only the first failure, and the reader often locks the page again before the writer does. Two of the three tests `byte_model::truncations_*` failed with `EINTR` in their first run, under a load of about 100. So it would fail many reads that are right today, and a read beside a fault would still be exposed |
+| Hold the writer on a second lock until the readers have run | After its invalidation it takes only a spin lock |
+| Apply the overtaken write again, so that its end is the true size | A node that has read it before the truncation would see it twice |
+| A truncation takes the lease, and waits for all running writes before it is made | Not built. It is the only option that removes the cause. It needs a new notice, and a way out when such a write waits for a READ that needs that lease |
+| Wait for every runnable thread of the node, known or not | Not built. Listing them took 69 to 84 ms of CPU time for 4,100 threads, and any computing thread adds 10 to 20 ms. Each append after a read of the last page would pay that |

@@ -34,4 +34,6 @@ Three timeouts of 3 s each took a silent holder for one that has its file open. 
 
 A true conflict takes up to 6 s after a failover. The first version had no bound, so after a restart each non-blocking request for a dead node's lock waited for the whole open lease term,
 and `exclusive_leases_and_locks_remain` failed. The first two waits now end after 15 s of silence, with `EAGAIN`. Logging the hints would tell a new leader which locks are closing, for a commit per `close`.
-Tests: `request_waits_for_a_close_whose_holder_is_paused` and `lock_is_free_after_a_close_on_a_mount_that_was_cut_off`.
+The second wait has since lost that bound: the shard knows of that `close`, so `EAGAIN` was a wrong answer, and the wait ends with the holder's open lease. The first keeps it. A new leader knows of no `close`, so
+without it every query of a dead node's lock would wait for a minute after a failover.
+Tests: `request_waits_for_a_close_whose_holder_is_paused_for_long`, `request_waits_for_a_close_whose_holder_is_paused` and `lock_is_free_after_a_close_on_a_mount_that_was_cut_off`.

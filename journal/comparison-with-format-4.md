@@ -55,6 +55,17 @@ Three alternating runs of `scripts/measure-file-contents --line-count 4000`, wit
 **Two changes gained nothing measurable.** An open now subscribes while it reads the file's state, and the first open had taken 1,664 µs before. A read-ahead of 4 MiB gave 1,228, 1,226 and 1,092 µs, and one of 16 MiB 1,711, 1,122 and 1,193,
 so the earlier gain of 20% on a loaded machine was noise or CPU contention.
 
+**Counts at 184bbd76,** for `dd bs=1M` of a file of 256 MiB that another mount has written, twice each on a loaded machine:
+
+| Per MiB | 613eebc | 184bbd76 |
+|---|---|---|
+| `read` calls of the mount, which are about its requests | 1.2 | 2.2: a GETATTR and a READ |
+| CPU time of the mount, µs | 1,290 and 1,370 | 1,300 and 1,310 |
+| CPU time of `dd`, µs | 54 and 56 | 551 and 646 |
+
+So the whole regression is in the reader's kernel time. In its profile, 67% allocates, zeroes and charges pages of 4 KiB, and 22% is the second copy. Only a direct handle avoids those, and the mount must choose one at the open,
+before it knows whether the program will map the file. `O_DIRECT` and `O_RDWR` descriptors keep the direct path. A first open waits for its subscription's log write, without which a writer could miss this mount after a failover. Both stay.
+
 **A warm `import numpy, xarray`** sent about 55,000 requests. 50,000 were LOOKUP and GETATTR, nearly all of path walks. 1,030 files took an OPEN, a FLUSH and a RELEASE each, 920 an `ioctl`, and none a READ. So that row depends on the walks.
 
 Commit d0c30224 has late votes, the committed profile, shorter pacing and the mount's short walk steps. Median (range) of three alternating runs on 32 cores, with 16 servers and three replicas. The library's rows have

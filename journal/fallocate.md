@@ -26,6 +26,13 @@ Both calls first list extents, and then write only if the lease's generation, it
 | A list of holes in the inode | Its size has no bound, and shared writers would have to commit before each write |
 | A lower bound on the holes, which each exclusive commit updates | Chosen. It is exact for a file that is written once or punched, and takes no space in an inode without holes. A wrong count can only hide holes, since `SEEK_HOLE` asks the data servers if the count is not 0 |
 
+A `stat` on the writer's own mount now subtracts the blocks of its buffered writes from the holes (`holes::blocks_include_the_mounts_buffered_writes_into_holes`). Two cases stay too low:
+
+| Case | Why |
+|---|---|
+| Another node's buffered writes, for about a second | Its report has no count of blocks. Showing no holes meanwhile would turn an error of a few MiB into one of the file's whole size |
+| An append into a last block that is a hole, by 4 KiB | The client does not know whether it is one. Counting it each time would use up a sparse log's count of holes, and `SEEK_HOLE` would then find none |
+
 The next step is for write replies to say how many holes they filled, which would make overwrites exact.
 
 ## The rules at 184bbd76

@@ -11,6 +11,9 @@ The client now reads one byte of each unit, which makes its copies equal, and th
 
 **Repair goes on.** Changes that only move or compare copies bypass the flag. Otherwise an immutable file would never regain a lost copy.
 
+**`statx` cannot show the flag.** The kernel takes only the basic fields and the birth time from a reply to STATX, and the flags of other replies have no such bit. Patches that copy `attributes` were proposed in 2025.
+`stx_attributes_mask` lacks the bit, which tells a caller that the result says nothing about it.
+
 `chattr +a` is not done: a lease holder would have to refuse its own overwrites, including those through mappings.
 
 ## The rules at 184bbd76

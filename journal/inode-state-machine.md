@@ -78,8 +78,9 @@ A thread with its own descriptor table must not wake a task: the first version d
 
 - **A preempted reader** is [fixed, with two exceptions](bug-bytes-51-preempted-reader.md).
 - **READs that fail after 3 s.** The model permits no failure any more, unless a timer expires beside a runnable thread: see [bytes-52](bug-bytes-52-truncation-blocks-lowering.md). It lacks three cases. A mapped file's
-  first READ can meet a lowering without the lease. So can a read-only subscriber beside a truncation by a node with dirty pages. And a READ that waits for an outage cannot be told from that one, so it fails too,
-  if another node shrinks the file and extends it again meanwhile.
+  first READ can meet a lowering without the lease. So can a read-only subscriber beside a truncation by a node with dirty pages. Both need a mount with `--writable-mappings`. A READ that waited for an outage failed too,
+  if another node shrank and extended the file. The timer now restarts while any fetch needs no recall, or its servers are known to be unreachable
+  (`resized_reads::fault_waits_for_an_outage_while_another_mount_shrinks_and_extends_the_file`, which gave `SIGBUS`). It still expires if only the other node has the outage, and this READ waits for its lease.
 - **Facts from `/proc`.** A sleeping thread is taken to wait for a page, although it could sleep briefly on another lock. A closed file's first reply is still taken to have no predecessor.
 - **A mount that cannot call itself** lowers the size by programs' replies, and then fails the READs of that page.
 - **An overtaken write** still raises the size for a moment. An append that follows at once can leave a wrong offset, as in bytes-11.

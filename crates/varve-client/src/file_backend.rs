@@ -79,6 +79,10 @@ pub(crate) trait FileBackend: Send + Sync {
         true
     }
 
+    fn may_wait_for_recall(&self) -> bool {
+        true
+    }
+
     async fn find_extent(&self, _offset: u64, _kind: ExtentKind) -> Result<Option<u64>, Error> {
         Err(Errno::EOPNOTSUPP.into())
     }
@@ -165,6 +169,12 @@ impl File {
     /// open here. Writes that precede this client's latest truncation may be missed.
     pub fn has_seen_other_writer(&self) -> bool {
         self.0.has_seen_other_writer()
+    }
+
+    /// Returns false if a slow read is waiting for a server, and not for another client.
+    #[doc(hidden)]
+    pub fn may_wait_for_recall(&self) -> bool {
+        self.0.may_wait_for_recall()
     }
 
     /// Returns whether [`crate::Client::publish_change`] has to follow a write that has just returned

@@ -31,7 +31,7 @@ impl Drop for ExitWatchdog {
 }
 
 /// Opens the control file of the connection whose file system has the given device number.
-fn open_abort_file((major, minor): (u32, u32)) -> io::Result<OwnedFd> {
+pub(crate) fn open_abort_file((major, minor): (u32, u32)) -> io::Result<OwnedFd> {
     let flags = OFlags::WRONLY | OFlags::CLOEXEC;
     // The directory has the kernel's own encoding of that number.
     let name = format!("{}/abort", major << 20 | minor);

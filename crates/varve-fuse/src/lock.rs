@@ -8,10 +8,10 @@ use fuser::{FileHandle as HandleNumber, LockType};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use varve_client::Error;
-use varve_proto::{FileLock, LockClass, LockMode, LockRequest};
+use varve_proto::{Errno, FileLock, LockClass, LockMode, LockRequest};
 
 pub(crate) use self::close_tracking::track_close;
-use crate::file::OpenFiles;
+use crate::file::{OpenFile, OpenFiles};
 use crate::page_cache::WriteBackMode;
 use crate::system_call::SystemCall;
 
@@ -66,6 +66,34 @@ async fn assign_handle_owner(
     Some(is_owned_by_handle)
 }
 
+/// Returns the first and last offset of a lock with `l_start` and `l_len`, from the end of a file of `size`.
+fn compute_range(size: u64, (start, length): (i64, i64)) -> Result<(u64, u64), Errno> {
+    let (origin, length) = (i128::from(size) + i128::from(start), i128::from(length));
+    let (first, last) = match length {
+        0 => (origin, i64::MAX.into()),
+        1.. => (origin, origin + length - 1),
+        _ => (origin + length, origin - 1),
+    };
+    let first = u64::try_from(first).map_err(|_| Errno::EINVAL)?;
+    Ok((first, last.min(i64::MAX.into()) as u64))
+}
+
+impl OpenFile {
+    /// The kernel resolves `SEEK_END` with its own size, which it cannot always lower before another node's
+    /// truncation returns. This repeats that with the file's size.
+    async fn correct_range(&self, request: &mut LockRequest, thread_id: u32) -> Result<(), Error> {
+        let file = &self.reference.file;
+        if request.class == LockClass::Range
+            && file.has_had_excess_size()
+            && let Some(call) = SystemCall::read_call(thread_id).await
+            && let Some(range) = call.find_range_from_end().await
+        {
+            (request.start, request.end) = compute_range(file.fetch_size().await?, range)?;
+        }
+        Ok(())
+    }
+}
+
 impl OpenFiles {
     pub(crate) async fn find_lock_conflict(
         &self,
@@ -74,7 +102,9 @@ impl OpenFiles {
         mut request: LockRequest,
     ) -> Result<Option<FileLock>, Error> {
         assign_handle_owner(&mut request, handle, thread_id).await;
-        self.handles.get_handle(handle)?.file.find_lock_conflict(request).await
+        let open_file = self.handles.get_handle(handle)?;
+        Box::pin(open_file.correct_range(&mut request, thread_id)).await?;
+        open_file.file.find_lock_conflict(request).await
     }
 
     /// Locks or unlocks. With `interrupt`, waits until the lock is free or that completes.
@@ -88,6 +118,7 @@ impl OpenFiles {
         let open_file = self.handles.get_handle(handle)?;
         let may_belong_to_handle =
             assign_handle_owner(&mut request, handle, thread_id).await.unwrap_or(true);
+        Box::pin(open_file.correct_range(&mut request, thread_id)).await?;
         if request.mode != Some(LockMode::Exclusive) {
             // After an unlock or a downgrade, the next holder needs the stores even if this node
             // dies. The change of the lock syncs them.

@@ -6,15 +6,18 @@
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use crate::background::{
     create_command, detach_process, open_log, start_process, try_start_process,
 };
+use crate::exit_watchdog::open_abort_file;
 use crate::mount_point::{MountPoint, is_disconnected_mount};
 
 /// Has the canonical mount point, for a process that may mount only over a disconnected mount.
@@ -22,6 +25,7 @@ const REPLACEMENT_VARIABLE: &str = "VARVE_MOUNT_REPLACEMENT";
 const LOCK_PATH: &str = "/run/varve-mount.lock";
 /// Bounds the rate of starts, while each fails or crashes.
 const MIN_START_INTERVAL: Duration = Duration::from_secs(1);
+const EXIT_POLL_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 pub(crate) fn find_replaced_path() -> Option<PathBuf> {
     std::env::var_os(REPLACEMENT_VARIABLE).map(PathBuf::from)
@@ -62,7 +66,7 @@ pub(crate) fn supervise_mount(mount_point: &Path, log_path: Option<&Path>) -> an
     command.env(REPLACEMENT_VARIABLE, &mount_point.path);
     let mut earliest_start_time = Instant::now();
     loop {
-        let status = process.wait()?;
+        let status = wait_for_exit(&mut process, mount_point.device)?;
         if !mount_point.is_attached() {
             return Ok(());
         }
@@ -74,6 +78,29 @@ pub(crate) fn supervise_mount(mount_point: &Path, log_path: Option<&Path>) -> an
             None => return Ok(()),
         }
     }
+}
+
+/// Also aborts the connection of `device` if `process` is killed together with its `ExitWatchdog`.
+fn wait_for_exit(process: &mut Child, device: (u32, u32)) -> std::io::Result<ExitStatus> {
+    let process_id = Pid::from_child(process);
+    // An `execve` also ends the main thread, but with the exit code 0.
+    let has_crashed = || {
+        let status =
+            procfs::process::Process::new(process_id.as_raw_pid()).and_then(|it| it.stat());
+        status.is_ok_and(|it| it.state == 'Z' && it.num_threads > 1 && it.exit_code > Some(0))
+    };
+    // This is opened first, because the next mount may get the same `device`.
+    if let Ok(abort_file) = open_abort_file(device)
+        && let Ok(descriptor) = pidfd_open(process_id, PidfdFlags::empty())
+    {
+        let mut events = [PollFd::new(&descriptor, PollFlags::IN)];
+        while poll(&mut events, Some(&EXIT_POLL_INTERVAL)) != Ok(1) {
+            if has_crashed() {
+                _ = rustix::io::write(&abort_file, b"1");
+            }
+        }
+    }
+    process.wait()
 }
 
 /// Repeats `command` until it has mounted. Returns `None` once `path` has no disconnected mount.

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 pub(crate) use self::transfer::{AppendFlag, ReadCall};
+use crate::caller_memory::CallerMemory;
 use crate::own_thread::run_on_own_thread;
 
 /// `/proc/TID/syscall` is readable once the thread sleeps, normally microseconds after its request.
@@ -129,6 +130,22 @@ impl SystemCall {
     pub(crate) fn is_description_lock(&self) -> bool {
         let commands = [libc::F_OFD_GETLK, libc::F_OFD_SETLK, libc::F_OFD_SETLKW];
         commands.contains(&(self.arguments[1] as i32))
+    }
+
+    /// Returns `l_start` and `l_len`, if this is a native `fcntl` whose range is relative to the end of the file.
+    pub(crate) async fn find_range_from_end(self) -> Option<(i64, i64)> {
+        if self.number != libc::SYS_fcntl || self.is_32_bit {
+            return None;
+        }
+        let (memory, address) = (CallerMemory { thread_id: self.thread_id }, self.arguments[2]);
+        // `l_type` and `l_whence` share the first word of a `flock`.
+        let mut words = [[0; 8]; 3];
+        let read_words =
+            move |_| memory.read_bytes(address, words.as_flattened_mut()).map(|()| words);
+        let result = tokio::task::spawn_blocking(move || run_on_own_thread(read_words)).await;
+        let [[_, _, low, high, ..], start, length] = result.ok()?.ok()?.ok()?;
+        (i32::from(i16::from_ne_bytes([low, high])) == libc::SEEK_END)
+            .then(|| (i64::from_ne_bytes(start), i64::from_ne_bytes(length)))
     }
 
     /// Returns false if this call has string arguments, and none of them contains `..`.

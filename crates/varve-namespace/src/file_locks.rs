@@ -26,7 +26,7 @@ pub(crate) use self::waits::LockWaits;
 use crate::cache::FileLocksKey;
 use crate::{Namespace, StoreKey, StoreReader, create_decode_error};
 
-/// Bound on the wait of a non-blocking request for a holder that may be dead.
+/// Bound on a new leader's wait for the hints of a holder that may be dead.
 const MAX_SILENT_HINT_TERM: Duration = Duration::from_secs(15);
 
 /// A granted request, and the expired clients that lose all their locks on the file to it.
@@ -180,12 +180,7 @@ impl Namespace {
         let times = self.holds.find_renewal_times(owner.holder);
         let now = self.holds.get_time();
         let silence = times.map_or(Duration::ZERO, |(_, latest_time)| now - latest_time);
-        self.file_locks.is_closing(
-            inode,
-            owner,
-            now,
-            silence.min(MAX_SILENT_HINT_TERM - LOCK_HINT_TERM),
-        )
+        self.file_locks.is_closing(inode, owner, now, silence)
     }
 
     pub(crate) fn find_lock_conflicts(

@@ -4,6 +4,8 @@ use std::future::pending;
 use std::time::Duration;
 
 use varve_client::OpenOptions;
+use varve_cluster::ClusterSpecification;
+use varve_cluster::testing::TestCluster;
 use varve_proto::{Errno, LOCK_HINT_TERM, LockClass, LockMode, LockRequest};
 
 use crate::support::*;
@@ -93,4 +95,32 @@ fn request_waits_for_a_close_whose_holder_is_paused() {
         holder_runtime.block_on(holder.close()).unwrap();
         assert_eq!(runtime.block_on(request).unwrap(), Ok(()), "{path}");
     }
+}
+
+/// The holder's runtime runs only within `block_on`.
+#[test]
+fn request_waits_for_a_close_whose_holder_is_paused_for_long() {
+    // It has the default open lease term.
+    let specification = ClusterSpecification {
+        metadata_server_count: 1,
+        data_server_count: 1,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
+    cluster.start_all().unwrap();
+    let lock = LockRequest { class: LockClass::Flock, ..create_lock(0, u64::MAX) };
+    let create_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let holder_runtime = create_runtime().unwrap();
+    let _holder = holder_runtime.block_on(async {
+        let holder = create_client(&cluster).create_and_open("/file", 0o644).await.unwrap();
+        holder.set_lock(lock).await.unwrap();
+        holder.release_descriptor_locks(2, pending()).await.unwrap();
+        holder
+    });
+    create_runtime().unwrap().block_on(async {
+        let other = create_client(&cluster).open("/file", OpenOptions::READ).await.unwrap();
+        // This exceeds `MAX_SILENT_HINT_TERM`.
+        let result = tokio::time::timeout(Duration::from_secs(17), other.set_lock(lock)).await;
+        assert!(result.is_err(), "the request has ended with {result:?}");
+    });
 }

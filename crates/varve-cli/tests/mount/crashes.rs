@@ -1,6 +1,6 @@
 //! The mount point after the end of its process.
 
-use varve_cluster::testing::require_root;
+use varve_cluster::testing::{expect_failure, require_root};
 
 use crate::fixture::MountedCluster;
 use crate::unresponsive_mounts::start_with_inline_limit;
@@ -39,10 +39,9 @@ fn run_script(script: &str) {
     run_script_on(require_root().then(MountedCluster::start).flatten(), script);
 }
 
-fn run_script_on(mounts: Option<MountedCluster>, script: &str) {
-    let Some(mounts) = mounts else { return };
+fn run_script_on(mounts: Option<MountedCluster>, script: &str) -> Option<String> {
     let program = env!("CARGO_BIN_EXE_varve");
-    mounts.run_contents_script(&format!("\nVARVE = {program:?}{PRELUDE}{script}"));
+    Some(mounts?.run_contents_script(&format!("\nVARVE = {program:?}{PRELUDE}{script}")))
 }
 
 #[test]
@@ -131,6 +130,50 @@ kill_mount(), wait_until(is_served)
 assert [sync_new_descriptor(name) for name in descriptors] == ["ok"] * 4
 "#,
     );
+}
+
+/// Kills the mount, its shell and `OTHER_PROCESS_IDS`, while a notification waits for a READ.
+const KILL_DURING_NOTIFICATION: &str = r#"
+write_file(f"{SECOND}/file", b"x" * 100)
+writer, process_id = os.open(f"{SECOND}/file", os.O_WRONLY), find_mount_process("./mount")
+shell_ids = [int(text) for name in os.listdir(f"/proc/{process_id}/task") for text in read_file(f"/proc/{process_id}/task/{name}/children").split()]
+process, mapping = os.pidfd_open(process_id), mmap.mmap(os.open(f"{PATH}/file", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+with pause_servers("data-0", "data-1"):
+    fault = Call(lambda: mapping[0])
+    wait_for_kernel_function("filemap_fault", fault.process_id)
+    truncation = Call(os.ftruncate, writer, 101)
+    wait_for_kernel_function("fuse_dev_do_write", process_id)
+    for other_id in [*shell_ids, *OTHER_PROCESS_IDS]:
+        os.kill(other_id, signal.SIGKILL)
+    os.kill(process_id, signal.SIGKILL)
+    print(len(shell_ids), bool(select.select([process], [], [], EXIT_TIMEOUT)[0]), flush=True)
+    MNT_FORCE, MNT_DETACH = 1, 2
+    LIBC.umount2(PATH.encode(), MNT_FORCE | MNT_DETACH)
+    wait_for_exit(process)
+fault.wait_for_result(), truncation.wait_for_result()
+os._exit(0)
+"#;
+
+fn kill_during_notification(settings: &str) -> Option<String> {
+    let mounts = require_root().then(|| start_with_inline_limit(Some(0))).flatten();
+    let mount = "subprocess.run([*MOUNT_COMMAND, './mount'], check=True)";
+    run_script_on(mounts, &format!("{mount}\n{settings}{KILL_DURING_NOTIFICATION}"))
+}
+
+#[test]
+fn mount_that_is_killed_with_its_shell_exits() {
+    let output = kill_during_notification("OTHER_PROCESS_IDS, EXIT_TIMEOUT = [], 30");
+    output.inspect(|output| assert_eq!(output, "1 True\n"));
+}
+
+#[test]
+fn mount_that_is_killed_with_its_shell_and_its_supervisor_exits() {
+    let settings = "OTHER_PROCESS_IDS, EXIT_TIMEOUT = [find_supervisor()], 3";
+    let Some(output) = kill_during_notification(settings) else { return };
+    expect_failure("bytes-13", || {
+        anyhow::ensure!(output == "1 True\n", "the process needed `umount -f` to exit");
+        Ok(())
+    });
 }
 
 #[test]

@@ -50,6 +50,19 @@ assert fallocate(descriptor, KEEP_SIZE, 0, 1) == "EOPNOTSUPP"
 }
 
 #[test]
+fn blocks_include_the_mounts_buffered_writes_into_holes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"
+descriptor = create_file("sparse")
+os.ftruncate(descriptor, 64 * MIB)
+for index in range(1, 9):
+    os.pwrite(descriptor, b"x" * 8192, index * MIB)
+    assert index * 8192 <= get_allocated_bytes(descriptor) < MIB, (index, os.fstat(descriptor))
+"#;
+    mounts.run_contents_script(&prepend_helpers(script));
+}
+
+#[test]
 fn allocation_takes_space_until_it_is_punched() {
     let script = r#"
 import glob

@@ -467,6 +467,51 @@ for loaders in [], [lambda: (remote[0], time.sleep(0.001))]:
 }
 
 #[test]
+fn lock_from_the_end_follows_the_truncation_of_a_file_that_both_mounts_map() {
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    mounts.run_contents_script(
+        r#"
+write_file("file", bytes(300))
+descriptor, locker = os.open("file", os.O_RDWR), os.open(f"{SECOND}/file", os.O_RDWR)
+local, remote = mmap.mmap(descriptor, 0), mmap.mmap(locker, 0)
+for start, length, expected_range in (0, 10, (100, 10)), (-5, 0, (95, 0)), (-5, -20, (75, 20)), (-150, 1, None):
+    os.ftruncate(descriptor, 300)
+    local[0] = remote[1]
+    os.ftruncate(descriptor, 100)
+    result = get_errno_name(fcntl.lockf, locker, fcntl.LOCK_EX, length, start, os.SEEK_END)
+    assert result == ("ok" if expected_range else "EINVAL"), (start, result)
+    request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+    lock_type, _, *actual_range, _ = struct.unpack("hhqqi4x", fcntl.fcntl(descriptor, fcntl.F_GETLK, request))
+    assert (None if lock_type == fcntl.F_UNLCK else tuple(actual_range)) == expected_range, (start, actual_range)
+    fcntl.lockf(locker, fcntl.LOCK_UN)
+"#,
+    );
+}
+
+#[test]
+fn read_ahead_ends_although_its_file_is_opened_for_stores_meanwhile() {
+    if !crate::fixture::require_writable_mappings() {
+        return;
+    }
+    let Some(mounts) = MountedCluster::start_without_inline_files(&[WRITABLE_MAPPINGS]) else {
+        return;
+    };
+    mounts.run_contents_script(
+        r#"
+write_file(f"{SECOND}/file", b"x" * 100)
+mapping = mmap.mmap(os.open("file", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+with pause_servers("data-0", "data-1"):
+    fault = Call(lambda: mapping[0])
+    wait_for_kernel_function("filemap_fault", fault.process_id)
+    # The mount receives its requests in order, so it has the READ before this OPEN.
+    writer = os.open("file", os.O_RDWR)
+assert fault.wait_for_result() == "ok" and Call(os.pwrite, writer, b"y", 0).wait_for_result() == "ok"
+assert mapping[:2] == b"yx"
+"#,
+    );
+}
+
+#[test]
 fn stores_survive_invalidations_that_leave_their_pages() {
     if !crate::fixture::require_writable_mappings() {
         return;

@@ -193,3 +193,25 @@ assert [data.count(b"a"), data.count(b"b"), data.count(0)] == [*byte_counts, 0],
 "#,
     );
 }
+
+#[test]
+fn write_is_invisible_until_it_cannot_be_refused() {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else { return };
+    mounts.run_contents_script(
+        r#"
+from concurrent.futures import ThreadPoolExecutor
+writer, reader, remote_path = os.open("file", os.O_WRONLY | os.O_CREAT | os.O_DSYNC), os.open("file", os.O_RDWR), f"{SECOND}/file"
+os.write(writer, b"old")
+old_status = os.fstat(reader)
+with ThreadPoolExecutor() as pool, pause_servers("data-0", "data-1"):
+    write = pool.submit(os.write, writer, b"new")
+    wait_for_kernel_function("fuse_direct_io")
+    for _ in iterate_for(0.5):
+        assert os.pread(reader, 100, 3) == b""
+        for status in os.fstat(reader), os.stat(remote_path):
+            assert (status.st_size, status.st_mtime_ns) == (3, old_status.st_mtime_ns), status
+assert write.result() == 3 and os.pread(reader, 100, 0) == read_file(remote_path) == b"oldnew"
+assert os.fstat(reader).st_mtime_ns == os.stat(remote_path).st_mtime_ns > old_status.st_mtime_ns
+"#,
+    );
+}

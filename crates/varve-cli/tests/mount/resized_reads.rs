@@ -189,3 +189,26 @@ for name in ["queued", "mapped"]:
     );
     assert_eq!(output, "100\n100\n");
 }
+
+#[test]
+fn fault_waits_for_an_outage_while_another_mount_shrinks_and_extends_the_file() {
+    let Some(mounts) = MountedCluster::start_without_inline_files(&[]) else { return };
+    mounts.run_contents_script(
+        r#"
+write_file("file", b"x" * 3000)
+mapping = mmap.mmap(os.open("file", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+# The kernel would hide the failure of a read-ahead.
+mapping.madvise(mmap.MADV_RANDOM)
+writer = os.open(f"{SECOND}/file", os.O_WRONLY)
+with pause_servers("data-0", "data-1"):
+    fault = Call(lambda: mapping[0])
+    wait_for_kernel_function("filemap_fault", fault.process_id)
+    os.ftruncate(writer, 100)
+    write = Call(os.pwrite, writer, b"y" * 100, 100)
+    # This exceeds `DEADLOCK_TIMEOUT`.
+    time.sleep(7)
+assert (results := [fault.wait_for_result(), write.wait_for_result()]) == ["ok", "ok"], results
+assert mapping[:200] == b"x" * 100 + b"y" * 100
+"#,
+    );
+}

@@ -168,12 +168,19 @@ pub(crate) fn overlay_own_writes(client: &Client, attributes: &mut Attributes) {
     let (Some(AccessMode::Exclusive), Some(report)) = (mode, state.get_write_report()) else {
         return;
     };
-    if report.time > attributes.change_time {
+    if state.is_committing_hidden_write() {
+        // Only the owner shard knows whether it has been applied.
+        return;
+    } else if report.time > attributes.change_time {
         attributes.modify_time = report.time;
         attributes.change_time = report.time;
     } else if report.time != Timestamp::default() && report.time != attributes.modify_time {
         // Only the owner shard knows whether the later change has set the modification time.
         return;
+    }
+    if attributes.hole_bytes > 0 {
+        attributes.hole_bytes =
+            attributes.hole_bytes.saturating_sub(state.count_overwritten_bytes());
     }
     attributes.size = report.size;
     attributes.contents = ContentState::Stable(report.generation);

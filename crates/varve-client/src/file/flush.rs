@@ -156,8 +156,9 @@ impl<'a> Batch<'a> {
         let file = self.file;
         let writes = self.write_buffer().await?;
         let holder = file.service.holder;
-        let (change, generation) = {
-            let state = file.state.lock();
+        let (change, generation, old_size) = {
+            let mut state = file.state.lock();
+            state.get_lease_mut().into_iter().for_each(|it| it.is_committing |= writes.is_some());
             let Some(lease) = state.get_lease() else { return Ok(true) };
             let generation = lease.get_generation();
             let releases_lease = lease.get_end().is_some() && lease.get_active_bytes() == 0;
@@ -183,7 +184,7 @@ impl<'a> Batch<'a> {
             } else {
                 return Ok(true);
             };
-            (change, generation)
+            (change, generation, state.cache.get_size())
         };
         let is_release = matches!(change, DataChange::CommitExclusive { releases_lease: true, .. });
         let is_repetition = std::mem::replace(&mut self.may_have_released, is_release);
@@ -213,7 +214,7 @@ impl<'a> Batch<'a> {
             state.cache.record_contents(generation, self.contents.take());
         }
         state.cache.record_commit(self.epoch, &writes.unwrap_or_default());
-        state.finish_batch();
+        state.finish_batch(old_size);
         self.file.try_remove_mark(&mut state);
         if is_release {
             state.remove_lease();

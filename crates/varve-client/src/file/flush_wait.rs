@@ -37,7 +37,7 @@ impl OpenFile {
     }
 
     /// Returns the error for a server that a flush of the file would wait for.
-    fn find_unreachable_server(&self, data: &DataState) -> Option<Error> {
+    pub(super) fn find_unreachable_server(&self, data: &DataState) -> Option<Error> {
         let shard = self.inode.get_owner_shard();
         let find_outage = |stripe: &DataStripe| {
             let mut copies = stripe.list_in_sync_copies();

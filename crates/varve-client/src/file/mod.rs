@@ -44,8 +44,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use varve_proto::{
-    ContentState, Credentials, Errno, FileHandle, FileKind, MAX_FILE_BYTES, STRIPE_UNIT_BYTES,
-    Sharing,
+    ContentState, Credentials, Errno, FileHandle, FileIntent, FileKind, MAX_FILE_BYTES,
+    STRIPE_UNIT_BYTES, Sharing,
 };
 
 pub(crate) use self::attributes::{
@@ -197,6 +197,12 @@ impl FileBackend for InProcessFile {
 
     fn has_seen_other_writer(&self) -> bool {
         self.shared.state.lock().has_seen_other_writer()
+    }
+
+    fn may_wait_for_recall(&self) -> bool {
+        let state = self.shared.state.lock();
+        state.get_access_mode(FileIntent::Read, self.shared.get_time()).is_none()
+            && self.shared.find_unreachable_server(state.get_data()).is_none()
     }
 
     async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {

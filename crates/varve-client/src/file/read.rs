@@ -40,8 +40,9 @@ struct ReadPlan {
 
 impl ReadPlan {
     fn new(state: &State, range: &Range<u64>) -> Self {
-        let range = limit_range(range, state.get_size());
-        let parts = state.get_buffers().flat_map(|it| it.find_extents(range.start, range.end));
+        let range = limit_range(range, state.get_visible_size());
+        let parts =
+            state.get_visible_buffers().flat_map(|it| it.find_extents(range.start, range.end));
         let data = state.get_data().clone();
         let knows_writes =
             state.get_lease().is_some_and(|it| it.get_generation() == data.lease.generation);
@@ -76,6 +77,15 @@ impl OpenFile {
         let mut validation_failure_count = 0;
         let mut starvation_guard = StarvationGuard::default();
         loop {
+            let (undecided_write, discard_count) = {
+                let state = self.state.lock();
+                let is_undecided = state.has_undecided_bytes(&range);
+                (is_undecided.then(|| state.flush_queue.get_last_write()), state.discard_count)
+            };
+            if let Some(number) = undecided_write {
+                let result = Box::pin(self.wait_for_write(client, number)).await;
+                result.map_err(Error::into_not_applied)?;
+            }
             let plan_read = |mode, state: &mut State| {
                 let mut plan = ReadPlan::new(state, &range);
                 plan.knows_writes |= mode == AccessMode::BesideAppender;
@@ -97,10 +107,19 @@ impl OpenFile {
                 }
                 _ => self.read_cached(client, plan, source, deadline).await,
             };
-            if mode == AccessMode::ReadOnly
-                && validation_failure_count < MAX_VALIDATION_FAILURE_COUNT
-                && self.refresh_state(client).await?.lease.generation != data.lease.generation
-            {
+            let is_invalid = match mode {
+                _ if validation_failure_count >= MAX_VALIDATION_FAILURE_COUNT => false,
+                AccessMode::ReadOnly => {
+                    self.refresh_state(client).await?.lease.generation != data.lease.generation
+                }
+                // The data servers may have returned the bytes of a refused write.
+                AccessMode::Exclusive => {
+                    let state = self.state.lock();
+                    state.discard_count != discard_count || state.has_undecided_bytes(&range)
+                }
+                _ => false,
+            };
+            if is_invalid {
                 validation_failure_count += 1;
             } else if let Some(bytes) = result? {
                 // A reclaimed object reads as a hole, so the open lease must outlast the read.
@@ -170,7 +189,7 @@ impl OpenFile {
             self.service.engine.spawn_task(task);
             handle
         };
-        let window_end = state.get_size().min(range.end + window_bytes);
+        let window_end = state.get_visible_size().min(range.end + window_bytes);
         let permits = &self.service.read_ahead_units;
         let reads = units.advance_window(range, window_end, self.get_time(), permits, start_read);
         state.read_ahead = units;

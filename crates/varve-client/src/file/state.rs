@@ -82,6 +82,8 @@ pub(super) struct State {
     pub(super) publication: PublicationState,
     pub(super) flush_queue: FlushQueue,
     pub(super) losses: LossLog,
+    /// How often buffers were discarded, also those of refused writes.
+    pub(super) discard_count: u64,
     pub(super) unsynced_mark: Option<UnsyncedMark>,
     pub(super) read_ahead: ReadAheadUnits,
     /// The size that quotas permit while the file has this generation.
@@ -133,6 +135,7 @@ impl State {
             publication: PublicationState::default(),
             flush_queue: FlushQueue::default(),
             losses: LossLog::default(),
+            discard_count: 0,
             unsynced_mark: None,
             read_ahead: ReadAheadUnits::default(),
             append_streak: AppendStreak::default(),
@@ -166,6 +169,43 @@ impl State {
 
     pub(super) fn get_size(&self) -> u64 {
         self.get_buffers().map(WriteBuffer::get_end_offset).fold(self.cache.get_size(), u64::max)
+    }
+
+    /// Returns the buffers, except for a write that may still be refused. That is visible from its commit on.
+    pub(super) fn get_visible_buffers(&self) -> impl Iterator<Item = &WriteBuffer> {
+        let lease = self.lease.iter().filter(|lease| !lease.is_writing_through());
+        lease.flat_map(ExclusiveLease::get_buffers)
+    }
+
+    pub(super) fn get_visible_size(&self) -> u64 {
+        let ends = self.get_visible_buffers().map(WriteBuffer::get_end_offset);
+        ends.fold(self.cache.get_size(), u64::max)
+    }
+
+    /// Returns whether other clients may see a write that [`Self::get_visible_buffers`] omits.
+    pub(super) fn is_committing_hidden_write(&self) -> bool {
+        self.lease.as_ref().is_some_and(|lease| lease.is_writing_through() && lease.is_committing)
+    }
+
+    /// Returns whether a read of `range` depends on the outcome of such a write.
+    pub(super) fn has_undecided_bytes(&self, range: &Range<u64>) -> bool {
+        let Some(write) = self.lease.as_ref().and_then(ExclusiveLease::find_undecided_range) else {
+            return false;
+        };
+        let size = self.cache.get_size();
+        let changed_range = match self.is_committing_hidden_write() {
+            true => write.start.min(size)..write.end,
+            // The objects may have the bytes of an overwrite.
+            false => write.start..write.end.min(size),
+        };
+        changed_range.start.max(range.start) < changed_range.end.min(range.end)
+    }
+
+    /// Returns an upper bound on the bytes of committed holes that the visible buffers fill.
+    pub(super) fn count_overwritten_bytes(&self) -> u64 {
+        let count_blocks =
+            |it: &WriteBuffer| it.count_blocks(self.get_data(), self.cache.get_size());
+        self.get_visible_buffers().map(|it| count_blocks(it).overwritten_bytes.max(0) as u64).sum()
     }
 
     pub(super) fn has_writable_file(&self) -> bool {
@@ -252,9 +292,9 @@ impl State {
     pub(super) fn get_write_report(&self) -> Option<WriteReport> {
         let generation = self.get_data().lease.generation;
         let lease = self.lease.as_ref().filter(|lease| lease.get_generation() == generation)?;
-        let time = lease.get_write_time().unwrap_or_default();
+        let time = lease.get_visible_write_time().unwrap_or_default();
         let has_buffered_writes = self.get_buffered_bytes() > 0 || self.page_hold.is_some();
-        Some(WriteReport { generation, size: self.get_size(), time, has_buffered_writes })
+        Some(WriteReport { generation, size: self.get_visible_size(), time, has_buffered_writes })
     }
 
     /// Merges a reply of the owner shard.
@@ -431,8 +471,12 @@ impl State {
         Some(self.flush_queue.take_writes())
     }
 
-    /// Frees the buffer of the batch, which the owner shard has committed.
-    pub(super) fn finish_batch(&mut self) {
+    /// Frees the buffer of the batch, which the owner shard has committed to a file of `old_size`.
+    pub(super) fn finish_batch(&mut self, old_size: u64) {
+        let lease = self.lease.as_ref().filter(|lease| lease.get_batch().is_some());
+        if let Some(range) = lease.and_then(ExclusiveLease::find_undecided_range) {
+            self.discard_read_bytes(range.start.min(old_size)..range.end);
+        }
         self.lease.iter_mut().for_each(ExclusiveLease::finish_batch);
     }
 
@@ -443,6 +487,7 @@ impl State {
             return;
         }
         self.discard_read_bytes(0..u64::MAX);
+        self.discard_count += 1;
         if let Some(error) = self.lease.as_mut().and_then(|lease| lease.start_abort(error)) {
             tracing::warn!(byte_count, %error, "discarding writes that were not synced");
             self.losses.record_loss(error);

@@ -85,6 +85,15 @@ impl CachedFile {
         Ok(self.fetch_attributes().await?.1)
     }
 
+    pub(crate) async fn fetch_size(&self) -> Result<u64, Error> {
+        Ok(self.fetch_status().await?.size)
+    }
+
+    /// Returns whether the kernel's size may ever have exceeded the file's after a truncation had returned.
+    pub(crate) fn has_had_excess_size(&self) -> bool {
+        self.state.lock().inode.has_had_excess_size()
+    }
+
     /// Gives the kernel a state that is no older than this call. With `drops_pages`, that holds even for
     /// a change by this node's client.
     pub(super) async fn refresh_state(

@@ -258,7 +258,8 @@ impl InodeState {
             self.end_writes();
         }
         if was_leased != self.needs_lease() {
-            self.lease.is_mapped = false;
+            // A running READ is repeated under the lease, which must stay for its pages.
+            self.lease.is_mapped = self.needs_lease() && !self.reads.is_empty();
             self.pages.forget_contents();
             // The next step drops them.
             self.pages.set_padding_start(0);

@@ -2,12 +2,15 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use varve_client::{Error, File};
 
 use super::cached_file::CachedFile;
 use super::inode_state::Outcome;
+
+const SERVER_WAIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns the offsets of the pages that `range` touches.
 pub(super) fn align_to_pages(range: Range<u64>) -> Range<u64> {
@@ -47,10 +50,20 @@ impl CachedFile {
                     read.wait_for_outcome().await?
                 }
                 outcome = read.wait_for_outcome() => outcome?,
+                never = self.report_server_waits(file) => match never {},
             };
         }
         read.into_id();
         self.state.lock().read_pacing.record_read(length, data.len());
         Ok(data)
+    }
+
+    async fn report_server_waits(self: &Arc<Self>, file: &File) -> std::convert::Infallible {
+        loop {
+            tokio::time::sleep(SERVER_WAIT_POLL_INTERVAL).await;
+            if !file.may_wait_for_recall() {
+                self.update(|state| state.inode.record_server_wait());
+            }
+        }
     }
 }

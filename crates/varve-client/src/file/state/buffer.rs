@@ -56,6 +56,11 @@ impl WriteBuffer {
         self.extents.last_key_value().map_or(0, |(start, extent)| start + extent.len() as u64)
     }
 
+    /// Returns the offsets from the first of these bytes to the last.
+    pub(super) fn find_range(&self) -> Option<std::ops::Range<u64>> {
+        Some(*self.extents.first_key_value()?.0..self.get_end_offset())
+    }
+
     /// Returns whether these writes change a byte below the offset `end`.
     pub(crate) fn starts_below(&self, end: u64) -> bool {
         self.extents.first_key_value().is_some_and(|(start, _)| *start < end)

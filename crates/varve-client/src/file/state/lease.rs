@@ -36,6 +36,12 @@ pub(crate) struct ExclusiveLease {
     /// waits for the commit, and gets the error that discards it.
     #[serde(skip)]
     write_through_error: Option<Arc<OnceLock<Error>>>,
+    /// `write_time` before that write.
+    #[serde(skip)]
+    earlier_write_time: Option<Timestamp>,
+    /// The owner shard may have committed the batch.
+    #[serde(skip)]
+    pub(crate) is_committing: bool,
     /// The next write gets no reservation.
     requires_write_through: bool,
     /// Neither the grant nor a commit has cleared the setuid and setgid bits that the file may have.
@@ -62,6 +68,8 @@ impl ExclusiveLease {
             active: WriteBuffer::default(),
             batch: None,
             write_through_error: None,
+            earlier_write_time: None,
+            is_committing: false,
             requires_write_through: false,
             may_have_set_id_bits: false,
             // Only a create grants the first generation.
@@ -82,9 +90,18 @@ impl ExclusiveLease {
     }
 
     pub(super) fn forget_write_time(&mut self, time_floor: Timestamp) {
-        if self.write_time.is_some_and(|time| time <= time_floor) {
-            self.write_time = Some(Timestamp::default());
-        }
+        let times = self.write_time.iter_mut().chain(&mut self.earlier_write_time);
+        times.filter(|time| **time <= time_floor).for_each(|time| *time = Timestamp::default());
+    }
+
+    /// Like [`Self::get_write_time`], without a write that may still be refused.
+    pub(super) fn get_visible_write_time(&self) -> Option<Timestamp> {
+        if self.is_writing_through() { self.earlier_write_time } else { self.write_time }
+    }
+
+    /// Returns the range of a write that may still be refused.
+    pub(crate) fn find_undecided_range(&self) -> Option<Range<u64>> {
+        self.get_buffers().filter(|_| self.is_writing_through()).find_map(WriteBuffer::find_range)
     }
 
     pub(crate) fn get_end(&self) -> Option<LeaseEnd> {
@@ -160,7 +177,7 @@ impl ExclusiveLease {
         if self.batch.is_some() || self.get_active_bytes() > 0 {
             return None;
         }
-        self.requires_write_through = false;
+        (self.requires_write_through, self.earlier_write_time) = (false, self.write_time);
         Some(self.write_through_error.insert(Arc::default()).clone())
     }
 
@@ -192,7 +209,7 @@ impl ExclusiveLease {
         if self.batch.is_some() {
             self.write_through_error = None;
         }
-        self.batch = None;
+        (self.batch, self.is_committing) = (None, false);
     }
 
     pub(super) fn start_release(&mut self) {

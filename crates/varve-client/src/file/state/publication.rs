@@ -26,7 +26,8 @@ impl State {
 
     /// Returns a size that covers this client's writes, unless it may not know its latest truncation.
     pub(crate) fn find_min_size(&self) -> Option<MinSize> {
-        let min_size = MinSize { epoch: self.get_data().fencing.epoch, size: self.get_size() };
+        let min_size =
+            MinSize { epoch: self.get_data().fencing.epoch, size: self.get_visible_size() };
         (!self.cache.is_expired()).then_some(min_size)
     }
 

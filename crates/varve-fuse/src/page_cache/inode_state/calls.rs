@@ -183,6 +183,7 @@ impl InodeState {
         // A write that waits for its reply may precede the truncation that `target` shows.
         self.lock.record_file_size(target.status.size);
         self.refresh.file_size = Some(target.status.size);
+        self.refresh.has_had_excess_size |= self.size.get_upper_bound() > target.status.size;
         self.size.permissions.take_if(|it| *it != target.status.permissions);
     }
 
@@ -336,6 +337,7 @@ impl InodeState {
                 self.refresh.write_sequence = self.allocate_sequence();
                 self.size.record_change(self.refresh.write_sequence);
                 self.refresh.is_requested |= self.lock.may_be_overtaken(end);
+                self.refresh.has_had_excess_size |= self.lock.may_be_overtaken(end);
                 self.lock.reply_id = id;
                 Some(Outcome::Proceed)
             }

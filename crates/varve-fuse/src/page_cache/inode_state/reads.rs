@@ -54,6 +54,8 @@ pub(super) struct Reads {
     reads: Vec<Read>,
     inspection: Option<Inspection>,
     inspection_end_time: Milliseconds,
+    /// When a fetch was last seen waiting for a server.
+    server_wait_time: Milliseconds,
 }
 
 impl Reads {
@@ -123,6 +125,11 @@ impl InodeState {
         if let Some(read) = self.find_read(id) {
             read.version = Some(Version { sequence, contents });
         }
+    }
+
+    /// Notes that a fetch is waiting for a server, so that what waits for its READ is in no deadlock.
+    pub(in crate::page_cache) fn record_server_wait(&mut self) {
+        self.reads.server_wait_time = self.timer.now;
     }
 
     /// `end` is that of the fetched bytes.
@@ -266,6 +273,8 @@ impl InodeState {
             Some(fetched) => Some(fetched.time).filter(|_| is_waiting_for_caller),
             None => self.refresh.find_blocked_raise(self.size.get_zeroing_start()),
         };
+        let earliest_time = if read.has_several_pages { 0 } else { self.reads.server_wait_time };
+        let wait_time = wait_time.map(|time| time.max(earliest_time));
         if wait_time.is_some_and(|time| self.timer.has_elapsed(time, DEADLOCK_TIMEOUT)) {
             self.reads.reads.remove(index);
             self.set_outcome(id, Outcome::Fail(Errno::EINTR));

@@ -66,6 +66,8 @@ pub(super) struct Refresh {
     pub(super) needs_lock: bool,
     /// Another node's truncation has returned although the kernel's size is larger.
     pub(super) has_excess_size: bool,
+    /// That, or an overtaken write, may have occurred since the first open.
+    pub(super) has_had_excess_size: bool,
 }
 
 impl Refresh {
@@ -108,6 +110,10 @@ impl InodeState {
     /// Returns whether appends must wait for a refresh.
     pub(in crate::page_cache) fn has_excess_size(&self) -> bool {
         self.refresh.has_excess_size
+    }
+
+    pub(in crate::page_cache) fn has_had_excess_size(&self) -> bool {
+        self.refresh.has_had_excess_size
     }
 
     /// Makes a call's own read of the attributes the target, if that is safe.
@@ -420,6 +426,7 @@ impl InodeState {
                     });
                 }
                 self.refresh.has_excess_size |= has_excess_size;
+                self.refresh.has_had_excess_size |= has_excess_size;
                 self.lock.needs_hold |= has_excess_size && self.handles.writable > 0;
                 Some(Progress::Blocked)
             }
