@@ -373,7 +373,7 @@ impl OpenFiles {
             true => {
                 let _read = open_file.release_delay.begin_page_read();
                 reference.file.add_reading_thread(thread_id);
-                let data = reference.file.read_pages(file, offset, length, thread_id).await?;
+                let data = reference.file.read_pages(file, offset, length).await?;
                 if self.page_cache.context.has_mapped_file() {
                     self.durability.require_sync()?;
                 }

@@ -69,32 +69,22 @@ pub(crate) struct SystemCall {
     is_32_bit: bool,
 }
 
-/// Returns `/proc/TID/syscall` once `thread_id` sleeps.
-async fn read_call_text(thread_id: u32) -> Option<String> {
-    let deadline = Instant::now() + READ_TIMEOUT;
-    let mut read_count = 0;
-    while Instant::now() < deadline {
-        let text = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).ok()?;
-        if !text.starts_with("running") {
-            return Some(text);
-        }
-        read_count += 1;
-        if read_count >= UNDELAYED_READ_COUNT {
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
-    }
-    None
-}
-
-/// Returns whether `thread_id`, which waits for a reply, is known to be in no system call.
-pub(crate) async fn is_in_page_fault(thread_id: u32) -> bool {
-    read_call_text(thread_id).await.is_some_and(|text| text.starts_with("-1 "))
-}
-
 impl SystemCall {
     /// Returns the call in which `thread_id` waits for a reply, or `None` if `/proc` hides it.
     pub(crate) async fn read_call(thread_id: u32) -> Option<Self> {
-        Self::parse_call(thread_id, &read_call_text(thread_id).await?)
+        let deadline = Instant::now() + READ_TIMEOUT;
+        let mut read_count = 0;
+        while Instant::now() < deadline {
+            let text = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).ok()?;
+            if !text.starts_with("running") {
+                return Self::parse_call(thread_id, &text);
+            }
+            read_count += 1;
+            if read_count >= UNDELAYED_READ_COUNT {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+        None
     }
 
     /// `text` has the decimal number, and then the hexadecimal arguments and stack pointer.

@@ -102,9 +102,6 @@ impl Action {
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Outcome {
     Proceed,
-    /// A READ must fail unless a page fault has sent it. A write raises the size directly after the reply, and
-    /// a read could then copy the page's padding.
-    ProceedForFault,
     /// A READ must fetch its bytes, also if it has done so before. A change must read its attributes again.
     Fetch,
     /// The reply to a GETATTR or LOOKUP must have `size`.

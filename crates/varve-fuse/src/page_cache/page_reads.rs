@@ -6,11 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use varve_client::{Error, File};
-use varve_proto::Errno;
 
 use super::cached_file::CachedFile;
 use super::inode_state::Outcome;
-use crate::system_call::is_in_page_fault;
 
 const SERVER_WAIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -22,13 +20,12 @@ pub(super) fn align_to_pages(range: Range<u64>) -> Range<u64> {
 }
 
 impl CachedFile {
-    /// Serves the READ of `file` by `thread_id` into the page cache.
+    /// Serves a READ of `file` into the page cache.
     pub(crate) async fn read_pages(
         self: &Arc<Self>,
         file: &File,
         offset: u64,
         length: usize,
-        thread_id: u32,
     ) -> Result<Bytes, Error> {
         let range = align_to_pages(offset..offset + length as u64);
         let read =
@@ -57,9 +54,6 @@ impl CachedFile {
             };
         }
         read.into_id();
-        if outcome == Outcome::ProceedForFault && !Box::pin(is_in_page_fault(thread_id)).await {
-            return Err(Errno::EINTR.into());
-        }
         self.state.lock().read_pacing.record_read(length, data.len());
         Ok(data)
     }

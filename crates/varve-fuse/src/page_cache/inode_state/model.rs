@@ -31,15 +31,11 @@ struct Options {
     is_reachable: bool,
     /// A write that a truncation has overtaken may raise the size while a reader is preempted.
     has_unordered_raises: bool,
-    /// A page fault may have sent any READ, so that none is refused.
-    has_page_faults: bool,
 }
 
 struct World {
     /// A write that a truncation had overtaken has raised the size before its lowering had returned.
     has_late_write: bool,
-    /// The READs that have failed after `Outcome::ProceedForFault`, and have not failed a read yet.
-    refused_read_count: u32,
     options: Options,
     scheduler: Scheduler,
     kernel: Kernel,
@@ -72,7 +68,6 @@ fn run_seed(seed: u64, options: Options, is_traced: bool) {
     let trace = Vec::with_capacity(usize::from(is_traced));
     WORLD.set(Some(World {
         has_late_write: false,
-        refused_read_count: 0,
         options,
         scheduler,
         kernel,
@@ -109,7 +104,6 @@ const DEFAULT_OPTIONS: Options = Options {
     has_long_stalls: false,
     is_reachable: true,
     has_unordered_raises: false,
-    has_page_faults: true,
 };
 
 #[test]
@@ -137,15 +131,10 @@ fn mount_that_cannot_reach_itself_shows_no_padding() {
     run_seeds(Options { is_reachable: false, ..DEFAULT_OPTIONS });
 }
 
-#[test]
-fn preempted_reader_gets_no_padding_beside_an_overtaken_write() {
-    run_seeds(Options { has_unordered_raises: true, has_page_faults: false, ..DEFAULT_OPTIONS });
-}
-
 /// A known issue, so this is an expected failure.
 #[test]
 #[should_panic(expected = "is Some(0)")]
-fn preempted_reader_gets_no_padding_beside_an_overtaken_write_and_a_page_fault() {
+fn preempted_reader_gets_no_padding_beside_an_overtaken_write() {
     (0..100_000).for_each(|seed| {
         run_seed(seed, Options { has_unordered_raises: true, ..DEFAULT_OPTIONS }, false)
     });

@@ -263,12 +263,8 @@ impl InodeState {
             let padding_start = self.get_padding_start(read, fetched);
             let range = self.reads.reads.remove(index).range;
             self.pages.insert_pages(range, version, padding_start);
-            let is_unordered = self.reads.is_inspecting() && !self.needs_lease();
             self.end_inspection();
-            self.set_outcome(
-                id,
-                if is_unordered { Outcome::ProceedForFault } else { Outcome::Proceed },
-            );
+            self.set_outcome(id, Outcome::Proceed);
             return true;
         }
         let (version, fetched) = (read.version, read.fetched);

@@ -259,11 +259,7 @@ pub(super) async fn read_pages(range: Range<u64>) -> Option<Vec<u8>> {
         }
         outcome = wait_for_outcome(id).await.ok()?;
     }
-    with_world(|world| {
-        let is_refused = outcome == Outcome::ProceedForFault && !world.options.has_page_faults;
-        world.refused_read_count += u32::from(is_refused);
-        (!is_refused).then_some(bytes)
-    })
+    Some(bytes)
 }
 
 /// Returns the index of the change, unless the request fails. With `may_continue`, an append keeps the lease.

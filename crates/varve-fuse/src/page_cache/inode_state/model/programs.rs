@@ -52,10 +52,7 @@ async fn read_byte(sends_request: bool) {
     let (mut page_index, is_mapped) = (None, with_world(|world| world.options.is_mapped));
     if take_step(|world| offset < world.kernel.size).await {
         let Some(index) = kernel::get_page(offset / PAGE_BYTES).await else {
-            return with_world(|world| match world.refused_read_count {
-                0 => world.check_failure(),
-                _ => world.refused_read_count -= 1,
-            });
+            return with_world(|world| world.check_failure());
         };
         if !is_mapped {
             with_world(|world| {
