@@ -117,15 +117,27 @@ impl Client {
         loop {
             let query = Query::Stat { parent, name: name.clone() };
             let first = extract_attributes(self.query_until(query, deadline).await?)?;
-            let attributes = self.complete_attributes(first).await?;
-            // The completion may have read the inode again, after it has lost this name.
-            if (attributes.link_count, attributes.permissions)
-                == (first.link_count, first.permissions)
-                || self.fetch_entry(parent, name.clone(), deadline).await? == first.node
-            {
+            if let Some(attributes) = self.complete_stat(parent, &name, first, deadline).await? {
                 return Ok(attributes);
             }
         }
+    }
+
+    /// Completes `first`, the result of a `Query::Stat`. That can read the inode again, so it returns
+    /// `None` if `name` has been replaced meanwhile, and `ENOENT` if it has been removed.
+    pub(crate) async fn complete_stat(
+        &self,
+        parent: DirectoryHandle,
+        name: &Name,
+        mut first: Attributes,
+        deadline: MonotonicTime,
+    ) -> Result<Option<Attributes>, Error> {
+        self.overlay_attributes(&mut first);
+        let attributes = self.complete_attributes(first).await?;
+        let get_status = |it: &Attributes| (it.link_count, it.permissions, it.change_time);
+        let has_name = get_status(&attributes) == get_status(&first)
+            || self.fetch_entry(parent, name.clone(), deadline).await? == first.node;
+        Ok(has_name.then_some(attributes))
     }
 
     /// For a directory, reads all stripes at one instant.

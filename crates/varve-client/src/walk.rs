@@ -6,8 +6,8 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use varve_proto::limits::{MAX_PATH_BYTES, MAX_SYMLINK_DEPTH};
 use varve_proto::{
-    ACCESS_EXECUTE, Attributes, CapabilitySet, DirectoryHandle, Errno, FileHandle, FileKind,
-    LayoutRequest, MonotonicTime, Name, Node, Query,
+    ACCESS_EXECUTE, Attributes, CapabilitySet, ContentState, DirectoryHandle, Errno, FileHandle,
+    FileKind, LayoutRequest, MonotonicTime, Name, Node, Query,
 };
 
 use crate::handle::{extract_attributes, extract_bytes};
@@ -166,9 +166,19 @@ impl<'a> Walk<'a> {
             };
             let attributes =
                 extract_attributes(self.client.query_until(query, self.get_deadline()).await?)?;
-            match self.find_link_to_follow(attributes.node, symlinks)? {
-                Some(link) => Box::pin(self.follow_symlink(link)).await?,
-                None => return self.client.complete_attributes(attributes).await,
+            if let Some(link) = self.find_link_to_follow(attributes.node, symlinks)? {
+                Box::pin(self.follow_symlink(link)).await?;
+            } else if attributes.contents == ContentState::Provisional
+                && let LastComponent::Name(name) = self.parse_component()?
+            {
+                let deadline = self.get_deadline();
+                let completion =
+                    self.client.complete_stat(self.directory, &name, attributes, deadline);
+                if let Some(attributes) = Box::pin(completion).await? {
+                    return Ok(attributes);
+                }
+            } else {
+                return Ok(attributes);
             }
         }
     }

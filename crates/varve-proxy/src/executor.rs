@@ -108,6 +108,9 @@ impl<'a> Executor<'a> {
             ) if shard.to_index() >= client.get_shard_count() => {
                 return Err(Errno::EINVAL.into());
             }
+            ProxyCall::Query(Query::Stat { parent, name }) => {
+                ProxyOutput::Query(QueryOutput::Attributes(client.stat_at(parent, name).await?))
+            }
             ProxyCall::Query(mut query) => {
                 // The caller's set could be empty, or name shards that do not exist.
                 if let Query::GetPreferredLeaders { shards } = &mut query {

@@ -13,7 +13,7 @@ use varve_sim::{Cluster, DataFault, Fault, Machine};
 use crate::file_support::{
     change_data, create_config, open_on_both_clients, open_shared_file, read_bytes, read_data_state,
 };
-use crate::support::{MILLISECOND, SECOND, Script, get_machine};
+use crate::support::{MILLISECOND, SECOND, Script, create_name, get_machine};
 
 /// Returns a write-shared file of five bytes, with stripes on two servers.
 pub(crate) fn open_write_shared_file(copy_count: u8) -> (Cluster, [Rc<File>; 2], DataState) {
@@ -116,6 +116,32 @@ fn stat_returns_the_mode_and_the_size_of_one_instant() {
         let (mode, size) = (u64::from(attributes.permissions.mode), attributes.size);
         assert!(mode == size || mode == size + 1, "mode {mode}, size {size}");
         cluster.run_for(MILLISECOND);
+    }
+}
+
+#[test]
+fn stat_of_the_old_name_never_has_the_change_time_of_the_rename() {
+    for (delay, is_by_path) in (0..60).step_by(4).flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, [file, _]) = open_shared_file();
+        let shard = file.get_handle().inode.get_owner_shard();
+        let writer = file.clone();
+        let expected = cluster.run_task(0, async move |client| {
+            writer.append(b"+").await.unwrap();
+            client.stat("/file").await.unwrap().change_time
+        });
+        let destination = Machine::Server(shard.to_unreplicated_server());
+        let (source, latency) = (Machine::Client(1), 10 * MILLISECOND);
+        cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency });
+        let stat = cluster.spawn_task(1, async move |client| match is_by_path {
+            true => client.stat("/file").await,
+            false => client.stat_at(client.get_root(), create_name("file")).await,
+        });
+        cluster.run_for(delay * MILLISECOND);
+        cluster.run_task(0, async |client| client.rename("/file", "/moved").await.unwrap());
+        match cluster.finish_task(&stat) {
+            Ok(attributes) => assert_eq!(attributes.change_time, expected, "after {delay} ms"),
+            Err(error) => assert_eq!(error, Errno::ENOENT),
+        }
     }
 }
 
