@@ -103,7 +103,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Data server {{ $labels.server }} has lost bytes of {{ $value }} or more files; `varve fsck` lists them"
+          summary: "The copies of {{ $value }} or more files on data server {{ $labels.server }} await a repair; `varve fsck` lists only the files without an intact copy"
       - alert: VarveHungDataDisk
         expr: varve_data_stalled > 0
         labels: {severity: critical}

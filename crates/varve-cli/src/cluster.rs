@@ -1,6 +1,8 @@
 //! `varve cluster`: a cluster on one machine.
 
 use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::RangedU64ValueParser;
@@ -9,9 +11,11 @@ use varve_net::{ClusterConfig, MAX_DATA_SERVER_COUNT};
 use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
 
 use crate::replication::ReplicationOptions;
+use crate::text::{join_servers, print_diagnostic};
 
 const DEFAULT_METADATA_SERVER_COUNT: usize = 4;
 const DEFAULT_DATA_SERVER_COUNT: usize = 4;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum ClusterCommand {
@@ -119,11 +123,42 @@ fn start_cluster(args: StartArgs) -> anyhow::Result<()> {
     check_options(&args, &config).with_context(|| {
         format!("the options contradict {}", cluster.get_config_path().display())
     })?;
-    cluster.start_all()?;
+    start_with_progress(&cluster)?;
     if let Some(mount_point) = &args.mount_point {
         cluster.mount_cluster(mount_point)?;
     }
     report_serving(&cluster)
+}
+
+/// Starts all servers. While that lasts, prints each change of what it waits for.
+fn start_with_progress(cluster: &LocalCluster) -> anyhow::Result<()> {
+    let (sender, receiver) = mpsc::channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            let mut printed_text = String::new();
+            while receiver.recv_timeout(PROGRESS_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                let text = describe_wait(cluster);
+                if text != printed_text {
+                    print_diagnostic(format_args!("{text}"));
+                    printed_text = text;
+                }
+            }
+        });
+        // Dropping it ends the thread.
+        let _sender = sender;
+        cluster.start_all()
+    })
+}
+
+fn describe_wait(cluster: &LocalCluster) -> String {
+    let redundancy = cluster.fetch_redundancy().ok().flatten();
+    let shards = redundancy.iter().flat_map(|redundancy| redundancy.list_shards());
+    let shards = Vec::from_iter(shards.filter(|it| it.leader.is_none()).map(|it| it.shard));
+    let subject = match join_servers(&shards).as_str() {
+        "" => "servers that start or catch up".into(),
+        shards => format!("a leader of shards {shards}"),
+    };
+    format!("Waiting for {subject}; `varve status` has the details.")
 }
 
 fn grow_cluster(args: &GrowArgs) -> anyhow::Result<()> {

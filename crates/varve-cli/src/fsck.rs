@@ -18,7 +18,7 @@ use varve_maintenance::ObjectClient;
 use varve_net::{AdminConnection, ClusterConfig, TlsCredentials};
 use varve_proto::{DataServerId, MetadataServerId, ShardId, ShardSet};
 
-use crate::client::ClientArgs;
+use crate::client::{ClientArgs, find_client_error};
 use crate::replication::{REQUEST_TIMEOUT, is_refusing};
 use crate::text::{escape_bytes, print_diagnostic, write_json, write_stdout};
 
@@ -67,7 +67,8 @@ pub(crate) struct ReplaceDiskArgs {
     /// Place the update log here, for example on its own volume
     #[arg(long = "log-dir", value_name = "DIR")]
     log_directory: Option<PathBuf>,
-    /// Other metadata servers whose disks are lost too and not replaced yet
+    /// Other metadata servers whose disks are lost too and not replaced yet. Their old disks can
+    /// never be used again either
     #[arg(long, value_delimiter = ',', value_name = "INDEX", value_parser = clap::value_parser!(u8).range(..128))]
     also_lost: Vec<u8>,
     /// Confirm that these metadata servers, which do not respond, are stopped or powered off
@@ -91,8 +92,16 @@ pub(crate) fn run_replace_disk(args: ReplaceDiskArgs) -> Result<()> {
          and start the server, which then copies its shards from the others"
     );
     runtime.block_on(check_servers_are_stopped(&config, &credentials, &args))?;
-    let retire_old_disk =
-        || runtime.block_on(retire_disk(&config, server, also_lost, args.client.timeout));
+    let retire_old_disk = || {
+        let result = runtime.block_on(retire_disk(&config, server, also_lost, args.client.timeout));
+        result.map_err(|error| match find_client_error(&error) {
+            Some(cause) if cause.is_retryable() => error.context(
+                "all other metadata servers must run: start them, and name only those whose disks \
+                 are lost too with --also-lost",
+            ),
+            _ => error,
+        })
+    };
     varve_mds::format_replacement(
         &config,
         server.to_unreplicated_server(),
@@ -117,12 +126,13 @@ async fn check_servers_are_stopped(
         let connection = AdminConnection::connect_server(config, credentials, server);
         anyhow::ensure!(
             !matches!(tokio::time::timeout(REQUEST_TIMEOUT, connection).await, Ok(Ok(_))),
-            "the leader of shard {server} is running, so its disk is not lost"
+            "metadata server {server} is running, so its disk is not lost"
         );
         anyhow::ensure!(
             args.confirm_stopped.contains(&server.0) || is_refusing(config, server).await,
             "nothing shows whether metadata server {server} is running, because it does not respond. \
-             Stop it or power it off, and then add --confirm-stopped {server}"
+             If its disk is intact, reconnect or restart it. Otherwise stop it or power it off, and \
+             then add --confirm-stopped {server}"
         );
     }
     Ok(())

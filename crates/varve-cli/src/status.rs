@@ -251,8 +251,10 @@ fn list_data_conditions(status: &DataServerStatus) -> Vec<(&'static str, String)
     }
     if status.damaged_object_count > 0 {
         let count = HumanCount(status.damaged_object_count);
-        let details =
-            format!("it has lost bytes of {count} or more files; `varve fsck` lists them");
+        let details = format!(
+            "its copies of {count} or more files await a repair; `varve fsck` lists only the files \
+             that have no intact copy to repair them from"
+        );
         conditions.push(("damaged", details));
     }
     if status.is_stalled {

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use indicatif::HumanCount;
 use serde::Serialize;
 use varve_client::{Client, Error};
-use varve_proto::{Activity, InodeId, MetadataServerId, Node, RequestSample, ShardSet};
+use varve_proto::{Activity, Errno, InodeId, MetadataServerId, Node, RequestSample, ShardSet};
 
 use crate::client::ClientArgs;
 use crate::text::{VarvePath, align_columns, join_servers, write_json, write_stdout};
@@ -120,6 +120,12 @@ async fn collect_report(
         }
     }
     if let Some(error) = last_error.filter(|_| activities.is_empty()) {
+        // A mount forwards no such query for a caller who cannot read the credentials.
+        anyhow::ensure!(
+            error != Errno::EPERM,
+            "`varve top` shows the requests of all users, so it needs the cluster's credentials: run \
+             it as a user who can read client.pem, such as root (EPERM)"
+        );
         return Err(error.into());
     }
     let mut unreachable_servers = Vec::new();

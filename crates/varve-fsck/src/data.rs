@@ -12,8 +12,8 @@ use futures::future::try_join_all;
 use varve_client::{Cause, Client};
 use varve_maintenance::{CopyChecker, CopyReport, ObjectClient};
 use varve_proto::{
-    Change, CopyId, DataChange, DataEpoch, DataServerId, DataServerStatus, DataState, Errno,
-    InodeId, OBJECT_BUCKET_COUNT, ObjectSummary, Sharing,
+    Change, CopyId, DataChange, DataEpoch, DataServerId, DataServerStatus, DataSettings, DataState,
+    Errno, InodeId, OBJECT_BUCKET_COUNT, ObjectSummary, Sharing,
 };
 use varve_scan::{
     Fact, Fault, MAX_BATCH_LENGTH, ScanRequest, ScanResponse, StoredEntry, get_bucket,
@@ -53,6 +53,7 @@ pub struct DataCounts {
     /// Files that could not be checked, and the error of a data server that they need.
     pub unchecked_file_count: u64,
     pub unchecked_cause: Option<varve_client::Error>,
+    /// Excludes removed servers, which have nothing to check.
     pub down_servers: BTreeSet<DataServerId>,
 }
 
@@ -105,6 +106,11 @@ impl Cluster {
         self.confirm_shard_count().await?;
 
         let mut counts = DataCounts { down_servers: down_servers.clone(), ..DataCounts::default() };
+        if !down_servers.is_empty() {
+            let settings =
+                ObjectClient::new(client).exchange_settings(&DataSettings::default()).await?;
+            counts.down_servers.retain(|&server| !settings.is_removed(server));
+        }
         for part in parts {
             counts.object_count += part.counts.object_count;
             counts.deleted_count += part.counts.deleted_count;
@@ -220,8 +226,9 @@ impl Checker<'_> {
         if !report.discarded_copies.is_empty() {
             self.add_fault(results, Fault::DiscardedWrites { inode, entry: None });
         }
-        for server in report.losing_servers {
-            self.add_fault(results, Fault::LostData { inode, server, entry: None });
+        if !report.losing_servers.is_empty() {
+            let servers = Vec::from_iter(report.losing_servers);
+            self.add_fault(results, Fault::LostData { inode, servers, entry: None });
         }
         for servers in report.differing_servers {
             self.add_fault(results, Fault::DifferentCopies { inode, servers, entry: None });

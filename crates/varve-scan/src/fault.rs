@@ -94,10 +94,11 @@ pub enum Fault {
     WrongQueueEntry {
         inode: InodeId,
     },
-    /// A file's written object is gone, alone or with its disk. `entry` is one of its names.
+    /// A file's written objects on `servers` are gone, alone or with their disks. `entry` is one of
+    /// its names.
     LostData {
         inode: InodeId,
-        server: DataServerId,
+        servers: Vec<DataServerId>,
         entry: Option<StoredEntry>,
     },
     /// A file's objects have overwrites that a recovery or a restore of its inode has discarded.
@@ -263,9 +264,13 @@ impl fmt::Display for Fault {
             Self::DiscardedWrites { inode, .. } => format!(
                 "the contents of inode {inode} were written after the state to which it was recovered"
             ),
-            Self::LostData { inode, server, .. } => {
-                format!("data server {server} lacks the bytes of inode {inode}")
-            }
+            Self::LostData { inode, servers, .. } => match &servers[..] {
+                [server] => format!("data server {server} lacks the bytes of inode {inode}"),
+                servers => {
+                    let indexes: Vec<_> = servers.iter().map(DataServerId::to_string).collect();
+                    format!("data servers {} lack the bytes of inode {inode}", indexes.join(", "))
+                }
+            },
             Self::OrphanObject { server, object } => format!(
                 "no inode uses object {} of {} bytes on data server {}",
                 object.id, object.size, server,

@@ -26,8 +26,8 @@ pub(crate) struct MkdirArgs {
     /// The mode, as for chmod [default: 777 without the umask]
     #[arg(short, long)]
     mode: Option<ModeChange>,
-    /// 1 for a single directory, -1 for all reachable servers (at most 16), or an exact count
-    /// [default: the parent's default stripe count]
+    /// 1 for a single directory, -1 for all reachable servers (at most 16), or an exact count, up to
+    /// that of the shards [default: the parent's default stripe count]
     #[arg(long, value_name = "N", allow_negative_numbers = true, value_parser = parse_stripe_count)]
     stripe_count: Option<i16>,
     /// Exactly these metadata servers, counted from 0
@@ -176,7 +176,7 @@ async fn make_saved_parents(step: &mut StepRunner<'_>, operand: &Operand) -> any
 impl MkdirArgs {
     async fn resolve_layout(&self, client: &Client) -> anyhow::Result<LayoutRequest> {
         if let Some(stripe_count) = self.stripe_count {
-            check_stripe_count(client, &self.change.client.config, stripe_count).await?;
+            check_stripe_count(client, stripe_count).await?;
             return Ok(LayoutRequest::StripeCount(stripe_count));
         } else if self.servers.is_empty() {
             return Ok(LayoutRequest::Default);

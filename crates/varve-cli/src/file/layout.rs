@@ -26,7 +26,7 @@ pub(crate) struct LayoutArgs {
     #[serde(skip)]
     json: bool,
     /// Set the stripe count of directories made in PATH: 1, -1 for all reachable servers (at most
-    /// 16), or an exact count
+    /// 16), or an exact count, up to that of the shards
     #[arg(long, value_name = "N", allow_negative_numbers = true, value_parser = parse_stripe_count)]
     set_default_stripe_count: Option<i16>,
     #[command(flatten)]
@@ -55,17 +55,13 @@ pub(super) fn parse_stripe_count(text: &str) -> Result<i16, String> {
     count.ok_or_else(|| format!("expected -1, or 1 to {MAX_SHARD_COUNT}"))
 }
 
-pub(super) async fn check_stripe_count(
-    client: &Client,
-    config_path: &Path,
-    stripe_count: i16,
-) -> anyhow::Result<()> {
+/// The shards refuse the same counts, but only with `EINVAL`.
+pub(super) async fn check_stripe_count(client: &Client, stripe_count: i16) -> anyhow::Result<()> {
     if stripe_count > 1 {
-        let server_count = count_servers(&client.get_preferred_leaders().await?, config_path);
+        let shard_count = client.get_preferred_leaders().await?.len();
         ensure!(
-            stripe_count as usize <= server_count,
-            "the cluster has {server_count} metadata servers: servers 0 to {}",
-            server_count - 1
+            stripe_count as usize <= shard_count,
+            "the stripe count is {stripe_count}, but the cluster has {shard_count} metadata shards"
         );
     }
     Ok(())
@@ -90,7 +86,7 @@ pub(super) fn run_layout(args: LayoutArgs) -> anyhow::Result<ExitCode> {
         let StepRunner { client, resolver, .. } = *step;
         if let default_stripe_count @ Some(count) = args.set_default_stripe_count {
             let plan = async || {
-                check_stripe_count(client, &args.change.client.config, count).await?;
+                check_stripe_count(client, count).await?;
                 let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
                 let node = Node::Directory(client.resolve_directory(path).await?);
                 let changes = AttributeChanges { default_stripe_count, ..Default::default() };

@@ -98,7 +98,11 @@ impl Operator {
 
     pub(super) async fn fetch_redundancy(&self) -> anyhow::Result<Redundancy> {
         let redundancy = Redundancy::fetch_reports(&self.config, &self.credentials).await;
-        redundancy.context("no metadata server that responds keeps replicas")
+        redundancy.context(
+            "no metadata server that responds keeps replicas: start the servers that `varve status` \
+             shows as down. A cluster that has always had one copy needs `varve set-replicas` first, \
+             or `varve replace-disk` for a disk that is lost",
+        )
     }
 
     /// Reports progress until `is_done` holds. The servers continue if the command is interrupted.

@@ -104,7 +104,7 @@ pub(super) async fn recover_shards(
     ensure!(
         damaged_shards.is_empty(),
         "nothing was changed: the best copies of some shards are damaged. Start their other servers, \
-         or give up the unreadable keys with --accept-data-loss --accept-damage {}",
+         which loses nothing. To recover without them, use --accept-data-loss --accept-damage {}",
         format_option_value(
             options.accept_damage.iter().chain(damaged_shards.iter().map(|it| &it.0))
         )
@@ -265,8 +265,9 @@ fn describe_copies(
     let verdict = match source {
         None => "No server that is up has a copy, so all of its contents would be lost.".into(),
         Some(RecoverySource { server, .. }) if is_unreadable(redundancy, server, group) => format!(
-            "The latest log is on server {server}, whose store is damaged. The keys that it cannot \
-             read are lost, and so are any changes that it lacks."
+            "The latest log is on server {server}, whose store is damaged. Any changes that it lacks \
+             are lost. Until a server with an intact copy returns, the keys that it cannot read give \
+             EIO, and `varve fsck` cannot run."
         ),
         Some(RecoverySource { server, is_complete: true, .. }) => format!(
             "Of the latest intact copies, the longest log is on server {server}. Nothing is lost, \

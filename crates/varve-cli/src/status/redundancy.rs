@@ -39,8 +39,15 @@ pub(super) fn merge_rows(
         let entry = redundancy.map.groups.get(shard.to_index());
         ShardId(entry.map_or(config.get_first_leader(shard), |entry| entry.leader).0)
     };
+    // No shard reaches one that does not serve on a running server, whatever the network does.
+    let is_leaderless = |shard: ShardId| {
+        shard_rows.get(shard.to_index()).is_some_and(|row| row.status.is_none())
+            && redundancy.find_status(MetadataServerId(get_leader(shard).0)).is_some()
+    };
     for mut status in shard_rows.iter().filter_map(|row| row.status.clone()) {
         status.shard = get_leader(status.shard);
+        let server = status.shard;
+        status.unreachable_peers.retain(|&peer| !is_leaderless(peer) && get_leader(peer) != server);
         for peers in [&mut status.awaited_peers, &mut status.unreachable_peers] {
             let leaders: varve_proto::ShardSet = peers.iter().copied().map(get_leader).collect();
             *peers = leaders.iter().collect();
@@ -140,10 +147,12 @@ fn describe_problem(summary: &ShardRedundancy, redundancy: &Redundancy) -> Optio
     let ShardRedundancy { shard, in_sync, catching_up, .. } = summary;
     if summary.leader.is_none() {
         let members = redundancy.map.get_entry(*shard)?.members.iter();
-        let servers = join_servers(&members.map(|member| member.server).collect::<Vec<_>>());
-        return Some(format!(
-            "shard {shard} has no leader: start servers {servers}, or see `varve recover`"
-        ));
+        let down_servers = redundancy.filter_down_servers(members.map(|member| member.server));
+        let advice = match join_servers(&down_servers).as_str() {
+            "" => "its servers are up, so if this lasts, see `varve recover`".into(),
+            servers => format!("start servers {servers}, or see `varve recover`"),
+        };
+        return Some(format!("shard {shard} has no leader: {advice}"));
     }
     let replica_count = redundancy.map.replica_count;
     if in_sync.len() >= replica_count {

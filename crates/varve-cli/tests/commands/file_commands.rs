@@ -176,7 +176,7 @@ fn layouts_are_honoured_and_shown() {
     assert_eq!(run_line(&cluster, "layout /two").expect_success(), expected_text);
 
     run_line(&cluster, "mkdir --servers 4 /x").expect_failure(1, &["'/x'", "servers 0 to 3"]);
-    run_line(&cluster, "mkdir --stripe-count 5 /x").expect_failure(1, &["servers 0 to 3"]);
+    run_line(&cluster, "mkdir --stripe-count 5 /x").expect_failure(1, &["has 4 metadata shards"]);
     run_line(&cluster, "mkdir --stripe-count 0 /x").expect_failure(2, &["expected -1, or 1"]);
     run_line(&cluster, "mkdir --stripe-count 2 --servers 1 /x").expect_failure(2, &[]);
 }
@@ -317,5 +317,5 @@ fn equal_names_in_striped_parents_are_spread_over_servers() {
     let servers: std::collections::BTreeSet<_> = (0..32).map(get_server).collect();
     assert!(servers.len() >= 3, "{servers:?}");
     run_line(&cluster, "layout /area-0 --set-default-stripe-count 99")
-        .expect_failure(1, &["4 metadata servers"]);
+        .expect_failure(1, &["has 4 metadata shards"]);
 }

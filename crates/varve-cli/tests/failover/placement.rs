@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde_json::json;
-use varve_cluster::Redundancy;
 use varve_cluster::testing::{TestCluster, wait_until};
+use varve_cluster::{ClusterSpecification, Redundancy};
 use varve_net::{AdminRequest, Faults, LinkDelay};
 use varve_proto::MetadataServerId;
 
@@ -201,4 +201,24 @@ fn drained_server_fails_no_mkdir_that_counts_on_it() {
     }
     cluster.run_command(["mkdir", "--servers=5", "/d"]).expect_failure(1, &["servers 0 to 4"]);
     assert_eq!(cluster.run_successfully(["ls", "/"]), "a\nb\nc\n");
+}
+
+#[test]
+fn stripe_count_is_limited_by_the_shards_and_not_by_the_servers() {
+    let specification = ClusterSpecification {
+        metadata_server_count: 4,
+        replica_count: 3,
+        shard_count: Some(6),
+        ..Default::default()
+    };
+    let cluster = start_specified_cluster(specification);
+    cluster.run_successfully(["mkdir", "--stripe-count=6", "/directory"]);
+    cluster.run_successfully(["layout", "--set-default-stripe-count=5", "/directory"]);
+    cluster.run_successfully(["mkdir", "/directory/child"]);
+    for (path, stripe_count) in [("/directory", 6), ("/directory/child", 5)] {
+        let layout = cluster.run_command(["layout", "--json", path]).expect_json();
+        assert_eq!(layout["servers"].as_array().unwrap().len(), stripe_count);
+    }
+    let output = cluster.run_command(["mkdir", "--stripe-count=7", "/refused"]);
+    output.expect_failure(1, &["the stripe count is 7, but the cluster has 6 metadata shards"]);
 }

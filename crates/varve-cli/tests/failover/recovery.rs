@@ -80,8 +80,8 @@ fn run_recovery_until(cluster: &TestCluster, options: &[&str], expected_text: &s
     });
 }
 
-#[test]
-fn copy_with_an_unread_bad_block_is_not_recovered_without_consent() {
+/// After a power loss, the only running member of shard 0 has a bad block that it has not read.
+fn start_cluster_with_damaged_survivor() -> TestCluster {
     let cluster = start_settled_cluster(6);
     let members @ [first, second, survivor] = get_first_targets(&cluster);
     create_files(&cluster, &members);
@@ -89,9 +89,28 @@ fn copy_with_an_unread_bad_block_is_not_recovered_without_consent() {
     cluster.kill_running_servers(all_servers).unwrap();
     flip_bit(&find_table(&cluster, survivor).unwrap(), |size| size / 4);
     cluster.start_metadata_servers(all_servers - first.into() - second.into()).unwrap();
+    cluster
+}
+
+#[test]
+fn copy_with_an_unread_bad_block_is_not_recovered_without_consent() {
+    let cluster = start_cluster_with_damaged_survivor();
     let output = cluster.run_command(["recover", "--accept-data-loss"]);
     assert_ne!(output.exit_code, Some(0), "{output:?}");
     run_recovery_until(&cluster, &[], "--accept-damage 0\n");
+    cluster.start_all().unwrap();
+    wait_for_redundancy(&cluster, "the copy is repaired", is_healthy);
+    assert_files_exist(&cluster);
+}
+
+#[test]
+fn accepted_damage_is_announced_and_repaired_when_an_intact_copy_returns() {
+    let cluster = start_cluster_with_damaged_survivor();
+    run_recovery_until(&cluster, &[], "--accept-damage 0\n");
+    let report =
+        cluster.run_successfully(["recover", "--accept-data-loss", "--accept-damage", "0"]);
+    assert!(report.contains("give EIO, and `varve fsck` cannot run"), "{report}");
+    cluster.run_command(["ls", "/files"]).expect_failure(1, &["EIO"]);
     cluster.start_all().unwrap();
     wait_for_redundancy(&cluster, "the copy is repaired", is_healthy);
     assert_files_exist(&cluster);

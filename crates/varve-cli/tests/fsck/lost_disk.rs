@@ -132,7 +132,7 @@ async fn mistaken_replacement_changes_nothing() {
             new_directory.to_str().unwrap(),
         ])
     };
-    replace_server("2").expect_failure(1, &["the leader of shard 2 is running"]);
+    replace_server("2").expect_failure(1, &["metadata server 2 is running"]);
     replace_server("9").expect_failure(1, &["lists metadata servers 0 to 2"]);
     cluster.kill_server(MetadataServerId(2)).unwrap();
     run_replace_disk(&cluster, 2, &[]).expect_failure(1, &["is not empty"]);

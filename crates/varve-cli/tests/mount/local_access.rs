@@ -151,6 +151,7 @@ fn commands_need_no_credentials_and_no_configuration() {
     assert_eq!(output, "b\noutput\n1002\nother\nrequest\n");
     expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve rm -r other/run", "Permission denied");
     expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve rm --admin -r other/run", "credential file");
+    expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve top", "a user who can read client.pem");
 }
 
 #[test]

@@ -30,7 +30,13 @@ async fn comparison_reports_a_unit_that_no_copy_can_read() {
         write_file(&client, "/file", &generate_bytes(1, MIB)).await.unwrap();
         (0..copy_count).for_each(|index| corrupt_objects(&cluster, index, 5000));
         let faults = list_faults(&cluster, &["--compare-contents"]);
-        assert_eq!(faults, vec!["lost_data /file"; copy_count.into()]);
+        assert_eq!(faults, ["lost_data /file"]);
+        let servers = if copy_count == 1 { "server 0 lacks" } else { "servers 0, 1 lack" };
+        let report = cluster.run_command(["fsck", "--compare-contents"]).stdout;
+        assert!(
+            report.contains(&format!("lost_data: /file: data {servers} the bytes")),
+            "{report}"
+        );
     }
 }
 
@@ -76,4 +82,32 @@ async fn reclaim_of_a_degraded_file_causes_no_fault() {
     client.close().await;
     wait_until("the reclaim has begun", async || list_server_objects(&cluster, 0).is_empty()).await;
     assert_eq!(list_faults(&cluster, &[]), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_server_is_not_reported_as_down() {
+    let cluster = start_mirrored_cluster(4, 600);
+    cluster.run_successfully(["remove-data-server", "0"]);
+    let list_down_servers =
+        || cluster.run_command(["fsck", "--json"]).expect_json()["down_data_servers"].to_string();
+    assert_eq!(list_down_servers(), "[]");
+    cluster.kill_servers(&[0, 1].map(get_data_server)).unwrap();
+    assert_eq!(list_down_servers(), "[1]");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_does_not_report_a_copy_that_awaits_its_repair_as_a_loss() {
+    let cluster = start_mirrored_cluster(2, 600);
+    write_file(&connect_client(&cluster).await, "/file", &generate_bytes(1, MIB)).await.unwrap();
+    // The repair cannot end while the intact copy is down.
+    cluster.kill_server(get_data_server(1)).unwrap();
+    corrupt_objects(&cluster, 0, 5000);
+    cluster.run_command(["fsck", "--scrub"]);
+    let report = cluster.run_successfully(["status"]);
+    assert!(
+        report.contains("0 is damaged: its copies of 1 or more files await a repair"),
+        "{report}"
+    );
+    cluster.start_all().unwrap();
+    wait_for_repair(&cluster).await;
 }

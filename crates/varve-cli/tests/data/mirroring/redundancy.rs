@@ -310,5 +310,5 @@ async fn fsck_lists_a_file_whose_copies_are_all_from_before_its_truncation_to_ze
     cluster.kill_servers(&servers).unwrap();
     servers.iter().for_each(|server| cluster.restore_disk(*server).unwrap());
     cluster.start_all().unwrap();
-    assert_eq!(crate::fsck::list_faults(&cluster, &[]), ["lost_data /file"; 2]);
+    assert_eq!(crate::fsck::list_faults(&cluster, &[]), ["lost_data /file"]);
 }
