@@ -172,7 +172,7 @@ fn describe_restart(down_servers: &[MetadataServerId]) -> String {
 }
 
 fn format_option_value(indexes: impl IntoIterator<Item = impl ToString>) -> String {
-    Vec::from_iter(indexes.into_iter().map(|index| index.to_string())).join(",")
+    join_servers(&Vec::from_iter(indexes))
 }
 
 fn is_outdated(redundancy: &Redundancy, group: GroupId) -> bool {

@@ -119,9 +119,7 @@ async fn replaced_disk_is_reported_and_healthy_files_grow_onto_it() {
 async fn new_files_avoid_a_server_that_lacks_bytes_or_inodes() {
     let cluster = create_cluster(2);
     let directory = cluster.get_server_directory(get_data_server(0));
-    fs::remove_dir_all(&directory).unwrap();
-    let _volume = Mount::create_tmpfs(&directory, 64 * MIB);
-    cluster.format_server(get_data_server(0)).unwrap();
+    let _volume = Mount::format_on_tmpfs(&cluster, 0, 64 * MIB);
     cluster.start_all().unwrap();
     let expected = generate_bytes(1, 12 * MIB);
     write_file(&connect_client(&cluster).await, "/old", &expected).await.unwrap();

@@ -128,10 +128,7 @@ async fn failed_fsync_stops_the_server_and_acknowledges_nothing() {
 #[tokio::test(flavor = "multi_thread")]
 async fn growing_and_overwritten_files_leave_a_server_that_fills_up() {
     let cluster = create_cluster(2);
-    let directory = cluster.get_server_directory(get_data_server(0));
-    fs::remove_dir_all(&directory).unwrap();
-    let _volume = Mount::create_tmpfs(&directory, 64 * MIB);
-    cluster.format_server(get_data_server(0)).unwrap();
+    let _volume = Mount::format_on_tmpfs(&cluster, 0, 64 * MIB);
     cluster.start_all().unwrap();
     let client = connect_client(&cluster).await;
     write_file(&client, "/overwritten", b"old").await.unwrap();
@@ -158,10 +155,7 @@ async fn writes_continue_without_a_disk_that_hangs_under_a_live_server() {
     if !has_loop_devices() {
         return;
     }
-    let cluster = create_cluster(2);
-    let mut config = cluster.load_config().unwrap();
-    config.data_replica_count = 2;
-    config.save_file(&cluster.get_config_path()).unwrap();
+    let cluster = create_mirrored_cluster(2);
     let directory = cluster.get_server_directory(get_data_server(0));
     let disk = LoopDisk::replace_directory(&directory, cluster.get_scratch_path("img"), 256 * MIB);
     cluster.start_all().unwrap();
@@ -189,10 +183,7 @@ async fn write_removes_no_copy_while_the_disks_of_all_copies_hang() {
     if !has_loop_devices() {
         return;
     }
-    let cluster = create_cluster(2);
-    let mut config = cluster.load_config().unwrap();
-    config.data_replica_count = 2;
-    config.save_file(&cluster.get_config_path()).unwrap();
+    let cluster = create_mirrored_cluster(2);
     let disks = [0, 1].map(|index| {
         let directory = cluster.get_server_directory(get_data_server(index));
         let image = cluster.get_scratch_path(format!("{index}.img"));

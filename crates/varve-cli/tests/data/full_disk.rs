@@ -16,9 +16,8 @@ const INODE_COUNT: usize = 400;
 
 /// Starts two data servers on small file systems, with two copies of each file.
 fn start_small_cluster() -> (TestCluster, [Mount; 2]) {
-    let cluster = create_cluster(2);
+    let cluster = create_mirrored_cluster(2);
     let mut config = cluster.load_config().unwrap();
-    config.data_replica_count = 2;
     config.hold_term_seconds = None;
     config.save_file(&cluster.get_config_path()).unwrap();
     let volumes = [0, 1].map(get_data_server).map(|server| {

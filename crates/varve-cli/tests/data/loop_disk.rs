@@ -5,7 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use varve_cluster::testing::{CommandOutput, report_skip};
+use varve_cluster::testing::{CommandOutput, TestCluster, report_skip};
+
+use crate::support::get_data_server;
 
 fn run_successfully(command: &mut Command) {
     CommandOutput::capture(command).expect_success();
@@ -35,6 +37,15 @@ impl Mount {
             Command::new("mount").args(["-t", "tmpfs", "-o", &options, "tmpfs"]).arg(directory),
         );
         Self(directory.into())
+    }
+
+    /// Formats the stopped data server `index` on a new tmpfs of `byte_count` bytes.
+    pub(crate) fn format_on_tmpfs(cluster: &TestCluster, index: u16, byte_count: usize) -> Self {
+        let directory = cluster.get_server_directory(get_data_server(index));
+        fs::remove_dir_all(&directory).unwrap();
+        let volume = Self::create_tmpfs(&directory, byte_count);
+        cluster.format_server(get_data_server(index)).unwrap();
+        volume
     }
 }
 

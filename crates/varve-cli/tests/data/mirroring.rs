@@ -21,9 +21,8 @@ use crate::fsck::list_faults;
 use crate::support::*;
 
 fn start_mirrored_cluster(data_server_count: usize, rebuild_delay_seconds: u32) -> TestCluster {
-    let cluster = create_cluster(data_server_count);
+    let cluster = create_mirrored_cluster(data_server_count);
     let mut config = cluster.load_config().unwrap();
-    config.data_replica_count = 2;
     config.data_rebuild_delay_seconds = rebuild_delay_seconds.try_into().ok();
     // No client is to lose its lease on a loaded machine.
     config.hold_term_seconds = None;

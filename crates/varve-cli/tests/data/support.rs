@@ -39,6 +39,15 @@ pub(crate) fn create_cluster(data_server_count: usize) -> TestCluster {
     cluster
 }
 
+/// Like [`create_cluster`], with two copies of file contents.
+pub(crate) fn create_mirrored_cluster(data_server_count: usize) -> TestCluster {
+    let cluster = create_cluster(data_server_count);
+    let mut config = cluster.load_config().unwrap();
+    config.data_replica_count = 2;
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster
+}
+
 pub(crate) fn start_cluster(data_server_count: usize) -> TestCluster {
     let cluster = create_cluster(data_server_count);
     cluster.start_all().unwrap();

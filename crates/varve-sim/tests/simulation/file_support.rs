@@ -55,7 +55,11 @@ pub(crate) fn open_on_both_clients(cluster: &mut Cluster) -> [Rc<File>; 2] {
 
 /// Returns a cluster with one data server, and a file of five bytes that both clients have open.
 pub(crate) fn open_shared_file() -> (Cluster, [Rc<File>; 2]) {
-    let mut cluster = start_with_short_open_lease_term(1, 1);
+    create_shared_file(start_with_short_open_lease_term(1, 1))
+}
+
+/// Writes `first` to a new `/file`, and opens it on both clients.
+pub(crate) fn create_shared_file(mut cluster: Cluster) -> (Cluster, [Rc<File>; 2]) {
     cluster.run_task(0, async |client| {
         let file = client.create_and_open("/file", 0o666).await.unwrap();
         file.write_at(0, b"first").await.unwrap();

@@ -36,14 +36,7 @@ fn start_cluster() -> Cluster {
 
 /// Returns an inline file with the bytes `first`, which both clients have open.
 fn open_inline_file() -> (Cluster, [Rc<File>; 2]) {
-    let mut cluster = start_cluster();
-    cluster.run_task(0, async |client| {
-        let file = client.create_and_open("/file", 0o666).await.unwrap();
-        file.write_at(0, b"first").await.unwrap();
-        file.close().await.unwrap();
-    });
-    let files = open_on_both_clients(&mut cluster);
-    (cluster, files)
+    create_shared_file(start_cluster())
 }
 
 fn append_bytes(cluster: &mut Cluster, files: &[Rc<File>], client: usize, bytes: &'static [u8]) {

@@ -67,10 +67,7 @@ async fn scrub_covers_data_servers_that_the_cluster_file_lacks() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reclaim_of_a_degraded_file_causes_no_fault() {
-    let cluster = create_cluster(2);
-    let mut config = cluster.load_config().unwrap();
-    config.data_replica_count = 2;
-    config.save_file(&cluster.get_config_path()).unwrap();
+    let cluster = create_mirrored_cluster(2);
     cluster.start_all().unwrap();
     let client = connect_client(&cluster).await;
     write_file(&client, "/file", &generate_bytes(1, MIB)).await.unwrap();

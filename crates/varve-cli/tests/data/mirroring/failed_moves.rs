@@ -10,11 +10,8 @@ use crate::loop_disk::Mount;
 
 /// Formats a data server on a file system of 64 MiB, of which another file takes `filler_bytes`.
 fn format_small_disk(cluster: &TestCluster, index: u16, filler_bytes: usize) -> (Mount, PathBuf) {
-    let directory = cluster.get_server_directory(get_data_server(index));
-    fs::remove_dir_all(&directory).unwrap();
-    let volume = Mount::create_tmpfs(&directory, 64 * MIB);
-    cluster.format_server(get_data_server(index)).unwrap();
-    let filler_path = directory.join("filler");
+    let volume = Mount::format_on_tmpfs(cluster, index, 64 * MIB);
+    let filler_path = cluster.get_server_directory(get_data_server(index)).join("filler");
     fs::write(&filler_path, vec![1; filler_bytes]).unwrap();
     (volume, filler_path)
 }

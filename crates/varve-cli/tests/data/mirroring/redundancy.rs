@@ -33,9 +33,8 @@ pub(super) async fn wait_for_servers(
 
 /// Servers 0 and 1 are in one rack, and 2 and 3 in another.
 pub(super) fn create_two_racks() -> TestCluster {
-    let cluster = create_cluster(4);
+    let cluster = create_mirrored_cluster(4);
     let mut config = cluster.load_config().unwrap();
-    config.data_replica_count = 2;
     config.hold_term_seconds = None;
     for (index, entry) in config.data_servers.iter_mut().enumerate() {
         entry.failure_domain = Some(format!("rack-{}", index / 2));
@@ -104,9 +103,8 @@ async fn copies_on_a_hung_disk_are_rebuilt() {
     if !has_loop_devices() {
         return;
     }
-    let cluster = create_cluster(3);
+    let cluster = create_mirrored_cluster(3);
     let mut config = cluster.load_config().unwrap();
-    config.data_replica_count = 2;
     config.hold_term_seconds = None;
     config.data_rebuild_delay_seconds = 1.try_into().ok();
     config.save_file(&cluster.get_config_path()).unwrap();

@@ -32,10 +32,7 @@ async fn expect_old_contents(cluster: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn old_contents_survive_the_loss_of_all_their_disks_in_turn_and_go_with_the_snapshot() {
-    let cluster = create_cluster(3);
-    let mut config = cluster.load_config().unwrap();
-    config.data_replica_count = 2;
-    config.save_file(&cluster.get_config_path()).unwrap();
+    let cluster = create_mirrored_cluster(3);
     cluster.start_all().unwrap();
     let client = connect_client(&cluster).await;
     for index in 0..FILE_COUNT {
