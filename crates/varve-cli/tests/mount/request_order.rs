@@ -109,6 +109,27 @@ async fn type_mismatch_reaches_the_kernel_only_while_the_source_holds() {
     assert_eq!(harness.look_up_name("directory").await, Err(Errno::ENOENT.into()));
 }
 
+/// They are a rename's two operands, or a failed revalidation and its lookup. No stack tells which.
+#[tokio::test]
+async fn adjacent_lookups_of_one_name_give_one_type() {
+    let harness = Harness::start();
+    harness.other_client.create("/name", 0o644).await.unwrap();
+    harness.other_client.mkdir("/other", 0o755, LayoutRequest::Default).await.unwrap();
+    let look_up_type = || async {
+        harness.namespace.look_up_entry(get_caller(), create_key("name")).await.map(|it| it.kind)
+    };
+    let file_type = look_up_type().await.unwrap();
+    harness.other_client.exchange("/name", "/other").await.unwrap();
+    assert_eq!([look_up_type().await, look_up_type().await], [Ok(file_type), Ok(file_type)]);
+    harness.start_walk().await;
+    let directory_type = look_up_type().await.unwrap();
+    assert_ne!(directory_type, file_type);
+    harness.other_client.rmdir("/name").await.unwrap();
+    assert_eq!(look_up_type().await, Ok(directory_type));
+    harness.start_walk().await;
+    assert_eq!(look_up_type().await, Err(Errno::ENOENT.into()));
+}
+
 #[tokio::test]
 async fn alias_of_a_target_has_the_attributes_of_its_file() {
     let harness = Harness::start();

@@ -112,7 +112,7 @@ impl Namespace {
         }
         let result = self.read_entry_as(caller, parent, key, cached_number).await;
         let node = result.as_ref().ok().map(|contents| contents.attributes.node);
-        let earlier_attributes = self.find_changed_operand(caller, key, node).await?;
+        let earlier_attributes = self.find_changed_operand(caller, key, node).await;
         let mut contents = earlier_attributes.map_or(result, |attributes| Ok(attributes.into()))?;
         let node = contents.attributes.node;
         if !node.is_directory() {

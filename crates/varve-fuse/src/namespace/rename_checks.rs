@@ -57,18 +57,17 @@ impl Namespace {
         caller: Caller,
         key: &DentryKey,
         node: Option<Node>,
-    ) -> Result<Option<Attributes>, Errno> {
+    ) -> Option<Attributes> {
         let attributes = self.with_record(caller, |record| {
             let previous = record.get_adjacent_entries().last().filter(|it| it.key == *key)?;
             previous
                 .attributes
                 .filter(|it| node.is_none_or(|node| node.is_directory() != it.node.is_directory()))
-        });
-        let Some(attributes) = attributes else { return Ok(None) };
-        match LookupOrigin::read_origin(caller.thread_id).await {
-            origin if origin == LookupOrigin::default() => Err(Errno::ESTALE),
-            origin => Ok(origin.is_operand.then_some(attributes)),
-        }
+        })?;
+        // Both lookups belong to one system call, so that result is valid for any caller. `ESTALE` would
+        // not be: the kernel ignores it in a revalidation, and `mkdir` returns it.
+        let origin = LookupOrigin::read_origin(caller.thread_id).await;
+        (origin.is_operand || origin == LookupOrigin::default()).then_some(attributes)
     }
 
     /// The kernel refuses a rename if one operand is an ancestor of the other's parent. Gives `ESTALE`
