@@ -159,6 +159,23 @@ fn rotation_under_load_works_in_either_order_and_ends_the_previous_credentials()
 }
 
 #[test]
+fn closed_client_that_is_not_dropped_does_not_block_a_rotation() {
+    let cluster = start_cluster();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let client = Client::from_cluster_file(cluster.get_config_path()).unwrap();
+    runtime.block_on(async {
+        let file = client.create_and_open("/shared/file", 0o666).await.unwrap();
+        file.write_at(0, &vec![1; 1 << 20]).await.unwrap();
+        file.close().await.unwrap();
+        client.close().await;
+    });
+    cluster.run_successfully(["credentials", "rotate"]);
+    cluster.run_successfully(["credentials", "rotate", "--finish"]);
+    drop(client);
+}
+
+#[test]
 fn interrupted_rotation_cannot_be_finished_until_it_is_repeated() {
     let cluster = start_cluster();
     let run_line = |line: &str| cluster.run_command(line.split(' '));

@@ -102,6 +102,8 @@ impl Backend for InProcess {
         client.get_engine().start_close();
         if let Ok(service) = client.get_data_service() {
             service.engine.release_grants().await;
+            // Nothing renews their credentials from now on, which would block a rotation.
+            service.engine.stop_connections("this client is closed");
         }
         poll_fn(|context| client.get_engine().poll_closed(context.waker())).await;
     }

@@ -241,11 +241,11 @@ impl Link {
         self.changes.notify_waiters();
     }
 
-    pub(super) fn handle_eviction(&mut self, driver: &dyn DataDriver) {
+    pub(super) fn stop_connection(&mut self, driver: &dyn DataDriver, reason: &str) {
         if self.is_current(self.id) {
             driver.disconnect(self.id);
         }
-        let cause = Disconnection::Rejected("this client was evicted".into());
+        let cause = Disconnection::Rejected(reason.into());
         self.end_connection(cause, driver.get_time());
         self.phase = Phase::Backoff { end_time: MonotonicTime::NEVER };
     }

@@ -20,8 +20,7 @@ mod timer;
 mod unresponsive_period;
 mod write_slots;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -98,7 +97,8 @@ pub struct DataEngine {
     timers: Mutex<Timers>,
     random: Mutex<fastrand::Rng>,
     write_slots: Mutex<WriteSlots>,
-    is_evicted: AtomicBool,
+    /// Set by [`Self::stop_connections`].
+    stop_reason: OnceLock<&'static str>,
 }
 
 impl DataEngine {
@@ -110,7 +110,7 @@ impl DataEngine {
             links: Mutex::default(),
             timers: Mutex::default(),
             write_slots: Mutex::default(),
-            is_evicted: AtomicBool::new(false),
+            stop_reason: OnceLock::new(),
         })
     }
 
@@ -150,10 +150,10 @@ impl DataEngine {
         }
     }
 
-    /// Ends all connections, and starts no other.
-    pub fn handle_eviction(&self) {
-        self.is_evicted.store(true, Relaxed);
-        self.links.lock().iter_mut().for_each(|link| link.handle_eviction(&*self.driver));
+    /// Ends all connections, and starts no other. Requests then fail with the first call's `reason`.
+    pub fn stop_connections(&self, reason: &'static str) {
+        let reason = self.stop_reason.get_or_init(|| reason);
+        self.links.lock().iter_mut().for_each(|link| link.stop_connection(&*self.driver, reason));
     }
 
     /// Reports that a part of a long reply has arrived. Heartbeats wait behind that reply.
@@ -186,8 +186,8 @@ impl DataEngine {
         let mut links = self.links.lock();
         for index in links.len() as u16..=server.0 {
             let link = links.push_mut(Link::new(DataServerId(index), &self.config));
-            if self.is_evicted.load(Relaxed) {
-                link.handle_eviction(&*self.driver);
+            if let Some(reason) = self.stop_reason.get() {
+                link.stop_connection(&*self.driver, reason);
             }
         }
         let link = &mut links[server.to_index()];

@@ -114,7 +114,7 @@ impl DataService {
                     .await
             }
             Some(Notice::Evicted) => {
-                self.engine.handle_eviction();
+                self.engine.stop_connections("this client was evicted");
                 self.list_files().iter().for_each(|file| _ = file.mark_stale());
             }
             Some(Notice::DeclaredUnresponsive) => self.end_exemptions(shard),
