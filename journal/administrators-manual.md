@@ -30,6 +30,8 @@ These messages misled, and are fixed:
 | A data server was removed | `varve fsck` warned that it "is down, and was not checked" | One set held the servers to skip and those to report. The report now leaves out those that the data settings mark as removed |
 | A file has lost both copies | fsck listed its path once for each copy | `lost_data` is one fault per name, with all servers |
 | A data server was formatted | `varve status`: "has lost bytes of N files; `varve fsck` lists them" | The server counts its own damaged objects, and cannot know of other copies. Only the text changed: telling the two cases apart would take fsck's scan |
+| A majority has just stopped | "too many voters have new disks", for a moment | Found by polling `varve status` during kills under load. The survivors still reported a quorum, and the next test did not tell a missing vote from a missing server |
+| `varve cluster start` after a removal | It counted removed servers as serving | It counted the cluster file's entries |
 | An ordinary user runs `varve top` | Only `EPERM` | A mount does not forward queries about other users' requests. The message now names `client.pem` |
 | `mkdir --stripe-count` above the count of servers | Refused, although the library and the extended attribute accept it | The command's check predated several shards per server. All now accept up to the count of shards |
 

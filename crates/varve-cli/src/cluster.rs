@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::builder::RangedU64ValueParser;
 use varve_cluster::{ClusterSpecification, DEFAULT_BASE_PORT, LocalCluster};
-use varve_net::{ClusterConfig, MAX_DATA_SERVER_COUNT};
+use varve_net::{ClusterConfig, MAX_DATA_SERVER_COUNT, ServerKind};
 use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
 
 use crate::replication::ReplicationOptions;
@@ -172,11 +172,12 @@ fn grow_cluster(args: &GrowArgs) -> anyhow::Result<()> {
 }
 
 fn report_serving(cluster: &LocalCluster) -> anyhow::Result<()> {
-    let config = cluster.load_config()?;
+    let servers = cluster.list_servers()?;
+    let count_servers = |kind| servers.iter().filter(|server| server.kind == kind).count();
     eprintln!(
         "{} metadata servers and {} data servers are serving. Cluster file: {}",
-        config.metadata_servers.len(),
-        config.data_servers.len(),
+        count_servers(ServerKind::Metadata),
+        count_servers(ServerKind::Data),
         cluster.get_config_path().display()
     );
     Ok(())

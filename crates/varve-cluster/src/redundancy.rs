@@ -98,6 +98,9 @@ impl Redundancy {
             Vec::from_iter(servers.iter().map(|server| server.to_string())).join(", ")
         };
         let voters = self.map.voters.iter().copied();
+        // The servers' own reports of a quorum outlast it by their failure detection's delay.
+        let lacks_majority = !self.statuses.iter().flatten().any(|status| status.has_quorum)
+            || !self.map.can_read_latest_vote(has_responded, has_responded);
         if self.map.sequence == 0 {
             let servers = format_absent_servers(&mut self.map.iterate_active_servers());
             let cause =
@@ -107,7 +110,7 @@ impl Redundancy {
             } else {
                 format!("{cause}, including {servers}")
             })
-        } else if !self.statuses.iter().flatten().any(|status| status.has_quorum) {
+        } else if lacks_majority {
             let voters = Vec::from_iter(voters.map(|voter| voter.to_string())).join(", ");
             Some(format!("failover needs a majority of the metadata servers {voters}"))
         } else if !self.map.can_read_latest_vote(has_responded, has_vote) {

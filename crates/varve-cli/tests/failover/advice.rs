@@ -73,3 +73,17 @@ fn stopped_server_with_the_only_copy_is_to_be_started() {
         .run_command(arguments.iter().chain(&["--also-lost", "0"]))
         .expect_failure(1, &["metadata server 0 is running"]);
 }
+
+#[test]
+fn majority_that_has_just_stopped_is_not_reported_as_new_disks() {
+    let cluster = start_cluster(5);
+    let mut redundancy = fetch_redundancy(&cluster);
+    wait_until("server 0 has a quorum", || {
+        redundancy = fetch_redundancy(&cluster);
+        redundancy.find_status(MetadataServerId(0)).is_some_and(|status| status.has_quorum)
+    });
+    // Server 0 has not noticed yet that the others have stopped.
+    redundancy.statuses[1..].fill_with(|| Err(anyhow::anyhow!("connection refused")));
+    let cause = redundancy.describe_missing_quorum().unwrap();
+    assert!(cause.starts_with("failover needs a majority"), "{cause}");
+}

@@ -82,7 +82,7 @@ async fn reclaim_of_a_degraded_file_causes_no_fault() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn removed_server_is_not_reported_as_down() {
+async fn removed_server_is_not_reported_as_down_or_as_serving() {
     let cluster = start_mirrored_cluster(4, 600);
     cluster.run_successfully(["remove-data-server", "0"]);
     let list_down_servers =
@@ -90,6 +90,9 @@ async fn removed_server_is_not_reported_as_down() {
     assert_eq!(list_down_servers(), "[]");
     cluster.kill_servers(&[0, 1].map(get_data_server)).unwrap();
     assert_eq!(list_down_servers(), "[1]");
+    let directory = cluster.get_directory().to_str().unwrap();
+    let output = cluster.run_command(["cluster", "start", "--dir", directory]);
+    assert!(output.stderr.contains(" 3 data servers are serving"), "{output:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
