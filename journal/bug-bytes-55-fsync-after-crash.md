@@ -21,4 +21,5 @@ A truncation to size 0 on this mount dismisses the error, so a job that rewrites
 
 **Limits.** A batch whose commit was applied but not yet acknowledged counts as lost. `fsync` on another node, after a reboot, or after an `umount` of the crashed mount reports nothing: that is P6's exception for a silent node.
 
-**Test.** `crashes::fsync_of_a_new_descriptor_reports_the_writes_that_a_crash_has_lost`. Without the fix, all its `fsync` calls succeed.
+**Test.** `crashes::fsync_of_a_new_descriptor_reports_the_writes_that_a_crash_has_lost`. Without the fix, its first four `fsync` calls succeed.
+In one kill under eight writers, `fsync` failed for all 19 files that had lost bytes, and for 1 of the 304 that had not.

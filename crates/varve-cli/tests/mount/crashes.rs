@@ -119,7 +119,8 @@ if tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 18):
 
 reader, writer = os.open(f"{PATH}/reported", os.O_RDONLY), os.open(f"{PATH}/reported", os.O_WRONLY)
 assert os.pread(reader, 100, 0) == b"synced" and os.write(writer, b"S") == 1
-assert [get_errno_name(os.fsync, descriptor) for descriptor in (reader, writer, reader, writer)] == ["EIO", "EIO", "ok", "ok"]
+results = [get_errno_name(os.fsync, descriptor) for descriptor in (reader, writer, reader, writer)]
+assert results == ["EIO", "EIO", "ok", "ok"], results
 os.close(reader), os.close(writer)
 with open(f"{PATH}/rewritten", "wb", buffering=0) as file:
     file.write(b"new"), os.fsync(file.fileno())
