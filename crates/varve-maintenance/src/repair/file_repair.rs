@@ -164,7 +164,16 @@ impl<'a> FileRepair<'a> {
                 .await?;
             return Ok(None);
         }
-        let findings = &self.examine_copies(data, servers).await?;
+        // The examination waits for a server that has just failed, and a plan needs a current view.
+        let is_outdated = || self.worker.get_servers().has_changed_since(servers);
+        let findings = &tokio::select! {
+            biased;
+            findings = self.examine_copies(data, servers) => findings?,
+            () = self.worker.wait_until(Duration::MAX, is_outdated) => return Ok(None),
+        };
+        if is_outdated() {
+            return Ok(None);
+        }
         let moved_copies = &self.moved_copies;
         let planner = Planner { data, file_size: state.size, servers, findings, moved_copies };
         let random = &mut fastrand::Rng::with_seed(self.owner_shard.engine.generate_random());

@@ -4,11 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::File;
+use varve_maintenance::run_repair_worker;
 use varve_proto::{CopyChange, DataChange, DataServerId, DataState, STRIPE_UNIT_BYTES};
-use varve_sim::{Cluster, DataFault, FIRST_MIRROR_SEED, Fault, Machine};
+use varve_sim::{Cluster, DataFault, FIRST_MIRROR_SEED, Fault, Machine, SimulatedShardAccess};
 
 use crate::file_support::{
     change_data, check_seeds, create_config, open_on_both_clients, read_data_state,
+    run_with_workers,
 };
 use crate::support::SECOND;
 
@@ -129,6 +131,35 @@ fn lease_holder_fails_over_to_a_copy_that_it_knows_as_joining() {
         write_stripes(&file, 2).await;
     });
     assert!(cluster.run_until(MAX_CALL_TIME, |_| task.is_finished()));
+}
+
+/// The worker learns of the failure only after it has asked that server for its objects.
+#[test]
+fn repair_does_not_wait_for_a_server_that_has_just_failed() {
+    let (mut cluster, [file, _]) = open_mirrored_file();
+    let writer = file.clone();
+    cluster.run_task(0, async move |_| write_stripes(&writer, 1).await);
+    let shard = Rc::new(SimulatedShardAccess::new(file.get_handle().inode.get_owner_shard()));
+    let worker_shard = shard.clone();
+    cluster.spawn_task(1, async move |client| {
+        run_repair_worker(&client.with_timeout(None), &*worker_shard, 600 * SECOND).await
+    });
+    run_with_workers(&mut cluster, &shard, 2 * SECOND);
+    let data = read_data_state(&mut cluster, &file);
+    let faulty_copies = data.layout.list_copies().filter(|(_, it)| it.server == FAULTY_SERVER);
+    let changes = faulty_copies.map(|(_, copy)| CopyChange::Remove(copy.get_id())).collect();
+    for destination in [0, 1].map(Machine::Client) {
+        let source = Machine::DataServer(FAULTY_SERVER);
+        cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
+    }
+    change_data(
+        &mut cluster,
+        &file,
+        DataChange::ChangeCopies { epoch: data.fencing.epoch, changes },
+    );
+    run_with_workers(&mut cluster, &shard, 15 * SECOND);
+    let stripes = read_data_state(&mut cluster, &file).layout.stripes;
+    assert!(stripes.iter().all(|it| it.list_in_sync_copies().count() == 2), "{stripes:?}");
 }
 
 #[test]
