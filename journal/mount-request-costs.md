@@ -110,3 +110,71 @@ The first version of the short path skipped a check that the general one had gai
 | An alias at the first lookup of a file with several links | The second walk of its `unlink`: 7% of the requests | It detaches a mount on that file, where the call should give `EBUSY` |
 | No exclusive lease for a file that will stay empty | The commit that releases it: 16% of the changes | The open file then needs a subscription, whose end is a logged request too. A pinned lease instead would protect a stalled mount for 1.1 s only. A file with contents has no such commit, because its `close` releases the lease |
 | `MADV_DONTNEED` on the program's code | An idle mount's resident set is 37 MiB, of which 27 are those pages | They are shared and reclaimable, so only the figure would change |
+
+## Release 0.3.0
+
+All figures here are counts, or CPU times from a machine with a load average of 45 to 160. [Performance](../docs/performance.md) has the timed results.
+
+### `ls -l`
+
+GNU `ls` 9.1 walks to each file three times: for `statx`, for `security.selinux` and for its ACL. It stops asking for an attribute after the first `EOPNOTSUPP` of a device.
+613eebc gave that for ACLs, so adding them added a walk. Mounts now give it for the label, which SELinux does not use on FUSE.
+
+| Ten `ls -lR` of 200 files | 613eebc | With ACLs | And without labels |
+|---|---|---|---|
+| The mount's reads | 47,200 | 70,400 | 43,800 |
+
+The cost is that programs can no longer store or read a label through a mount. Giving `EOPNOTSUPP` only for an absent label would have kept that, but `ls -Z` would then show or hide
+a label depending on the files before it.
+
+### The lab's rate per mount
+
+Four mounts with 13 processes each, 16 servers, 5 reads per update, no reads of old files, and 320 calls per second and mount. One run of 17 s each.
+
+| The callers | FUSE requests per call | Readers' CPU time per call, µs |
+|---|---|---|
+| Own all directories | 10.0 | 257 |
+| Own no ancestor of their runs | 13.2 | 280 |
+| The same, with group bits of 0 on the root and the three top directories | 11.1 | 254 |
+
+**The ACL requests cannot be removed by the mount.** `fuse_perm_getattr` discards the kernel's list before its GETATTR, no reply can restore it, and `acl_permission_check` reads it unless the caller is the owner or the group bits are 0.
+An administrator can use the latter. The mount cannot: a false mode or group would reach the shared inode, and with it `chmod`'s and `chown`'s checks. Such a request is answered from a lease already, and costs
+the reader about 7 µs here, which is within the noise of these runs.
+
+**The profile is flat.** In the profile-guided build, 48% of the mount's samples are in the kernel, and 20% in context switches and wake-ups alone. No function of the mount has 3%. In an ordinary build, stack reads were 6%,
+the scan of working directories and the clone of the mount for an open file about 2% together, and job IDs 1%. A request takes 26 µs at this rate and 6 to 9 µs in a loop of one caller, so we take most of the cost to be cold caches. The machine has no
+hardware counters to confirm that.
+
+| Change | Its own gain |
+|---|---|
+| `/proc/TID/status` stays open | Five system calls fewer for each change by a user other than root. A loop of `fgetxattr`, which reads the groups too: 25 to 27 µs per call instead of 30 to 33, in three alternating runs. Root, and so the benchmark, gains nothing |
+
+| Server requests per cross-server operation | Count | Why they remain |
+|---|---|---|
+| The job's changes | 1.32 | |
+| The release of an empty file's lease | 0.26 | A file with contents has the commit of its `close` instead. Removing this would speed up only the benchmark |
+| Lookups, mostly of the targets of `link`, `mkdir` and the run's `rename` | 0.36 | See "Not built" |
+| Attributes of files, and promotions of directories' leases | 0.08 | Not examined further |
+| The pin of an opened directory | 0.05 | It keeps [the owner](bug-names-7-old-permissions.md#the-owner-of-an-open-inode) current |
+| Others, such as renewals | 0.11 | |
+| Sum | 2.18 | The [full-size run's](where-the-time-goes.md) 2.92 also had reads of old files, and overload |
+
+### What prevents each target
+
+An exact answer needs two requests per path component ([why](mount-kernel-caching.md)). An empty FUSE file system takes 19 µs per request with polling on an idle machine, and 10 µs on its caller's core, which [no scheduling reached](#scheduling-that-did-not-gain).
+The floors are counts times those costs, not runs.
+
+| Work | Target | Count | Floor |
+|---|---|---|---|
+| `stat` at depth 6 | 3 times as fast as 613eebc: about 100 µs | 13 requests | 244 µs, or 127 on one core. The mount is at the first |
+| `ls -lR` of 200 files | 2.5 times: about 45 ms | 4,340 requests | 82 ms, or 43 on one core |
+| `tar -x` of 200 files as root | 2 times: about 600 ms | 1,084 commits in sequence: create, times, owner, mode and close of each file. Another user has 642. A warm mount waits for no lookup | Not measured apart. About 4,500 requests take 85 ms of the 950 to 990 ms above, which leaves 0.8 ms per commit. The target needs 0.5 |
+| Warm `import numpy, xarray` | 1.5 times the local 0.79 s | 55,000 requests, [counted earlier](comparison-with-format-4.md) | 2.3 times, or 1.7 on one core |
+| `climate` on 16 mounts | 2.5 times: 21,000 to 24,000 per second | 11.5 requests per operation | [16,000](#the-floor), even if the mount's own code cost nothing |
+
+A new mount's first `tar -x` still sent 137 to 174 lookups on a cluster of 64 shards, and its second none. The probable cause is that a shard grants a new directory's stripe only to a client that has a channel to it.
+
+### Wrong answers that stay
+
+names-4, names-7, names-20 and the `ESTALE` of names-9 were examined again, and have no small exact fix. One was written and dropped: `setxattr` of a file that is replaced twice could succeed on the removed inode, as `chmod` does.
+But the servers check the name, the size and an ACL's format only after they have found the inode, so an invalid call would then succeed too.
