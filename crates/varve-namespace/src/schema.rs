@@ -8,7 +8,8 @@ mod versioned;
 use serde::{Deserialize, Serialize};
 use varve_proto::{
     Acls, Attributes, ContentState, DataState, DirectoryEntry, DirectoryHandle, EntryPositions,
-    FileHandle, FileKind, InodeId, Node, Permissions, QueueReason, Sharing, TimeOffsets, Timestamp,
+    FileHandle, FileKind, InodeId, InodeRole, Node, Permissions, QueueReason, Sharing, TimeOffsets,
+    Timestamp,
 };
 
 pub use self::versioned::{Versioned, decode_stored_value};
@@ -125,6 +126,8 @@ impl Inode {
             reason if self.is_linkable() => {
                 reason.filter(|reason| reason.is_degraded()).or(Some(QueueReason::Linkable))
             }
+            // No repair can change it, and no snapshot uses it yet.
+            _ if *data.get_role() == InodeRole::UnfinishedClone => Some(QueueReason::Unlinked),
             Some(QueueReason::MissingCopy) if !data.is_reclaiming => {
                 Some(QueueReason::UnlinkedMissingCopy)
             }

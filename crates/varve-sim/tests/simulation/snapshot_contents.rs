@@ -4,8 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use varve_client::{Error, File, OpenOptions};
-use varve_maintenance::{run_reclaim_worker, run_seal_worker};
-use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Space};
+use varve_maintenance::{ShardAccess, run_reclaim_worker, run_seal_worker};
+use varve_proto::{
+    ClientId, CloneMethod, DataChange, DataServerId, Errno, STRIPE_UNIT_BYTES, Space,
+};
 use varve_sim::{Cluster, DataFault, FIRST_SNAPSHOT_SEED, Fault, SimulatedShardAccess};
 
 use crate::file_support::*;
@@ -29,7 +31,7 @@ fn quick_snapshot_seeds_pass() {
     check_seeds(FIRST_SNAPSHOT_SEED, 200, &marks);
 }
 
-/// One data server, and the workers on client 2.
+/// By default one data server, and the workers on client 2.
 struct Fixture {
     cluster: Cluster,
     shards: Vec<Rc<SimulatedShardAccess>>,
@@ -39,7 +41,12 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let mut config = create_config(1, 1, 1);
+        Self::with_copy_count(1)
+    }
+
+    /// Each copy has a data server.
+    fn with_copy_count(copy_count: u8) -> Self {
+        let mut config = create_config(1, copy_count.into(), copy_count);
         config.settings.open_lease_term = OPEN_LEASE_TERM;
         config.settings.checkpoint_interval = SECOND;
         config.client_options.resize(3, Default::default());
@@ -100,6 +107,14 @@ impl Fixture {
     fn write_file(&mut self, offset: usize, bytes: &[u8]) -> Result<(), Error> {
         let (file, bytes) = (self.file.clone(), bytes.to_vec());
         self.cluster.run_task(0, async move |_| file.write_at(offset as u64, &bytes).await)
+    }
+
+    /// Counts what `varve status` reports as files that lack a copy.
+    fn count_degraded_files(&mut self) -> usize {
+        let deadline = self.cluster.get_time() + 2 * SECOND;
+        self.wait_until(|cluster| cluster.get_time() >= deadline);
+        let entries = self.shards.iter().flat_map(|it| it.scan_queue(None, usize::MAX).unwrap());
+        entries.filter(|(_, reason)| reason.is_degraded()).count()
     }
 
     fn truncate_file(&mut self, size: u64) -> Result<(), Error> {
@@ -263,4 +278,23 @@ fn snapshot_has_all_or_none_of_a_shared_write_that_overwrites_and_extends() {
 #[test]
 fn snapshot_has_all_or_none_of_a_write_that_overwrites_and_extends_beside_appends() {
     check_extending_overwrites(true);
+}
+
+/// No repair can change an unfinished clone, so an abandoned one would count until its reclamation.
+#[test]
+fn clone_counts_as_degraded_only_once_it_is_finished() {
+    let mut fixture = Fixture::with_copy_count(2);
+    fixture.create_snapshot("first");
+    let crash = DataFault::Crash { loses_power: false, downtime: 1000 * SECOND };
+    fixture.cluster.apply_fault(Fault::DataServer(SERVER, crash));
+    fixture.write_file(OLD_BYTES.len(), b"end").unwrap();
+    let file = fixture.file.clone();
+    fixture.cluster.run_task(0, async move |_| file.sync().await.unwrap());
+    let (holder, method) = (ClientId(1), CloneMethod::Copy);
+    let change = DataChange::BeginClone { holder, method, offsets: 0..u64::MAX };
+    change_data(&mut fixture.cluster, &fixture.file, change);
+    assert!(read_data_state(&mut fixture.cluster, &fixture.file).get_pending_clone().is_some());
+    assert_eq!(fixture.count_degraded_files(), 1);
+    fixture.write_file(0, b"new").unwrap();
+    assert_eq!(fixture.count_degraded_files(), 2);
 }
