@@ -109,6 +109,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [frames-and-acknowledgements](frames-and-acknowledgements.md) | What do shared frames and delayed TCP acknowledgements save? |
 | | [comparison-with-0.1](comparison-with-0.1.md) | What became faster or slower since 0.1, and what do three replicas cost? |
 | | [comparison-with-format-2](comparison-with-format-2.md) | What do the defaults of format 3 cost on one machine? |
+| | [release-0.3.0-figures](release-0.3.0-figures.md), [figures-before-0.3.0](figures-before-0.3.0.md) | Which targets does 0.3.0 meet, and what did earlier versions reach? |
 | | [performance](figures-0.1/performance.md), [scale](figures-0.1/scale.md), [fault-tolerance](figures-0.1/fault-tolerance.md) | What were the figures of 0.1? |
 | Format 5 | [format-5](format-5.md) | What does the format hold for rolling upgrades, and how do old disks open? |
 | | [test-cycle](test-cycle.md) | Where does the time of CI go? |
