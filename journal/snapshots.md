@@ -55,6 +55,10 @@ It found that a replay could add and remove one row in the same generation of th
 Seed 1625000000023 failed by the test's fault. It puts bad blocks on all three copies of files that the workload avoids, but the check of a snapshot reads all files, and got the documented `EIO`.
 Such runs now allow `EIO` only for a `stat` of one of those files, and only while some disk cannot read its inode. All storage runs end by reading all their snapshots.
 
+Seeds 1125002040057 and 1125002040245 also failed by the test's fault: the model expected `ENOENT` for a handle that the snapshot had. Two creations with equal arguments had succeeded, and their callers had timed out.
+The model learns such a handle only from a read of its entry, and the history had only the read by handle. It now also has the reads of the path to each node, which makes the check stricter.
+Seed 125002002617 got `ENOSPC` for its final snapshot 62 ms after a disk had become free, before that shard's next report. Runs with full disks now wait for two reports first.
+
 It catches the 12 seeded bugs. One, *a participant prepares a newer epoch without entering it*, first passed 320 seeds. The model needs that rule for its unordered snapshots.
 Here such a record exists only after a failed hold or a restart, and both discard the cut, so no client sees the bug. The audit of the logs now checks the rule itself, and fails at the 18th seed. The mutants `ValueTakesRecordEpoch` and `ClientCarriesEpoch` are other designs, and have no counterpart. Nor have `RecordHasNoEpoch` and `RestartForgetsRecordEpoch`, which concern the same rule.
 

@@ -256,7 +256,7 @@ impl Run {
     /// Checks the history and the stores, and returns the count of checked operations.
     fn finish_workload(&mut self) -> usize {
         self.run_with_all_servers();
-        self.snapshots.iter_mut().for_each(|it| it.check_snapshots(&mut self.cluster));
+        self.check_snapshots();
 
         let options = CheckOptions {
             allows_full_disk: self.allows_full_disk,
@@ -269,6 +269,15 @@ impl Run {
         self.cluster.check_stores();
         self.snapshots.take().into_iter().for_each(|it| it.delete_snapshots(&mut self.cluster));
         report.operation_count
+    }
+
+    fn check_snapshots(&mut self) {
+        let Some(snapshots) = &mut self.snapshots else { return };
+        if self.allows_full_disk {
+            // New snapshots are refused until each shard has reported its free space.
+            self.cluster.run_for(self.cluster.get_config().settings.report_interval * 2);
+        }
+        snapshots.check_snapshots(&mut self.cluster);
     }
 
     fn create_report(&self, operation_count: usize) -> RunReport {

@@ -16,7 +16,8 @@ use varve_check::workload::Namespace;
 use varve_client::{Client, DiffPaths, Error, SnapshotChange, SnapshotChangeKind};
 use varve_core::{StoreKey, StoreReader};
 use varve_proto::{
-    Attributes, Credentials, Errno, HistorySize, InodeId, Node, Query, Snapshot, SnapshotName,
+    Attributes, Credentials, Errno, HistorySize, InodeId, Name, Node, Query, QueryOutput, Snapshot,
+    SnapshotName,
 };
 use varve_txn::coverage::record_mark;
 
@@ -30,7 +31,7 @@ pub const SNAPSHOT_SEED_OFFSET: u64 = 125_000_000_000;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The files that one task adds to the chain.
 const CHAIN_STEP_COUNT: usize = 8;
-/// The reads of one snapshot that enter the history. All of them are concurrent.
+/// The nodes of one snapshot whose reads enter the history. All of those are concurrent.
 const RECORDED_QUERY_COUNT: usize = 6;
 
 type Tree = BTreeMap<String, Attributes>;
@@ -122,6 +123,18 @@ async fn check_snapshot(client: &Client, state: &RefCell<State>, index: usize) -
     );
     record_mark("snapshot_checked");
     Some(tree)
+}
+
+/// Returns the reads with which [`read_tree`] has reached `path` from its top directory, in order.
+fn list_path_reads(tree: &Tree, path: &str) -> Vec<(Query, QueryOutput)> {
+    let (parent_path, name) = path.rsplit_once('/').expect("the path is absolute");
+    let Some(Node::Directory(parent)) = tree.get(parent_path).map(|it| it.node) else {
+        return Vec::new();
+    };
+    let query = Query::Stat { parent, name: Name::new(name).expect("it was listed") };
+    let mut reads = list_path_reads(tree, parent_path);
+    reads.push((query, QueryOutput::Attributes(tree[path])));
+    reads
 }
 
 /// Returns each entry of `tree` as its directory, name and node, with its path.
@@ -256,11 +269,14 @@ impl SnapshotLoad {
             let reader = client.at_snapshot(snapshot.cut.expect("it is complete").epoch);
             let (reader, caller) =
                 (reader.expect("the client is in this process"), Credentials::default());
-            let nodes = Vec::from_iter(
-                tree.iter().filter(|it| it.0.starts_with("/base")).map(|it| it.1.node),
-            );
+            let paths = Vec::from_iter(tree.keys().filter(|path| path.starts_with("/base")));
             for _ in 0..RECORDED_QUERY_COUNT {
-                let query = match random.draw_from(&nodes) {
+                let path = random.draw_from(&paths);
+                // The model learns the handle of a node whose creation had no reply only from its entry.
+                for (query, output) in list_path_reads(&tree, path) {
+                    recorder.add_query(start_time..end_time, &caller, query, Ok(output));
+                }
+                let query = match tree[path].node {
                     Node::Directory(directory) => Query::OpenListing { directory },
                     node => Query::GetAttributes { node },
                 };

@@ -84,7 +84,7 @@ impl Run {
         }
         if is_readable {
             self.run_with_all_servers();
-            self.snapshots.iter_mut().for_each(|it| it.check_snapshots(&mut self.cluster));
+            self.check_snapshots();
             self.cluster.check_stores();
         }
         let options =
