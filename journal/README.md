@@ -81,6 +81,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [independent-check-files](independent-check-files.md) | Do file contents, the mount and the commands keep their promises with two copies? |
 | | [independent-check-metadata](independent-check-metadata.md) | Do replicas, recovery and upgrades keep every acknowledged change? |
 | | [independent-check-nodes](independent-check-nodes.md) | Do evictions, credentials and a mount's crash lose data or give wrong answers? |
+| | [independent-check-0.3.0-core](independent-check-0.3.0-core.md) | Do the library, the socket and mounts keep P1 to P8 under faults, before release 0.3.0? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
 | | [intermittent-failures](intermittent-failures.md) | Why did tests with real processes sometimes fail? |
 | | [deterministic-ci](deterministic-ci.md) | Which tests depended on the speed of the machine, and which still do? |
