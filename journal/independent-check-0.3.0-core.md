@@ -59,7 +59,7 @@ A *power loss* cuts the network, shuts the file system down without a flush of i
 | Readers saw a write that then gave `ENOSPC`: its bytes on the same mount, its size on others | 203 wrong results beside 400 refused writes; none between the writes | Fixed in cf9850bb. None in 640 refused writes, also across holes and with `--sync` |
 | A legal rename gave `EINVAL`, on any mount, after a rename whose source another node had exchanged | 2 of 9 trials; 0 of 9 without the exchange | Fixed in 8fd689df: 0 of 9 |
 | On an ordinary user's mount, `mkdir` gave `ESTALE` while other nodes removed that name. The records also had it from `unlink`, `link` and `rename` | 26 of 1,389 calls; 0 of 5,604 on root's mount | Fixed in 686509e3. None in the script, or in five later runs with such a mount |
-| After a data server's outage of 6 s, busy files stayed at one copy for 40 s to over 60 s | Each of three runs. Smaller scripts did not repeat it | Fixed in c9e2895f. The worker's removals of copies in one scenario fell from 57 to 0 |
+| After a data server's outage of 6 s, busy files stayed at one copy for 40 s to over 60 s | Three of four runs. Smaller scripts did not repeat it | Fixed in c9e2895f. The worker's removals of copies in one scenario fell from 57 to 0 |
 | On an ordinary user's mount, renames in directories that other nodes move take seconds, and delay that mount's other calls | 3.1 s, and up to 10.1 s in the records; 0.13 s on root's mount | Open, and a known issue. It fails the 5 s limit in *metadata* and *moves* |
 | `AT_STATX_DONT_SYNC` can give a placeholder as a file's inode number | Once | Now in the manual. The recorder repeats such a call without the flag |
 
