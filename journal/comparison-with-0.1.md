@@ -3,7 +3,7 @@
 **Problem.** Replication, client leases and coherent files added work, and the state machines became cheaper. Nothing had measured
 their sum on a whole cluster.
 
-**Method.** That of [the manual](../docs/performance.md#one-machine): 16 servers and the generator on one 32-core virtual machine, 20 million
+**Method.** That of [the manual at that time](figures-before-0.3.0.md#one-machine): 16 servers and the generator on one 32-core virtual machine, 20 million
 files, 64 clients. 5b4a1df and 713b2a8 alternated three times, each with its own generator. No answer was wrong, and all nine fscks were clean.
 The one-operation workloads ran for 3 s in a closed loop. Cells list the runs in order. Rates are thousands per second.
 

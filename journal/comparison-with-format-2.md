@@ -3,7 +3,7 @@
 **Problem.** Format 3 brought admission control, four shards per server, two copies of file contents and an import that compares contents.
 Nothing had measured what they cost together on one machine.
 
-**Method.** That of [the manual](../docs/performance.md#one-machine). In each comparison, d7b9d99 and the newer commit alternated three times, each with its own generator
+**Method.** That of [the manual at that time](figures-before-0.3.0.md#one-machine). In each comparison, d7b9d99 and the newer commit alternated three times, each with its own generator
 and its own defaults: 16 shards and one copy of contents, against 64 shards and two copies. No answer was wrong, and all twelve fscks of the
 populated clusters were clean. Cells list the runs in order. A bold ratio marks ranges that do not overlap.
 

@@ -4,7 +4,7 @@
 with a p99 of 27 s and six changes of leader. Each server had about 1,000 transactions in recovery. One replica completed all of them.
 [Admission](admission.md) and [the clients' rules](client-overload.md) were built in response.
 
-**Method.** [Performance](../docs/performance.md#3000-clients-on-separate-machines) has the setup, the command and the final figures. Each
+**Method.** [Figures before 0.3.0](figures-before-0.3.0.md#3000-clients-on-separate-machines) has the setup, the command and the final figures. Each
 fault lasted 11 s. A hung disk is a frozen file system. The control, a TCP echo, ran before and after run 4, but only after run 3 and there from 82 machines.
 
 | Run | Commit | Core-hours | 60,000 offered | 240,000 offered |
