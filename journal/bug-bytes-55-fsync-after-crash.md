@@ -16,6 +16,11 @@ With `--writable-mappings` a page lease also holds the mark, since stores are in
 The table is named after the mount's device number. A name from the path would collide between mount namespaces, and between a detached mount and its successor. Device numbers are reused, so no table needs cleaning up.
 The replacement copies the table before it attaches, so a second crash loses nothing.
 
+An independent test found that a full `/run` failed that copy, and with it each replacement. The replacement now makes a hard link after `ENOSPC`.
+A `rename` would lose the table if the replacement failed before it attached. An unconditional link would let two processes use the same slots: the replacements of two bind mounts, or a replacement and a
+process whose connection was only aborted. So each process holds a shared lock on its table, and a locked table is not linked. The test is `crashes::mount_is_replaced_and_reports_lost_writes_while_run_is_full`,
+which timed out without the link. A `/run` without a free inode still prevents the replacement.
+
 The error follows Linux's rule for a failed write-back: each descriptor that is open at the first report gets `EIO` once. Writes and `close` do not fail, or a restarted job could not repair its file.
 A truncation to size 0 on this mount dismisses the error, so a job that rewrites its output sees none.
 

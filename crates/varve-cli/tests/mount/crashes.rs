@@ -178,6 +178,37 @@ fn mount_that_is_killed_with_its_shell_and_its_supervisor_exits() {
 }
 
 #[test]
+fn mount_is_replaced_and_reports_lost_writes_while_run_is_full() {
+    let start_mounts = || start_with_inline_limit(Some(0));
+    run_script_on(
+        require_root().then(start_mounts).flatten(),
+        r#"
+CLONE_NEWNS = 0x20000
+assert LIBC.unshare(CLONE_NEWNS) == 0
+subprocess.run("mount --make-rprivate / && mount -t tmpfs -o size=1m tmpfs /run", shell=True, check=True)
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+try:
+    descriptors = {name: open_buffering_file(f"{PATH}/{name}") for name in ("lost", "synced")}
+    os.mkdir("bound"), subprocess.run(["mount", "--bind", PATH, "bound"], check=True)
+    assert get_errno_name(write_file, "/run/filler", bytes(2 << 20)) == "ENOSPC"
+    with pause_servers("data-0", "data-1"):
+        os.write(descriptors["lost"], b"lost")
+        kill_mount()
+    wait_until(is_served)
+    kill_mount(), wait_until(is_served)
+    # Two processes must not share one table.
+    result = subprocess.run([*MOUNT_COMMAND, "./bound"], capture_output=True, text=True)
+    assert result.returncode == 1 and "No space left" in result.stderr, result
+    for name, expected_result in ("lost", "EIO"), ("synced", "ok"), ("lost", "ok"):
+        with open(f"{PATH}/{name}", "rb") as file:
+            assert get_errno_name(os.fsync, file.fileno()) == expected_result, name
+finally:
+    subprocess.run(["umount", "--lazy", PATH, "bound"])
+"#,
+    );
+}
+
+#[test]
 fn only_one_of_two_concurrent_replacements_mounts() {
     run_script(
         r#"

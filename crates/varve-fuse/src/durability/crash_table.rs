@@ -70,8 +70,17 @@ fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
 
 /// Gives the table of `crashed_device` to `device`, whose mount is about to replace that one.
 pub(crate) fn inherit_table(crashed_device: (u32, u32), device: (u32, u32)) -> io::Result<()> {
-    ignore_absence(std::fs::remove_file(get_path(device)))?;
-    ignore_absence(std::fs::copy(get_path(crashed_device), get_path(device)).map(drop))
+    let (crashed_path, path) = (get_path(crashed_device), get_path(device));
+    ignore_absence(std::fs::remove_file(&path))?;
+    match std::fs::copy(&crashed_path, &path) {
+        // A hard link needs no block. It is safe only if no running process writes to the table.
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            ignore_absence(std::fs::remove_file(&path))?;
+            File::open(&crashed_path)?.try_lock().map_err(|_| error)?;
+            std::fs::hard_link(crashed_path, path)
+        }
+        result => ignore_absence(result.map(drop)),
+    }
 }
 
 fn write_slot(file: &File, index: usize, inode: InodeId, state: SlotState) -> io::Result<()> {
@@ -88,6 +97,8 @@ fn load_table(device: (u32, u32), predecessor: Predecessor) -> io::Result<(File,
     }
     let mut options = File::options();
     let mut file = options.read(true).write(true).create(true).mode(0o600).open(path)?;
+    // `inherit_table` tests this lock.
+    file.lock_shared()?;
     let (mut bytes, mut slots) = (Vec::new(), Slots::default());
     slots.count = file.read_to_end(&mut bytes)? / SLOT_BYTES;
     for (index, words) in bytes.as_chunks::<8>().0.as_chunks::<2>().0.iter().enumerate() {
