@@ -19,7 +19,7 @@ must be seen asleep, or must use two more clock ticks of CPU time. No thread lea
 ## What remains
 
 - **An overtaken write.** Its caller drops its pages and then raises the size, after the reply. If it waits for a short READ of such a page, the mount must answer, and cannot delay the raise.
-  Only a truncation that first waits for all running writes would prevent that. `preempted_reader_gets_no_padding_beside_an_overtaken_write` is the expected failure. The other runs of the model exclude this order.
+  A truncation would have to [hold the file's lock on this node](#a-third-attempt-a-truncation-that-waits) to prevent that. `preempted_reader_gets_no_padding_beside_an_overtaken_write` is the expected failure. The other runs of the model exclude this order.
 - **An unknown thread.** From Linux 6.5, `sendfile` and `splice` of a cached page send no request. A thread that has inherited the descriptor, and has sent no request on the file, is not waited for.
 
 ## A second attempt at both
@@ -33,5 +33,30 @@ Neither has a fix that keeps working programs working.
 | Fail the READ that an overtaken write waits for with `EINTR`, unless a page fault has sent it | Built and reverted ("Refuse a read of the page that an overtaken write waits for"). The model then shows no padding in 10,000 seeds without faults. But the kernel hides only the first failure, and the reader often locks the page again before the writer does. Two of the three tests `byte_model::truncations_*` failed with `EINTR` in their first run, under a load of about 100. So it would fail many reads that are right today, and a read beside a fault would still be exposed |
 | Hold the writer on a second lock until the readers have run | After its invalidation it takes only a spin lock |
 | Apply the overtaken write again, so that its end is the true size | A node that has read it before the truncation would see it twice |
-| A truncation takes the lease, and waits for all running writes before it is made | Not built. It is the only option that removes the cause. It needs a new notice, and a way out when such a write waits for a READ that needs that lease |
+| A truncation takes the lease, and waits for all running writes before it is made | Not built. It needs a new notice, and a way out when such a write waits for a READ that needs that lease. It was taken to remove the cause, but does not: see below |
 | Wait for every runnable thread of the node, known or not | Not built. Listing them took 69 to 84 ms of CPU time for 4,100 threads, and any computing thread adds 10 to 20 ms. Each append after a read of the last page would pay that |
+
+## A third attempt: a truncation that waits
+
+**Wrong guess: that the write must precede the truncation.** An append takes its offset from the kernel's size before it sends its request. If it starts after the truncation but before the lowering, its bytes go to
+the true end, and its reply still raises the size to the old end plus its length. No wait before the truncation sees that append, and delaying its request does not change its offset.
+
+Each design was first tried in the model, as a condition in `make_foreign_change` with no message or delay, which is its best case. Each ran seeds 0 to 999,999 with `has_unordered_raises`.
+
+| Another node's truncation | Runs with zeros | First seed |
+|---|---|---|
+| Does not wait, as today | 78 | 1,242 |
+| Waits for each write whose request the mount has received, until its call returns | 7 | 82,866 |
+| Waits until no write holds the file's lock | 2 | 492,505 |
+| The same, and the mount delays new WRITE requests until it has confirmed the notice | 1 | 57,744 |
+| Holds the file's lock on this node, from before the change until the notice is confirmed | 0 | |
+
+All three waits pass the default 10,000 seeds, so that count cannot prove a fix. All 88 failures were on a kernel that invalidates a write's pages again after its reply.
+
+Only the last design is right, and it was not built. The model has one kernel, so it cannot show that design's deadlocks. These are by reading:
+
+- A truncation's caller holds the file's lock on its own node. Two nodes that truncate one file would each wait for the other's lock.
+- A write holds that lock during its publication, which can wait for the truncating node.
+- Only an `lseek` of the mount can keep the lock, and a mount that cannot call itself has none. The lock must also be released if the truncating client dies, which needs a lease that survives a failover.
+
+It would also add a round of notices to each shrinking truncation of a file that another node has open for writing. Such a change of the protocol needs a model with two kernels first.
