@@ -18,6 +18,10 @@ The model permitted any failure after a write had raised the size above a runnin
 It is refused only if the kernel's size has been read back above a running lowering, a READ is running, and 250 ms have passed. The mount first queues its own `lseek` at the file's lock, because a repetition
 would otherwise arrive before the second lowering, each time. The model now permits no failed read, and 450,000 seeds of each configuration pass. Without the refusal, seed 6,468 fails.
 
+**Still open: a writer that stays runnable.** Every writer of the model soon slept, sent a request or exited, and each of those ends the wait for its reply. With `has_busy_writers`, 69 of 400,000 runs fail a read, first at seed 11,954.
+In the four that were traced, another node's truncation is below the end of a write whose reply is not yet proven. A short READ waits for that proof, the proof for the file's lock, and the lock's holder, an `lseek`, for the READ.
+The mount answers the READ only if the writer sleeps. It was not reproduced on a mount. The expected failure is `read_succeeds_beside_a_busy_writer_and_a_truncation`.
+
 ## An old owner (bytes-53)
 
 **Wrong guess: the 5 s wait for the lock,** as the first report of seed 46,659 said. That wait only delayed the `chown`'s notice until a truncation had followed. A notice for a mapped file accepts too large a size after 100 ms,

@@ -31,6 +31,8 @@ struct Options {
     is_reachable: bool,
     /// A write that a truncation has overtaken may raise the size while a reader is preempted.
     has_unordered_raises: bool,
+    /// A thread may stay runnable for seconds after its write has returned.
+    has_busy_writers: bool,
 }
 
 struct World {
@@ -104,6 +106,7 @@ const DEFAULT_OPTIONS: Options = Options {
     has_long_stalls: false,
     is_reachable: true,
     has_unordered_raises: false,
+    has_busy_writers: false,
 };
 
 #[test]
@@ -137,6 +140,15 @@ fn mount_that_cannot_reach_itself_shows_no_padding() {
 fn preempted_reader_gets_no_padding_beside_an_overtaken_write() {
     (0..100_000).for_each(|seed| {
         run_seed(seed, Options { has_unordered_raises: true, ..DEFAULT_OPTIONS }, false)
+    });
+}
+
+/// A known issue, so this is an expected failure.
+#[test]
+#[should_panic(expected = "a call has failed")]
+fn read_succeeds_beside_a_busy_writer_and_a_truncation() {
+    (0..100_000).for_each(|seed| {
+        run_seed(seed, Options { has_busy_writers: true, ..DEFAULT_OPTIONS }, false)
     });
 }
 

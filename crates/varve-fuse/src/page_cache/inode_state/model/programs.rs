@@ -7,6 +7,7 @@ use super::scheduler::{choose_number, pause, take_step, wait_until};
 use super::{World, mount, with_world};
 
 const MAX_CALL_COUNT: u64 = 5;
+const BUSY_MILLISECONDS: u64 = 10_000;
 
 impl World {
     /// Asserts that the file has `matched` an observation at some time since the change `start_index`.
@@ -228,7 +229,14 @@ async fn run_reader() {
 async fn run_writer() {
     for _ in 0..=choose_number(MAX_CALL_COUNT) {
         match Change::choose_randomly() {
-            Change::Write { offset, length } => write_bytes(offset, length).await,
+            Change::Write { offset, length } => {
+                write_bytes(offset, length).await;
+                if with_world(|world| world.options.has_busy_writers) && choose_number(2) == 0 {
+                    let start_time = with_world(|world| world.scheduler.get_milliseconds());
+                    wait_until(|world| world.scheduler.has_reached(start_time + BUSY_MILLISECONDS))
+                        .await;
+                }
+            }
             change => change_attributes(change).await,
         }
     }
