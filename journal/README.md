@@ -80,6 +80,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [independent-check](independent-check.md) | What did a checker written from the manual alone find? |
 | | [independent-check-files](independent-check-files.md) | Do file contents, the mount and the commands keep their promises with two copies? |
 | | [independent-check-metadata](independent-check-metadata.md) | Do replicas, recovery and upgrades keep every acknowledged change? |
+| | [independent-check-0.3.0-features](independent-check-0.3.0-features.md) | Do the features of 0.3.0 and the upgrades keep their promises under faults? |
 | | [independent-check-nodes](independent-check-nodes.md) | Do evictions, credentials and a mount's crash lose data or give wrong answers? |
 | | [independent-check-0.3.0-core](independent-check-0.3.0-core.md) | Do the library, the socket and mounts keep P1 to P8 under faults, before release 0.3.0? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
