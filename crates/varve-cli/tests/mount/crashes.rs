@@ -39,6 +39,10 @@ fn run_script(script: &str) {
     run_script_on(require_root().then(MountedCluster::start).flatten(), script);
 }
 
+fn run_script_without_inline_data(script: &str) {
+    run_script_on(require_root().then(|| start_with_inline_limit(Some(0))).flatten(), script);
+}
+
 fn run_script_on(mounts: Option<MountedCluster>, script: &str) -> Option<String> {
     let program = env!("CARGO_BIN_EXE_varve");
     Some(mounts?.run_contents_script(&format!("\nVARVE = {program:?}{PRELUDE}{script}")))
@@ -93,9 +97,7 @@ for launcher, options, expected_result in ([], [], -1), (["setarch", "--uname-2.
 
 #[test]
 fn fsync_of_a_new_descriptor_reports_the_writes_that_a_crash_has_lost() {
-    let start_mounts = || start_with_inline_limit(Some(0));
-    run_script_on(
-        require_root().then(start_mounts).flatten(),
+    run_script_without_inline_data(
         r#"
 subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
 lost_names = ["reported", "rewritten", "unopened"]
@@ -179,9 +181,7 @@ fn mount_that_is_killed_with_its_shell_and_its_supervisor_exits() {
 
 #[test]
 fn mount_is_replaced_and_reports_lost_writes_while_run_is_full() {
-    let start_mounts = || start_with_inline_limit(Some(0));
-    run_script_on(
-        require_root().then(start_mounts).flatten(),
+    run_script_without_inline_data(
         r#"
 CLONE_NEWNS = 0x20000
 assert LIBC.unshare(CLONE_NEWNS) == 0
