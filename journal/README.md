@@ -104,6 +104,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [state-machine-speed](state-machine-speed.md) | What does a change cost in the state machines? |
 | | [lab-run](lab-run.md) | Do 3,000 clients get 60,000 operations per second? |
 | | [where-the-time-goes](where-the-time-goes.md) | What do 3,000 mounts on 2 billion files wait for? |
+| | [full-size-0.3.0](full-size-0.3.0.md) | Does 0.3.0 hold that size through faults, and does it scale to 64 servers? |
 | | [leader-change](leader-change.md) | Where does the time go when a shard changes its leader under load? |
 | | [admission](admission.md) | What keeps overload from becoming a collapse? |
 | | [direct-acknowledgements](direct-acknowledgements.md) | What do six hops instead of eight gain? |

@@ -39,6 +39,7 @@ install -D -t "$share/doc/varve/examples" crates/varve-python/examples/publish_r
 
 install -D -m 0644 -t "$share/doc/varve" README.md
 install -D -m 0644 -t "$share/doc/varve/docs" docs/*.md
+install -D -m 0644 -t "$share/doc/varve/docs/images" docs/images/*.svg
 install -D -m 0644 -t "$share/doc/varve/packaging" packaging/{prometheus-alerts.yml,grafana-dashboard.json}
 install -m 0644 LICENSE-MIT "$share/doc/varve/copyright"
 gzip -9n <CHANGELOG.md >"$share/doc/varve/changelog.gz"
