@@ -51,7 +51,7 @@ Commit 962905ff, in the [earlier setup](where-the-time-goes.md#setup): root's mo
 | Flat memory | **Missed**: a median server grew from 5.1 to 8.2 GiB, by 0.35 GiB per minute at first and 0.08 at the end. Its leased keys rose with the cold reads from 0.4 to 2.7 million, and would stop at 3 million. A mount grew from 47 to 61 MiB |
 | A destroyed server: no call over 2 s | **Not shown**: 4.4 s within 5 s of it. Calls without a fault took up to 7.9 s, so this run cannot separate the two |
 | All copies back in 10 minutes | **Missed**: 11 of 12 after 505 s, and the last after 745 s |
-| fsck to its end | Clean after 919 s, of which 810 were under the load, through both faults |
+| fsck to its end | Clean after 919 s, of which 810 were under the load, through both faults. A second one, after the run, was clean after 398 s |
 | Power loss | The first changes completed about 2 s after the start, and 50,000 per second after 6 s. `scripts/check-acknowledged-changes` made 124,033 changes around it on 400 mounts, and found each on the servers. `climate` checks its own only by later calls |
 | Cold `stat` | 154 ms in the median, over the whole run |
 
