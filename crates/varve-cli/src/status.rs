@@ -227,7 +227,11 @@ fn list_conditions(status: &ShardStatus, is_up: &[bool]) -> Vec<(&'static str, S
     }
     if status.in_doubt_count > 0 {
         let (count, peers) = (status.in_doubt_count, join_servers(&status.awaited_peers));
-        conditions.push(("in doubt", format!("{count} transactions wait for servers {peers}")));
+        let details = match status.awaited_peers.is_empty() {
+            true => format!("{count} transactions are in recovery"),
+            false => format!("{count} transactions wait for servers {peers}"),
+        };
+        conditions.push(("in doubt", details));
     }
     let mut peers = status.unreachable_peers.clone();
     peers.retain(|peer| is_up.get(peer.to_index()) == Some(&true));
@@ -326,7 +330,7 @@ fn format_report(report: &Report) -> String {
 
 fn format_metadata_status(status: &ShardStatus) -> String {
     let in_doubt = match status.in_doubt_count {
-        0 => "0".into(),
+        count if count == 0 || status.awaited_peers.is_empty() => count.to_string(),
         count => format!("{count} (for {})", join_servers(&status.awaited_peers)),
     };
     format!(
@@ -343,4 +347,17 @@ fn format_metadata_status(status: &ShardStatus) -> String {
 fn format_data_status(status: &DataServerStatus) -> String {
     let space = format_space(status.free_bytes, status.total_bytes);
     format!("{space}\t{}\t{}", BinaryBytes(status.read_bytes), BinaryBytes(status.written_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_doubt_count_without_awaited_peers_has_no_server_list() {
+        let status = ShardStatus { in_doubt_count: 2, ..ShardStatus::default() };
+        let expected = [("in doubt", "2 transactions are in recovery".to_owned())];
+        assert_eq!(list_conditions(&status, &[]), expected);
+        assert!(format_metadata_status(&status).ends_with(" ms\t2"));
+    }
 }
