@@ -13,6 +13,15 @@ pub const MAX_SNAPSHOT_COUNT: usize = 1024;
 pub const SNAPSHOT_DIRECTORY_NAME: &str = ".snapshots";
 /// The shard that names snapshots, and drives their cuts.
 pub const CATALOG_SHARD: ShardId = ShardId(0);
+/// The highest three bits of each `st_ino` that a mount shows in snapshots. No live inode, alias or
+/// internal inode has them.
+pub const SNAPSHOT_NUMBER_PREFIX: u64 = 0b110 << 61;
+pub const SNAPSHOT_NUMBER_MASK: u64 = 0b111 << 61;
+
+/// Returns whether `st_ino` is that of `.snapshots`, or of an inode in a snapshot.
+pub fn is_snapshot_inode_number(st_ino: u64) -> bool {
+    st_ino & SNAPSHOT_NUMBER_MASK == SNAPSHOT_NUMBER_PREFIX
+}
 
 /// Counts the cuts of a cluster. A snapshot holds the transactions up to the epoch that identifies it.
 #[derive(

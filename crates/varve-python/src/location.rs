@@ -17,7 +17,7 @@ use rustix::fs::{Mode, OFlags};
 use varve_client::proxy::read_file_identity;
 use varve_client::{Client, ClientOptions, Error, MountConnector};
 use varve_cluster::read_mount_table;
-use varve_proto::{DirectoryHandle, Errno, InodeId, Name};
+use varve_proto::{DirectoryHandle, Errno, InodeId, Name, is_snapshot_inode_number};
 
 use crate::failure::Failure;
 
@@ -163,8 +163,10 @@ async fn resolve_directory(
     local: Result<LocalDirectory, Failure>,
 ) -> Result<Arc<Directory>, Failure> {
     let LocalDirectory { mount, path: local_path, inode_number } = local?;
-    let create_failure =
-        || Failure::new(Errno::ESTALE, "The directory was moved or removed, or is in a snapshot");
+    if is_snapshot_inode_number(inode_number) {
+        return Err(Errno::EROFS.into());
+    }
+    let create_failure = || Failure::new(Errno::ESTALE, "The directory was moved or removed");
     let path =
         mount.root.join(local_path.strip_prefix(&mount.mount_point).map_err(|_| create_failure())?);
     let handle = match mount.client.resolve_directory(path.as_os_str().as_bytes()).await {

@@ -111,6 +111,23 @@ class Operations(MountTest):
         varve.unlink_many(["symlink/0"])
         self.assertEqual(os.listdir("directory"), [])
 
+    def test_snapshot_is_readable_and_its_changes_give_erofs(self) -> None:
+        os.mknod("file")
+        run_varve("snapshot", "create", "saved")
+        directory = FIRST / ".snapshots/saved" / Path.cwd().name
+        file = directory / "file"
+        self.assertEqual(varve.stat_many([file]), [file.stat()])
+        for call, *arguments in [
+            (varve.mkdir, directory / "new"),
+            (varve.mkdir, FIRST / ".snapshots/new"),
+            (varve.unlink_many, [file]),
+            (varve.rename, file, "new"),
+            (varve.rename, "file", directory / "new"),
+            (varve.link_many, [(file, "new")]),
+        ]:
+            with self.subTest(call=call.__name__, arguments=arguments):
+                self.assertEqual(get_errno(call, *arguments), errno.EROFS)
+
     def test_all_operations_are_attempted_and_each_failure_names_its_paths(self) -> None:
         create_files("files", 3)
         pairs = [("files/0", "files/1"), ("missing", "a"), ("files/2", "b")]

@@ -5,24 +5,24 @@ use std::sync::Arc;
 use fuser::{FileAttr, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use varve_proto::{Errno, InodeId, Node, SnapshotEpoch};
+use varve_proto::{
+    Errno, InodeId, Node, SNAPSHOT_NUMBER_MASK, SNAPSHOT_NUMBER_PREFIX, SnapshotEpoch,
+    is_snapshot_inode_number,
+};
 
 use super::View;
 
-/// No live inode, alias or internal inode has a number with these highest three bits.
-const NUMBER_PREFIX: u64 = 0b110 << 61;
-const PREFIX_MASK: u64 = 0b111 << 61;
-pub(super) const CATALOG_NUMBER: INodeNo = INodeNo(NUMBER_PREFIX);
+pub(super) const CATALOG_NUMBER: INodeNo = INodeNo(SNAPSHOT_NUMBER_PREFIX);
 
 pub(super) fn is_snapshot_number(number: INodeNo) -> bool {
-    number.0 & PREFIX_MASK == NUMBER_PREFIX
+    is_snapshot_inode_number(number.0)
 }
 
 /// A number is the same after the kernel has forgotten its inode, so that programs find hard links.
 /// The inodes of one snapshot have distinct numbers, and those of different snapshots almost always.
 pub(super) fn compute_number(epoch: SnapshotEpoch, inode: InodeId) -> INodeNo {
     let offset = (u64::from(epoch.0) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 3;
-    INodeNo(NUMBER_PREFIX | (inode.0.wrapping_add(offset) & !PREFIX_MASK))
+    INodeNo(SNAPSHOT_NUMBER_PREFIX | (inode.0.wrapping_add(offset) & !SNAPSHOT_NUMBER_MASK))
 }
 
 #[derive(Clone)]
@@ -51,7 +51,7 @@ impl NodeTable {
             (known.view.epoch, known.node) != (node.view.epoch, node.node)
         };
         while number == CATALOG_NUMBER || nodes.get(&number).is_some_and(is_other) {
-            number = INodeNo(NUMBER_PREFIX | ((number.0 + 1) & !PREFIX_MASK));
+            number = INodeNo(SNAPSHOT_NUMBER_PREFIX | ((number.0 + 1) & !SNAPSHOT_NUMBER_MASK));
         }
         node.attributes.ino = number;
         let (node, lookup_count) = nodes.entry(number).or_insert((node, 0));
