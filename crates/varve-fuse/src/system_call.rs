@@ -112,6 +112,17 @@ impl SystemCall {
         Some(if is_exchange { RenameKind::Exchange } else { RenameKind::Move })
     }
 
+    /// Returns whether this call is known to open, execute or truncate a file by its path.
+    pub(crate) fn uses_contents_by_path(&self) -> bool {
+        match self.number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_open | libc::SYS_creat => true,
+            libc::SYS_openat | libc::SYS_openat2 | libc::SYS_truncate => true,
+            libc::SYS_execve | libc::SYS_execveat => true,
+            _ => false,
+        }
+    }
+
     pub(crate) fn is_global_sync(&self) -> bool {
         self.number == libc::SYS_sync
     }

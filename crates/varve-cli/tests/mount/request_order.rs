@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use varve_client::{Client, Error};
-use varve_cluster::testing::TestCluster;
+use varve_cluster::testing::{TestCluster, expect_failure, wait_until};
 use varve_fuse::{CallClassifier, Caller, DentryKey, INodeNo, KernelCall, Namespace, RenameKind};
 use varve_proto::{Credentials, Errno, LayoutRequest, Name, ShardId, ShardSet};
 
@@ -128,6 +128,51 @@ async fn adjacent_lookups_of_one_name_give_one_type() {
     assert_eq!(look_up_type().await, Ok(directory_type));
     harness.start_walk().await;
     assert_eq!(look_up_type().await, Err(Errno::ENOENT.into()));
+}
+
+/// Returns the node number in the reply to the second of two adjacent lookups by `caller`, and the
+/// numbers of the file and the directory that another client exchanges between those lookups.
+async fn look_up_exchanged_name(caller: Caller) -> (INodeNo, [INodeNo; 2]) {
+    let harness = Harness::start();
+    harness.other_client.create("/name", 0o644).await.unwrap();
+    harness.other_client.mkdir("/other", 0o755, LayoutRequest::Default).await.unwrap();
+    let look_up_number =
+        || async { harness.namespace.look_up_entry(caller, create_key("name")).await.unwrap().ino };
+    let file_number = look_up_number().await;
+    harness.other_client.exchange("/name", "/other").await.unwrap();
+    let number = look_up_number().await;
+    (number, [file_number, harness.look_up_name("name").await.unwrap()])
+}
+
+/// An OPEN of a file's alias gives `ESTALE`, and the kernel repeats an `open` only once.
+#[tokio::test]
+async fn open_gets_no_alias_from_adjacent_lookups_of_one_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let fifo_path = directory.path().join("fifo");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &fifo_path, rustix::fs::Mode::RWXU).unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    // This thread stays in its `open` until the process exits.
+    std::thread::spawn(move || {
+        sender.send(rustix::thread::gettid().as_raw_pid().cast_unsigned()).unwrap();
+        std::fs::File::open(fifo_path)
+    });
+    let thread_id = receiver.recv().unwrap();
+    wait_until("the thread sleeps in `openat`", || {
+        let text = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).unwrap();
+        text.starts_with(&format!("{} ", libc::SYS_openat))
+    });
+    let (number, own_numbers) = look_up_exchanged_name(Caller { thread_id, ..get_caller() }).await;
+    assert!(own_numbers.contains(&number), "{number:?} is not in {own_numbers:?}");
+}
+
+#[tokio::test]
+async fn untraceable_open_gets_no_alias_from_adjacent_lookups_of_one_name() {
+    let untraceable_caller = Caller { thread_id: i32::MAX.cast_unsigned(), ..get_caller() };
+    let (number, own_numbers) = look_up_exchanged_name(untraceable_caller).await;
+    expect_failure("names-23", || {
+        anyhow::ensure!(own_numbers.contains(&number), "{number:?} is not in {own_numbers:?}");
+        Ok(())
+    });
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use crate::caller::Caller;
 use crate::dentry_table::DentryState;
 use crate::inode_table::DentryKey;
 use crate::recent_lookup::FoundEntry;
-use crate::system_call::RenameKind;
+use crate::system_call::{RenameKind, SystemCall};
 
 impl Namespace {
     /// Precedes the reply to a lookup that found `node` and may be that of a rename's target. Returns
@@ -67,7 +67,12 @@ impl Namespace {
         // Both lookups belong to one system call, so that result is valid for any caller. `ESTALE` would
         // not be: the kernel ignores it in a revalidation, and `mkdir` returns it.
         let origin = LookupOrigin::read_origin(caller.thread_id).await;
-        (origin.is_operand || origin == LookupOrigin::default()).then_some(attributes)
+        if origin != LookupOrigin::default() {
+            return origin.is_operand.then_some(attributes);
+        }
+        // That result gets an alias, and a request for the contents of an alias gives `ESTALE`.
+        let call = SystemCall::read_call(caller.thread_id).await;
+        call.is_none_or(|it| !it.uses_contents_by_path()).then_some(attributes)
     }
 
     /// The kernel refuses a rename if one operand is an ancestor of the other's parent. Gives `ESTALE`
