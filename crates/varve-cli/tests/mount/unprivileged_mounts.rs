@@ -93,6 +93,37 @@ fn run_contents_script(mounts: &MountedCluster, script: &str) -> String {
     run_in_user_mount(mounts, &["\n", include_str!("contents.py"), script].concat())
 }
 
+/// A paused mount blocks the walk of the target, so the move follows the walk of the source. A wait for
+/// the dentry's move under the rename lock would add its whole timeout of 1 s to each of the renames.
+#[test]
+fn rename_in_a_moved_directory_does_not_wait_for_its_own_lock() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+os.mkdir(PAUSED_MOUNT := f"{LOCAL}/paused")
+subprocess.run([f"{LOCAL}/varve", "mount", "--config", f"{CLUSTER}/cluster.toml", PAUSED_MOUNT], check=True)
+atexit.register(subprocess.run, ["fusermount3", "-u", "-z", PAUSED_MOUNT], check=True)
+os.mkdir("new"), os.mkdir("target"), os.symlink(f"{MOUNT}/target", "link")
+def permit_tracing() -> None:
+    """Yama may hide a caller from all but its ancestors. Without Yama, this call fails."""
+    PR_SET_PTRACER, PR_SET_PTRACER_ANY = 0x59616D61, ctypes.c_ulong(-1)
+    LIBC.prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY)
+def measure_rename(index: int) -> float:
+    os.makedirs(f"old/{index}"), create_file(f"old/{index}/file")
+    descriptor = os.open(f"old/{index}", os.O_PATH)
+    with pause_processes([find_mount_process(PAUSED_MOUNT)]):
+        call = Call(lambda: (permit_tracing(), os.rename("file", f"{PAUSED_MOUNT}/link/{index}", src_dir_fd=descriptor)))
+        wait_until(lambda: read_file(f"/proc/{call.process_id}/wchan") == b"request_wait_answer")
+        os.rename(f"{SECOND}/old/{index}", f"{SECOND}/new/{index}")
+        start_time = time.monotonic()
+    assert call.wait_for_result() == "ok"
+    return time.monotonic() - start_time
+durations = [measure_rename(index) for index in range(5)]
+assert min(durations) < 1, durations
+print(*sorted(os.listdir(f"{SECOND}/target")))
+"#;
+    assert_eq!(run_contents_script(&mounts, script), "0 1 2 3 4\n");
+}
+
 /// `syncfs` would confirm their stores without a request.
 #[test]
 fn writable_mappings_are_refused_on_a_mount_that_syncfs_does_not_reach() {

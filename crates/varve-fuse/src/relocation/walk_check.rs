@@ -77,12 +77,26 @@ impl Relocator {
         }
         self.wait_for_pending_replies(number).await;
         let start_time = Instant::now();
+        let start_updates = || {
+            let mut numbers = self.list_unconfirmed(number, follows_lookup);
+            numbers.retain(|&it| self.is_reachable(it) && !self.has_recent_failure(it));
+            join_all(numbers.into_iter().map(|number| self.start_update(number)))
+        };
+        // A rename may hold the kernel's rename lock, which a move needs. Its lookups check its
+        // ancestors, so only `..` needs the move.
+        if certainty == WalkCertainty::Unknown
+            && !has_parent_link
+            && let Some(call) = SystemCall::read_call(thread_id).await
+            && call.find_rename_kind().is_some()
+            && !call.may_have_parent_component().await
+        {
+            drop(start_updates());
+            return Ok(());
+        }
         // The first round may join a task that has read the entry before this call.
         let update_dentries = async {
             for _ in 0..2 {
-                let mut numbers = self.list_unconfirmed(number, follows_lookup);
-                numbers.retain(|&it| self.is_reachable(it) && !self.has_recent_failure(it));
-                join_all(numbers.into_iter().map(|number| self.start_update(number))).await;
+                start_updates().await;
             }
         };
         // Only `getcwd` needs the ancestors, and only `..` needs the parent.
