@@ -107,6 +107,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [full-size-0.3.0](full-size-0.3.0.md) | Does 0.3.0 hold that size through faults, and does it scale to 64 servers? |
 | | [leader-change](leader-change.md) | Where does the time go when a shard changes its leader under load? |
 | | [admission](admission.md) | What keeps overload from becoming a collapse? |
+| | [overload-rate-0.3.0](overload-rate-0.3.0.md) | Why did the check of 0.3.0 miss its limits on the rate under overload, and on waits for a server without clients? |
 | | [direct-acknowledgements](direct-acknowledgements.md) | What do six hops instead of eight gain? |
 | | [late-votes](late-votes.md) | How do the appends of a change overlap without weakening failure isolation? |
 | | [commit-tail](commit-tail.md) | What sets the p99 of `climate`, and which pacing is best? |

@@ -72,7 +72,7 @@ A *power loss* cuts the network, shuts the file system down without a flush of i
 | 5 s, when a metadata server loses all its clients but not its peers | 4.4, 4.6, 5.1 and 5.5 s. Its detection takes about 3 s, and the handover 1 s |
 | 5 s, after two power losses 1.3 s apart | Two listings took 5.1 s, at a load average of 155 |
 
-No call failed in those runs.
+No call failed in those runs. The first and third limits have [a later diagnosis](overload-rate-0.3.0.md).
 
 ## Wrong guesses
 

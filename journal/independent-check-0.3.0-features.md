@@ -28,7 +28,7 @@ The second came from an old reproduction that now timed out, which looked like a
 These were noticed too:
 
 - After the loss or a short outage of a data server under snapshots and overwrites, `varve status --check` twice failed for about two minutes with one file that lacked a copy. On the one occasion that fsck ran meanwhile, it found none. It was an unfinished clone, which 71b3811d no longer counts; this check did not confirm that fix.
-- A change through the Python package below `.snapshots` gives `ESTALE`, where the kernel gives `EROFS`.
+- A change through the Python package below `.snapshots` gives `ESTALE`, where the kernel gives `EROFS`. It was fixed after this check.
 - A mount's process once stayed for 60 s after `umount --lazy`. Another program's mount namespace may have had a copy of it. It did not recur in 40 trials.
 
 ## Promises and counts
