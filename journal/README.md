@@ -109,6 +109,10 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [admission](admission.md) | What keeps overload from becoming a collapse? |
 | | [overload-rate-0.3.0](overload-rate-0.3.0.md) | Why did the check of 0.3.0 miss its limits on the rate under overload, and on waits for a server without clients? |
 | | [direct-acknowledgements](direct-acknowledgements.md) | What do six hops instead of eight gain? |
+| | [contended-keys](contended-keys.md) | How do many changes of one name wait? |
+| | [removal-batches](removal-batches.md) | How does `rm -r` check its path once per batch? |
+| | [profile-guided-build](profile-guided-build.md) | What does a profile gain, and how does it stay valid? |
+| | [comparison-with-format-4](comparison-with-format-4.md) | What became faster or slower since 613eebc? |
 | | [late-votes](late-votes.md) | How do the appends of a change overlap without weakening failure isolation? |
 | | [commit-tail](commit-tail.md) | What sets the p99 of `climate`, and which pacing is best? |
 | | [frames-and-acknowledgements](frames-and-acknowledgements.md) | What do shared frames and delayed TCP acknowledgements save? |
@@ -117,6 +121,10 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [release-0.3.0-figures](release-0.3.0-figures.md), [figures-before-0.3.0](figures-before-0.3.0.md) | Which targets does 0.3.0 meet, and what did earlier versions reach? |
 | | [performance](figures-0.1/performance.md), [scale](figures-0.1/scale.md), [fault-tolerance](figures-0.1/fault-tolerance.md) | What were the figures of 0.1? |
 | Format 5 | [format-5](format-5.md) | What does the format hold for rolling upgrades, and how do old disks open? |
+| | [snapshots](snapshots.md), [snapshot-contents](snapshot-contents.md) | How does a snapshot keep names and contents? |
+| | [quotas](quotas.md) | How is usage counted and limited? |
+| | [immutable-inodes](immutable-inodes.md) | How is `chattr +i` enforced? |
+| | [review-of-changed-tests](review-of-changed-tests.md), [strict-simulator-checks](strict-simulator-checks.md) | Which tests had become less strict? |
 | | [test-cycle](test-cycle.md) | Where does the time of CI go? |
 | | [short-manual](short-manual.md) | Where does each kind of fact belong, and which examples were wrong? |
 | | [client-layers](client-layers.md) | What belongs in the client library, and which names changed? |
