@@ -78,7 +78,9 @@ The virtual CPUs waited for the host for 2 to 3 s in runs of 7 minutes, **but fo
 | d2ea654a | 60 | 236, 253, 260 | 71, 76, 62 | 778, 878, 901 | 31, 11, 26 |
 
 **The final figure is 21% below the first.** The guests differed, and the later loops directly followed `populate`, while the first had four minutes of fixed rates between. 613eebc's library did not run on the later guests, so there is no control.
-To look for a regression, we alternated 184bbd76 and f546cf9a, which follows d2ea654a, on a loaded machine with 6 empty servers and windows of 8 s: 137, 149, 151 against 161, 151, 148. That shows none, so we attribute the difference to the conditions.
+To look for a regression, we alternated 184bbd76 and f546cf9a, which follows d2ea654a, on a loaded machine with 6 empty servers and windows of 8 s: 137, 149, 151 against 161, 151, 148. That shows none.
+We then alternated 184bbd76 and 96e223fd, which has the released code and its new profile, on one otherwise idle guest, with 20 million files and windows of 30 s directly after `populate`: 243, 258, 289 against 253, 270, 284.
+So the difference came from the conditions.
 The manual has the lower figure, because it is the final commit's. The search for the highest rate was not repeated.
 
 ## The first working version, snapshots and failover
