@@ -60,7 +60,8 @@ fn list_outdated_processes(inventory: &Inventory, authority: AuthorityId) -> Vec
     let clients = inventory.clients.values().filter(|client| {
         client.is_connected && client.certificates.iter().all(|it| it.authority != authority)
     });
-    let clients = clients.map(|client| escape_bytes(client.get_name().as_bytes()));
+    // The clients of one process share a name, and would displace others from the printed names.
+    let clients = clients.map(|it| escape_bytes(it.get_name().as_bytes())).sorted().dedup();
     unreachable.chain(servers.map(|(server, _)| server.to_string())).chain(clients).collect()
 }
 
