@@ -206,6 +206,14 @@ impl Client {
         self.get_engine().get_config()
     }
 
+    /// Returns the latest version whose requests this client may send: the cluster's active version,
+    /// as far as this program and its mount support it. It never falls. It may be too low until a
+    /// server has answered one call.
+    #[inline]
+    pub fn get_active_version(&self) -> u32 {
+        self.get_engine().get_active_version()
+    }
+
     pub fn get_timeout(&self) -> Option<Duration> {
         self.timeout
     }

@@ -117,6 +117,7 @@ impl Connector {
             first_leaders: shards.map(|shard| cluster.get_first_leader(shard)).collect(),
             is_replicated: cluster.replica_count > 1,
             root_squash: cluster.root_squash,
+            min_active_version: varve_proto::MIN_ACTIVE_VERSION,
             has_kernel_acls: cluster.acls != Some(false),
             lease_term: cluster.get_lease_term(),
             seed: options.succession.map_or(ClusterId::generate_random().0, |it| it.client_id.0),

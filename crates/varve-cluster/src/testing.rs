@@ -125,6 +125,15 @@ impl TestCluster {
         Self { cluster, specification, ports, temporary_directory }
     }
 
+    /// Makes a cluster that has never started write the previous format until `varve upgrade finalize`,
+    /// as an upgraded one does.
+    pub fn keep_previous_format(&self) {
+        let path = self.load_config().unwrap().get_credentials_path(varve_net::Role::Server);
+        let mut file = varve_net::CredentialFile::load_file(&path).unwrap();
+        file.initial_version = 0;
+        file.save_file(&path).unwrap();
+    }
+
     /// Makes the clients and mounts that start from now on write small files to the data servers.
     pub fn disable_inline_files(&self) {
         let mut config = self.load_config().unwrap();

@@ -155,7 +155,4 @@ pub enum LogRecord {
     FileWriters(Vec<(varve_proto::InodeId, SnapshotEpoch)>),
     /// The shard records the uses of files and the renames of directories from this time on.
     RecordingStart(Timestamp),
-    /// From version 6 on: the body of a `SectionKind::Greeting`.
-    #[cfg(feature = "next-release")]
-    Greeting([u8; 16]),
 }

@@ -223,8 +223,6 @@ impl Replay {
             LogRecord::RecordingStart(time) => database.namespace.recording_start = Some(time),
             LogRecord::Usage(record) => database.namespace.usage.load_record(record),
             LogRecord::QuotaLimits(limits) => _ = self.context.quotas.limits.merge_entries(limits),
-            #[cfg(feature = "next-release")]
-            LogRecord::Greeting(_) => {}
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
             LogRecord::FileWriters(files) => {
                 let writers = &mut database.namespace.file_writers;

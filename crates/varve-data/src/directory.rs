@@ -8,7 +8,7 @@
 //! | `journal/` | One record per change, stored twice. Concurrent requests share one `fdatasync`. After 16 MiB or 30 s, a checkpoint calls `syncfs` and updates the index |
 //! | `incarnations` | 16 bytes for each start of the server: a random identity and the journal position |
 //! | `probe` | One byte, which the probe overwrites |
-//! | `access-list` | Evictions and revocations, once there are any |
+//! | `access-list` | The active version, evictions and revocations |
 //! | `settings.toml` | The cluster's copy count and draining servers, with a checksum, once a command has set them |
 
 use std::fs;

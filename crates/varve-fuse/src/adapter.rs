@@ -19,7 +19,8 @@ use varve_client::engine::Clock;
 use varve_client::proxy::ConnectionRequest;
 use varve_client::{BootClock, Client, Error, SOCKET_XATTR_NAME};
 use varve_proto::{
-    Errno, InodeId, LockClass, LockRequest, NewFile, WIRE_VERSIONS, XattrChange, is_acl_xattr,
+    Errno, InodeId, LockClass, LockRequest, NewFile, VersionRange, WIRE_VERSIONS, XattrChange,
+    is_acl_xattr,
 };
 
 use crate::attributes::ReplyAttributes;
@@ -391,7 +392,8 @@ impl Filesystem for Adapter {
         }
         let operation = async move {
             if name == SOCKET_XATTR_NAME.as_bytes() {
-                return Ok(WIRE_VERSIONS.to_string().into());
+                let versions = VersionRange { max: client.get_active_version(), ..WIRE_VERSIONS };
+                return Ok(versions.to_string().into());
             } else if let Some(connection) = ConnectionRequest::from_xattr_name(&name) {
                 let directory = namespace.get_directory(number)?;
                 connect_caller(proxy_server, caller, connection, directory, false).await?;

@@ -13,7 +13,8 @@ use rustc_hash::FxHashMap;
 use varve_core::{LeaseTimer, ProtocolError};
 use varve_proto::codec::decode_value;
 use varve_proto::{
-    ChannelHeader, MetadataServerId, MonotonicTime, RenewalRequest, SectionKind, ShardId,
+    ChannelHeader, MIN_ACTIVE_VERSION, MetadataServerId, MonotonicTime, RenewalRequest,
+    SectionKind, ShardId,
 };
 
 use self::redirect::PendingRedirect;
@@ -38,6 +39,7 @@ pub(crate) struct ClientRouter {
     redirects: BTreeMap<ShardId, PendingRedirect>,
     /// The size of a shard's queue of client events from which requests are refused.
     queue_bytes: usize,
+    active_version: u32,
 }
 
 fn check_overflow(led: &LedShard, queue_bytes: usize) -> Result<(), ProtocolError> {
@@ -61,6 +63,7 @@ impl ClientRouter {
             last_socket: 0,
             redirects: BTreeMap::new(),
             queue_bytes,
+            active_version: MIN_ACTIVE_VERSION,
         }
     }
 
@@ -146,11 +149,10 @@ impl ClientRouter {
                 self.contact.handle_stall_report(holder, context);
                 shards.call_servers(move |server| server.extend_holds(holder));
             }
-            #[cfg(feature = "next-release")]
-            (SectionKind::Greeting, _) => {
-                let text = decode_value(body)?;
-                context.notices.push_back(crate::Notice::Info("received a greeting".into()));
-                shards.call_servers(move |server| server.log_greeting(text));
+            (SectionKind::ActiveVersion, _) => {
+                client.count_unread_reply()?;
+                client.is_following_version = true;
+                client.send_value(header, &self.active_version, context);
             }
             (SectionKind::Open, None) => client.send_close(shard, number, context),
             (SectionKind::Open, Some(led)) => {
@@ -232,6 +234,15 @@ impl ClientRouter {
     pub(crate) fn announce_map(&mut self, context: &mut Context) {
         for client in self.sockets.values_mut().filter(|client| client.is_following_map()) {
             client.send_map_summary(context);
+        }
+    }
+
+    /// Sends `version` to the clients that have requested the active version, now and later.
+    pub(crate) fn announce_active_version(&mut self, version: u32, context: &mut Context) {
+        self.active_version = version;
+        let header = ChannelHeader::from_kind(SectionKind::ActiveVersion);
+        for client in self.sockets.values().filter(|client| client.is_following_version) {
+            client.send_value(header, &version, context);
         }
     }
 

@@ -86,7 +86,7 @@ fn write_list(path: &Path, list: &AccessList) -> io::Result<()> {
 }
 
 impl AccessControl {
-    /// Reads the list that is stored in the server's `directory`.
+    /// Reads the list that is stored in the server's `directory`, and adds the initial version of `credentials`.
     pub fn load_list(
         credentials: TlsCredentials,
         directory: &Path,
@@ -97,14 +97,19 @@ impl AccessControl {
             tracing::warn!(?path, %error, "the access list will be copied from other servers");
             Ok(AccessList::default())
         })?);
-        Ok(Arc::new(Self {
+        let finalized_version = credentials.get_file().initial_version;
+        let initial_list = AccessList { finalized_version, ..AccessList::default() };
+        check_active_version(initial_list.get_active_version())?;
+        let access = Arc::new(Self {
             credentials,
             stored_digest: Arc::new(current.digest.into()),
             current: watch::Sender::new(current),
             path,
             server_config: Mutex::default(),
             connections: Mutex::default(),
-        }))
+        });
+        access.merge_list(&initial_list);
+        Ok(access)
     }
 
     pub fn get_list(&self) -> Arc<AccessList> {

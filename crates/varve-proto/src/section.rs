@@ -33,9 +33,9 @@ pub enum SectionKind {
     /// The first section of a client whose previous connection stalled soon after its handshake, as
     /// on a path that loses large packets. The body is the encoded [`ClientId`].
     StallReport,
-    /// A client's first section in wire version 6. Shards log its body once that is the active version.
-    #[cfg(feature = "next-release")]
-    Greeting,
+    /// From wire version 6 on. A client's has no body. The server answers with its encoded active
+    /// version, at once and after each change.
+    ActiveVersion,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! | Part | Rule |
 //! |---|---|
 //! | Connections | The hello, and a mount's socket attribute, carry a range of wire versions. Both ends use the highest that they share, and otherwise name both ranges |
-//! | Active version | The cluster map, each checkpoint and each shard's log hold the format that servers write. It is 5 from the first start of this release, and only `varve upgrade finalize` raises it, through the `access-list` of every server. Metadata servers then refuse peers that lack it |
+//! | Active version | The cluster map, each checkpoint and each shard's log hold the format that servers write. A new cluster starts with the latest, which its server credentials state. In any other it is at least 5, and only `varve upgrade finalize` raises it, through the `access-list` of every server. Metadata servers then refuse peers that lack it. Clients learn it before the first reply of a server, and a mount's socket offers no later version |
 //! | An unknown version | The server refuses to start, or that shard stops. It is never treated as damage |
 //! | Saved requests | Their form is independent of the wire format, and so is the digest that identifies a retry |
 //! | Inodes and stripes | They end in a list of optional fields, such as the project ID. They and entries are followed by their snapshot epoch, unless it is 0 |
@@ -13,9 +13,9 @@
 //! A released format never changes, not even by an appended variant. A change raises the versions in
 //! `varve-proto`, and adds golden encodings (`varve-core/tests/formats.rs`) and images
 //! (`varve-cli/tests/fixtures`). New records, stored values and messages between servers wait for the
-//! active version. Messages to and from clients depend on their connection's version. New keys in the
-//! cluster file wait until all nodes are upgraded. The Cargo feature `next-release` is an example,
-//! against which `scripts/test-upgrade.sh` runs.
+//! active version. So do new requests of clients, and a client gets a new reply only for such a request.
+//! New keys in the cluster file wait until all nodes are upgraded. `scripts/test-upgrade.sh` runs against
+//! the previous release.
 
 use std::fmt;
 
@@ -25,10 +25,10 @@ use serde::{Deserialize, Serialize};
 pub const WIRE_VERSIONS: VersionRange = VersionRange { min: 5, max: DISK_VERSION };
 
 /// The latest version of a metadata server's directory, and the highest active version.
-pub const DISK_VERSION: u32 = if cfg!(feature = "next-release") { 6 } else { 5 };
+pub const DISK_VERSION: u32 = 6;
 
-/// The version that this program writes until `varve upgrade finalize`. A cluster of an earlier one gets
-/// it at its start.
+/// The version that this program writes in an upgraded cluster until `varve upgrade finalize`. A cluster
+/// of an earlier one gets it at its start.
 pub const MIN_ACTIVE_VERSION: u32 = 5;
 
 /// The versions from `min` to `max`.

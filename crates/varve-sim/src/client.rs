@@ -45,6 +45,7 @@ impl ClientMachine {
             first_leaders: (0..MAX_SHARD_COUNT)
                 .map(|it| environment.config.get_first_leader(it))
                 .collect(),
+            min_active_version: environment.config.active_version,
             is_replicated: environment.config.replica_count > 1,
             lease_term: environment.config.settings.lease_term,
             initial_server_count: environment.config.get_initial_server_count(),

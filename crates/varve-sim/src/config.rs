@@ -23,6 +23,8 @@ pub struct ClusterConfig {
     pub added_server_count: usize,
     /// Shards that have been added without a server.
     pub added_shard_count: usize,
+    /// The default is the latest. The previous one is that of a cluster before `varve upgrade finalize`.
+    pub active_version: u32,
     pub replica_count: usize,
     pub data_server_count: u16,
     pub data_replica_count: u8,
@@ -61,6 +63,7 @@ impl ClusterConfig {
             spare_server_count: 0,
             added_server_count: 0,
             added_shard_count: 0,
+            active_version: varve_proto::DISK_VERSION,
             replica_count: 1,
             data_server_count: 0,
             data_replica_count: 1,

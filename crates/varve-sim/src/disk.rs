@@ -7,7 +7,10 @@ use std::collections::BTreeMap;
 use varve_core::create_initial_writes;
 use varve_host::{RetainedTable, StoreId};
 use varve_log::{LogHeader, LogStart, SimulatedStorage, format_log};
-use varve_proto::{LogPosition, MetadataServerId, ShardId, StoreGeneration, Timestamp};
+use varve_proto::{
+    AccessList, LogPosition, MIN_ACTIVE_VERSION, MetadataServerId, ShardId, StoreGeneration,
+    Timestamp,
+};
 
 pub use self::store::MemoryStore;
 use crate::config::ClusterConfig;
@@ -32,7 +35,7 @@ pub struct Disk {
     pub store_id: Option<StoreId>,
     pub other_stores: BTreeMap<StoreId, MemoryStore>,
     pub retained_tables: BTreeMap<RetainedTable, Vec<u8>>,
-    pub access_list: varve_proto::AccessList,
+    pub access_list: AccessList,
 }
 
 impl Disk {
@@ -59,13 +62,15 @@ impl Disk {
             (server.0..config.get_formatted_shard_count() as u8).step_by(config.server_count);
         let other_stores = shards.skip(1).map(ShardId).map(create_store).collect();
         let (store_id, store) = create_store(server.to_unreplicated_shard());
+        let is_finalized = config.active_version > MIN_ACTIVE_VERSION;
+        let finalized_version = if is_finalized { config.active_version } else { 0 };
         Self {
             log,
             store,
             store_id: Some(store_id),
             other_stores,
             retained_tables: BTreeMap::new(),
-            access_list: Default::default(),
+            access_list: AccessList { finalized_version, ..AccessList::default() },
         }
     }
 

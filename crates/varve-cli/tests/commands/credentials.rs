@@ -194,6 +194,9 @@ fn only_administrators_manage_nodes_and_bad_names_change_nothing() {
     let administrator =
         Machine::new(&cluster, "administrator", &["server.pem", "client.pem", "authority.pem"]);
     let node = add_node(&administrator, "node");
+    let list_path = cluster.get_directory().join("mds-0/access-list");
+    wait_until("the initial access list is stored", || list_path.exists());
+    let initial_list = std::fs::read(&list_path).unwrap();
     let lines = [
         "clients",
         "evict node",
@@ -211,7 +214,7 @@ fn only_administrators_manage_nodes_and_bad_names_change_nothing() {
     }
     administrator.run_line("evict unknown").expect_failure(1, &["no client has the name"]);
     administrator.run_line("credentials revoke unknown").expect_failure(1, &["--force"]);
-    assert!(!cluster.get_directory().join("mds-0/access-list").exists());
+    assert_eq!(std::fs::read(&list_path).unwrap(), initial_list);
 
     cluster.stop_all().unwrap();
     administrator

@@ -206,6 +206,7 @@ pub(crate) fn unpack_image(image_path: &Path, metadata_server_count: usize) -> T
     let [server_path, client_path] =
         [Role::Server, Role::Client].map(|role| config.get_credentials_path(role));
     generate_credentials(&server_path, &client_path).unwrap();
+    cluster.keep_previous_format();
     cluster
 }
 

@@ -40,6 +40,8 @@ pub(super) struct Dispatcher {
     pub(super) renewal_waiters: BTreeSet<usize>,
     pub(super) relays: Relays,
     pub(super) root_squash: bool,
+    /// The highest active version that a server has reported.
+    pub(super) active_version: u32,
     pub(super) counters: ClientCounters,
     pub(super) notice_handler: NoticeHandler,
     /// Set once the client is closing or closed.
@@ -63,6 +65,7 @@ impl Dispatcher {
             renewal_waiters: BTreeSet::new(),
             relays: Relays::default(),
             root_squash: config.root_squash,
+            active_version: config.min_active_version,
             counters: ClientCounters::default(),
             notice_handler: Arc::new(|_, _| {}),
             close_deadline: None,

@@ -33,7 +33,7 @@ mod session;
 mod watchdog;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -77,6 +77,8 @@ pub struct EngineConfig {
     /// If false, the engine learns it from the first leader that a server names.
     pub is_replicated: bool,
     pub root_squash: bool,
+    /// The cluster's active version is at least this. Servers report a later one.
+    pub min_active_version: u32,
     /// Whether a mount has its kernel apply access control lists.
     pub has_kernel_acls: bool,
     /// The cluster's lease term. The timers that detect a failure are proportional to it.
@@ -102,6 +104,7 @@ impl EngineConfig {
                 .collect(),
             is_replicated: false,
             root_squash: false,
+            min_active_version: varve_proto::MIN_ACTIVE_VERSION,
             has_kernel_acls: true,
             lease_term: varve_proto::limits::LEASE_TERM,
             seed,
@@ -175,6 +178,8 @@ pub struct Engine {
     shard_count: AtomicUsize,
     /// A copy of the dispatcher's field.
     root_squash: AtomicBool,
+    /// Likewise.
+    active_version: AtomicU32,
     dispatcher: Mutex<Dispatcher>,
 }
 
@@ -186,6 +191,7 @@ impl Engine {
             clock: Box::new(clock),
             shard_count: config.shard_count.into(),
             root_squash: config.root_squash.into(),
+            active_version: config.min_active_version.into(),
             dispatcher: Mutex::new(Dispatcher::new(&config, &root)),
             config,
         })
@@ -257,8 +263,15 @@ impl Engine {
         self.update_state(|state| {
             let result = receive::handle_frame(state, connection, frame, self.get_time());
             self.root_squash.store(state.root_squash, Ordering::Relaxed);
+            self.active_version.store(state.active_version, Ordering::Relaxed);
             result
         })
+    }
+
+    /// See [`crate::Client::get_active_version`].
+    #[inline]
+    pub fn get_active_version(&self) -> u32 {
+        self.active_version.load(Ordering::Relaxed)
     }
 
     /// Returns whether the cluster file, or a shard that has granted leases, states root squash.

@@ -63,6 +63,10 @@ fn handle_section(
         SectionKind::Opened => router.handle_opened(server, header),
         SectionKind::Close => router.handle_close(server, header, decode_value(body)?, now),
         SectionKind::MapSummary => router.handle_map_summary(decode_value(body)?, now),
+        SectionKind::ActiveVersion => {
+            let version = decode_value::<u32>(body)?.min(varve_proto::WIRE_VERSIONS.max);
+            dispatcher.active_version = dispatcher.active_version.max(version);
+        }
         kind => return Err(ProtocolError::UnexpectedSection(kind)),
     }
     Ok(())

@@ -42,6 +42,7 @@ pub const FIRST_ALIAS_NUMBER: u64 = 1 << 63;
 #[derive(Debug, Clone)]
 pub struct MountConnector {
     mount_point: PathBuf,
+    wire_version: u32,
 }
 
 impl Client {
@@ -67,7 +68,7 @@ impl MountConnector {
                 match VersionRange::parse_text(&text)
                     .and_then(|it| it.negotiate_version(WIRE_VERSIONS))
                 {
-                    Some(_) => Ok(Self { mount_point }),
+                    Some(wire_version) => Ok(Self { mount_point, wire_version }),
                     None => Err(io::Error::other(format!(
                         "the mount {mount_point:?} has wire version {text}, but this program has {WIRE_VERSIONS}"
                     ))),
@@ -103,6 +104,7 @@ impl MountConnector {
             cluster_id: cluster.cluster_id,
             shard_count: cluster.shard_count,
             root_squash: cluster.root_squash,
+            min_active_version: self.wire_version,
             options: ClientOptions { cache_capacity: 0, ..options },
             ..EngineConfig::new(cluster.initial_server_count, 0)
         };

@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use varve_net::{
-    Connection, DelayedAck, Hello, Purpose, ServerIdentity, ServerTable, append_frame_with,
-    read_tcp_info,
+    ConnectError, Connection, DelayedAck, Hello, Purpose, ServerIdentity, ServerTable,
+    append_frame_with, read_tcp_info,
 };
+use varve_proto::{ChannelHeader, SectionKind};
 
 use crate::engine::{ConnectionId, Disconnection, Engine};
 
@@ -80,16 +81,14 @@ async fn connect_server(
         let timeout = engine.get_config().options.silence_timeout;
         let (credentials, client) =
             (servers.get_credentials(), engine.get_config().get_client_id());
-        Connection::start_monitored_connection(socket, credentials, hello, client, timeout).await
-    };
-    #[cfg(feature = "next-release")]
-    let attempt = async {
-        let mut connection = attempt.await?;
-        if connection.wire_version >= 6 {
-            let header = varve_proto::ChannelHeader::from_kind(varve_proto::SectionKind::Greeting);
-            connection.write_frame(&header.encode_section(b"next release 6.0")).await?;
+        let mut connection =
+            Connection::start_monitored_connection(socket, credentials, hello, client, timeout)
+                .await?;
+        if connection.wire_version > engine.get_active_version() {
+            let header = ChannelHeader::from_kind(SectionKind::ActiveVersion);
+            connection.write_frame(&header.encode_section(&[])).await?;
         }
-        Ok::<_, varve_net::ConnectError>(connection)
+        Ok::<_, ConnectError>(connection)
     };
     attempt.await.map_err(|error| {
         if error.is_eviction() {

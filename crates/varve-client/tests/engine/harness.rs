@@ -233,7 +233,7 @@ impl Harness {
                 let header = ChannelHeader { kind: SectionKind::Close, ..header };
                 self.send_section(server, header, &encode_value(&Some(leader)));
             }
-            SectionKind::Relay | SectionKind::StallReport => {}
+            SectionKind::Relay | SectionKind::StallReport | SectionKind::ActiveVersion => {}
             SectionKind::Renewal => match decode_value(body).unwrap() {
                 RenewalRequest { is_probe: false, .. } => {}
                 probe if self.unresponsive.contains(MetadataServerId(server)) => {

@@ -98,14 +98,6 @@ impl ShardStateMachine {
         self.context.active_version
     }
 
-    #[cfg(feature = "next-release")]
-    pub fn log_greeting(&mut self, text: [u8; 16]) {
-        if self.context.active_version >= 6 {
-            self.context.outbox.append_record(&LogRecord::Greeting(text));
-            self.context.outbox.request_flush();
-        }
-    }
-
     pub fn get_data_settings(&self) -> DataSettings {
         self.context.database.namespace.data_settings.clone()
     }

@@ -33,6 +33,8 @@ pub(super) struct ClientSocket {
     /// The client runs on another machine.
     pub(super) is_remote: bool,
     pub(super) has_reported_stall: bool,
+    /// The client has requested the active version.
+    pub(super) is_following_version: bool,
     pub(super) channels: SmallVec<[Channel; 4]>,
     /// The shards that wait for the socket to take their frames.
     pub(super) blocked_shards: ShardSet,
@@ -54,6 +56,7 @@ impl ClientSocket {
             is_administrator,
             is_remote,
             has_reported_stall: false,
+            is_following_version: false,
             channels: SmallVec::new(),
             blocked_shards: ShardSet::EMPTY,
             unread_reply_count: 0,

@@ -40,6 +40,9 @@ impl Host {
         self.has_access_list_changed = true;
         self.context.logs.replicator.set_active_version(self.access_list.finalized_version);
         self.shards.0.values_mut().for_each(|led| send_to_shard(&additions, led));
+        if let version @ 1.. = additions.finalized_version {
+            self.clients.announce_active_version(version, &mut self.context);
+        }
         let message = HostMessage::AccessList(Box::new(additions));
         for peer in
             MetadataServerSet::from_count(varve_proto::limits::MAX_METADATA_SERVER_COUNT).iter()

@@ -11,7 +11,7 @@ use rcgen::{
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, DnsName, PrivateKeyDer, PrivatePkcs8KeyDer};
-use varve_proto::{AccessList, AuthorityId, CertificateIdentity, Timestamp};
+use varve_proto::{AccessList, AuthorityId, CertificateIdentity, DISK_VERSION, Timestamp};
 
 use super::file::{KeyedCertificate, read_text, remove_byte_order_mark, save_blocks};
 use super::{AnyError, CredentialError, CredentialFile, SERVER_NAME, SHARED_CLIENT_NAME};
@@ -73,9 +73,11 @@ pub fn generate_credentials(server_path: &Path, client_path: &Path) -> Result<()
     let mut request_key = vec![0; REQUEST_KEY_BYTES];
     let random = super::create_provider().secure_random;
     random.fill(&mut request_key).expect("the kernel provides random bytes");
-    for (path, name) in [(server_path, SERVER_NAME), (client_path, SHARED_CLIENT_NAME)] {
+    let files = [(server_path, SERVER_NAME, DISK_VERSION), (client_path, SHARED_CLIENT_NAME, 0)];
+    for (path, name, initial_version) in files {
         let issue_file = || authority.issue_file(name, Timestamp(1), None, &request_key);
-        CredentialError::add_path(path, issue_file)?.save_file(path)?;
+        let file = CredentialError::add_path(path, issue_file)?;
+        CredentialFile { initial_version, ..file }.save_file(path)?;
     }
     authority.save_file(&authority_path)
 }
@@ -156,6 +158,7 @@ impl Authority {
             certificates: vec![KeyedCertificate { identity, certificate, key }],
             authorities,
             request_key: request_key.into(),
+            initial_version: 0,
         })
     }
 }

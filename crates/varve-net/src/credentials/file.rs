@@ -2,6 +2,7 @@
 //!
 //! It is PEM: the holder's certificates, newest first; those of the authorities that it trusts; the
 //! request key; and the keys of the holder's certificates. Only a server has several, during a rotation.
+//! The first server credentials of a cluster also state its initial format.
 
 use std::collections::BTreeMap;
 use std::io::Read;
@@ -10,6 +11,7 @@ use std::path::Path;
 use pem::Pem;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{AuthorityId, CertificateIdentity};
 
 use super::authority::{read_authority_id, read_identity};
@@ -18,6 +20,7 @@ use crate::file_io::replace_file;
 
 const MAX_FILE_BYTES: u64 = 64 << 10;
 const REQUEST_KEY_LABEL: &str = "VARVE REQUEST KEY";
+const INITIAL_VERSION_LABEL: &str = "VARVE INITIAL FORMAT";
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct KeyedCertificate {
@@ -33,6 +36,9 @@ pub struct CredentialFile {
     pub(super) authorities: BTreeMap<AuthorityId, CertificateDer<'static>>,
     /// Signs saved requests. All clients of a cluster have the same, also after a rotation.
     pub request_key: Vec<u8>,
+    /// The active version with which the cluster was created, or 0. The cluster file cannot hold it,
+    /// because nodes of the previous release would refuse the key.
+    pub initial_version: u32,
 }
 
 pub(super) fn read_text(path: &Path) -> std::io::Result<Vec<u8>> {
@@ -76,15 +82,17 @@ impl CredentialFile {
             Ok(KeyedCertificate { identity: read_identity(&certificate)?, certificate, key })
         });
         let blocks = pem::parse_many(text)?;
+        let find_block = |label| blocks.iter().find(|it| it.tag() == label).map(Pem::contents);
         // In format 4, the key is the whole file. HMAC replaces such a long key with this hash.
-        let request_key = match blocks.into_iter().find(|it| it.tag() == REQUEST_KEY_LABEL) {
-            Some(block) => block.into_contents(),
+        let request_key = match find_block(REQUEST_KEY_LABEL) {
+            Some(key) => key.to_vec(),
             None => ring::digest::digest(&ring::digest::SHA256, bytes).as_ref().to_vec(),
         };
         Ok(Self {
             certificates: certificates.collect::<Result<_, AnyError>>()?,
             authorities: authorities.collect::<Result<_, AnyError>>()?,
             request_key,
+            initial_version: find_block(INITIAL_VERSION_LABEL).map_or(Ok(0), decode_value)?,
         })
     }
 
@@ -94,6 +102,9 @@ impl CredentialFile {
         let certificates = certificates.chain(self.authorities.values());
         let mut blocks = Vec::from_iter(certificates.map(|it| Pem::new("CERTIFICATE", &it[..])));
         blocks.push(Pem::new(REQUEST_KEY_LABEL, &self.request_key[..]));
+        if let version @ 1.. = self.initial_version {
+            blocks.push(Pem::new(INITIAL_VERSION_LABEL, encode_value(&version)));
+        }
         blocks.extend(
             self.certificates.iter().map(|it| Pem::new("PRIVATE KEY", it.key.secret_der())),
         );
