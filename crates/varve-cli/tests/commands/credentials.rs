@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use varve_client::{Client, OpenOptions};
 use varve_cluster::ClusterSpecification;
-use varve_cluster::testing::{CommandOutput, TestCluster};
+use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
 use varve_proto::{LockClass, LockMode, LockRequest};
 
 use crate::support::{ClimateLoad, PROGRAM};
