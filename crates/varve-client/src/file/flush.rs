@@ -24,7 +24,7 @@ const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Flushes batches of `file` until none is due.
 pub(super) async fn flush_batches(file: Arc<OpenFile>) {
-    while let Some(mut batch) = Batch::take_next(&file) {
+    while let Some(mut batch) = Batch::take_next(&file).await {
         while let Err(error) = batch.flush_writes().await {
             let delay = if is_transient(&error) { RETRY_DELAY } else { REFUSAL_RETRY_DELAY };
             file.state.lock().flush_queue.stalls.record_error(error);
@@ -59,7 +59,15 @@ struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    fn take_next(file: &'a OpenFile) -> Option<Self> {
+    async fn take_next(file: &'a OpenFile) -> Option<Self> {
+        let _order = match file.batch_order.try_write() {
+            Ok(order) => order,
+            Err(_) => {
+                // A read that holds the lock may be waiting for the previous batch.
+                file.progress.notify_waiters();
+                file.batch_order.write().await
+            }
+        };
         let mut state = file.state.lock();
         file.progress.notify_waiters();
         let writes = state.start_batch()?;

@@ -62,6 +62,9 @@ pub(super) struct OpenFile {
     /// Locked for reading by appends that need the exclusive lease. A recall waits for them, because
     /// it would otherwise take each new lease during the queries that precede their write.
     pub(super) exclusive_appends: tokio::sync::RwLock<()>,
+    /// Held exclusively while the flush starts a batch, and shared by the reads that are repeated
+    /// because of an overlapping write.
+    pub(super) batch_order: tokio::sync::RwLock<()>,
     /// Locked before `state`.
     pub(super) lock_owners: Mutex<LockOwners>,
     /// A client has one pending append at a time.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
+use tokio::sync::RwLockReadGuard;
 use varve_proto::{
     Credentials, DataState, FileIntent, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES, Sharing,
     WriteSummary,
@@ -17,12 +18,9 @@ use super::protocol::starvation::StarvationGuard;
 use super::protocol::stripe::StripeIo;
 use super::state::buffer::split_into_units;
 use super::state::read_ahead::{UnitRead, collect_units};
-use super::state::{AccessMode, State};
+use super::state::{AccessMode, RunningRead, State};
 use crate::{Client, Error};
 
-/// After this many repetitions, a read that writers keep interrupting is returned unvalidated. It
-/// includes all earlier writes, and may include parts of the concurrent ones.
-const MAX_VALIDATION_FAILURE_COUNT: u32 = 8;
 const MIN_APPEND_POLL_DELAY: Duration = Duration::from_millis(1);
 const MAX_APPEND_POLL_DELAY: Duration = Duration::from_millis(50);
 
@@ -60,6 +58,17 @@ struct ReadSource {
     cache_change_count: Option<u64>,
 }
 
+/// One attempt of a read.
+struct ReadAttempt<'a> {
+    mode: AccessMode,
+    plan: ReadPlan,
+    source: ReadSource,
+    /// Present under the exclusive lease, unless `batch_guard` is.
+    running_read: Option<Arc<RunningRead>>,
+    /// Keeps the writes that follow `plan` from the data servers.
+    batch_guard: Option<RwLockReadGuard<'a, ()>>,
+}
+
 fn limit_range(range: &Range<u64>, size: u64) -> Range<u64> {
     range.start..size.clamp(range.start, range.end)
 }
@@ -74,27 +83,29 @@ impl OpenFile {
     ) -> Result<Bytes, Error> {
         let start_time = self.get_time();
         let deadline = client.compute_deadline_from(start_time);
-        let mut validation_failure_count = 0;
         let mut starvation_guard = StarvationGuard::default();
+        // The owner shard has sent the file's state since `start_time`.
+        let mut is_state_current = false;
+        let mut was_overwritten = false;
         loop {
-            let (undecided_write, discard_count) = {
-                let state = self.state.lock();
-                let is_undecided = state.has_undecided_bytes(&range);
-                (is_undecided.then(|| state.flush_queue.get_last_write()), state.discard_count)
-            };
-            if let Some(number) = undecided_write {
-                let result = Box::pin(self.wait_for_write(client, number)).await;
-                result.map_err(Error::into_not_applied)?;
-            }
             let plan_read = |mode, state: &mut State| {
                 let mut plan = ReadPlan::new(state, &range);
                 plan.knows_writes |= mode == AccessMode::BesideAppender;
                 let source = self.choose_source(client, (mode, state), &plan, window_bytes);
-                (mode, plan, source)
+                let running_read =
+                    (mode == AccessMode::Exclusive).then(|| state.start_read(&range));
+                ReadAttempt { mode, plan, source, running_read, batch_guard: None }
             };
-            let (mode, plan, source) = self
-                .gain_access(client, FileIntent::ReadBelow { end: range.end }, deadline, plan_read)
-                .await?;
+            let attempt = match was_overwritten {
+                true => Box::pin(self.plan_between_batches(client, &range, plan_read)).await?,
+                false => None,
+            };
+            let intent = FileIntent::ReadBelow { end: range.end };
+            let ReadAttempt { mode, plan, source, running_read, batch_guard } = match attempt {
+                Some(attempt) => attempt,
+                None => self.gain_access(client, intent, deadline, plan_read).await?,
+            };
+            let is_overwritten = || running_read.as_ref().is_some_and(|it| it.is_overwritten());
             if mode == AccessMode::Exclusive {
                 self.confirm_exclusive_lease(client, start_time).await?;
             }
@@ -105,37 +116,54 @@ impl OpenFile {
                 AccessMode::Shared => {
                     Box::pin(self.read_shared(client, plan, &range, deadline)).await
                 }
+                _ if is_overwritten() => Ok(None),
                 _ => self.read_cached(client, plan, source, deadline).await,
             };
-            let is_invalid = match mode {
-                _ if validation_failure_count >= MAX_VALIDATION_FAILURE_COUNT => false,
-                AccessMode::ReadOnly => {
-                    self.refresh_state(client).await?.lease.generation != data.lease.generation
+            drop(batch_guard);
+            // A later change of committed bytes starts an epoch, so the data servers return those of
+            // `data` or refuse the read. It remains to check that `data` was current during the call.
+            let is_outdated = mode == AccessMode::ReadOnly
+                && (!std::mem::replace(&mut is_state_current, true) || result.is_err())
+                && self.refresh_state(client).await?.lease.generation != data.lease.generation;
+            if is_overwritten() {
+                was_overwritten = true;
+            } else if !is_outdated {
+                if let Some(bytes) = result? {
+                    // A reclaimed object reads as a hole, so the open lease must outlast the read.
+                    self.ensure_open_lease(client).await?;
+                    if let Some(change_count) = cache_change_count {
+                        // `bytes` may be part of a larger buffer.
+                        let copy = Bytes::copy_from_slice(&bytes);
+                        self.state.lock().blocks.insert_bytes(range.start, copy, change_count);
+                    }
+                    return Ok(bytes);
                 }
-                // The data servers may have returned the bytes of a refused write.
-                AccessMode::Exclusive => {
-                    let state = self.state.lock();
-                    state.discard_count != discard_count || state.has_undecided_bytes(&range)
-                }
-                _ => false,
-            };
-            if is_invalid {
-                validation_failure_count += 1;
-            } else if let Some(bytes) = result? {
-                // A reclaimed object reads as a hole, so the open lease must outlast the read.
-                self.ensure_open_lease(client).await?;
-                if let Some(change_count) = cache_change_count
-                    && validation_failure_count < MAX_VALIDATION_FAILURE_COUNT
-                {
-                    // `bytes` may be part of a larger buffer.
-                    let copy = Bytes::copy_from_slice(&bytes);
-                    self.state.lock().blocks.insert_bytes(range.start, copy, change_count);
-                }
-                return Ok(bytes);
-            } else {
                 self.expire_state();
             }
             self.get_owner_shard(client).check_deadline(deadline)?;
+        }
+    }
+
+    /// Returns an attempt of `plan_read` until whose end no batch starts, so that no write can
+    /// invalidate it. Returns `None` without the exclusive lease, whose release needs a batch.
+    async fn plan_between_batches<'a>(
+        &'a self,
+        client: &Client,
+        range: &Range<u64>,
+        plan_read: impl FnOnce(AccessMode, &mut State) -> ReadAttempt<'a>,
+    ) -> Result<Option<ReadAttempt<'a>>, Error> {
+        let batch_guard = Some(self.batch_order.read().await);
+        loop {
+            let running_write = {
+                let Some(mut state) = self.lock_if_exclusive() else { return Ok(None) };
+                let has_batch = state.get_lease().is_some_and(|it| it.get_batch().is_some());
+                if !has_batch || !state.has_undecided_bytes(range) {
+                    let attempt = plan_read(AccessMode::Exclusive, &mut state);
+                    return Ok(Some(ReadAttempt { running_read: None, batch_guard, ..attempt }));
+                }
+                state.flush_queue.get_finished_write() + 1
+            };
+            self.wait_for_write(client, running_write).await.map_err(Error::into_not_applied)?;
         }
     }
 

@@ -220,6 +220,7 @@ impl DataService {
             progress: Notify::new(),
             lease_order: tokio::sync::RwLock::default(),
             exclusive_appends: tokio::sync::RwLock::default(),
+            batch_order: tokio::sync::RwLock::default(),
             lock_owners: Mutex::default(),
             append_order: tokio::sync::Mutex::default(),
             repeated_write_count: 0.into(),

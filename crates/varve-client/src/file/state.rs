@@ -11,6 +11,7 @@ mod lease;
 mod open_lease;
 mod publication;
 pub(super) mod read_ahead;
+mod running_reads;
 mod saved;
 
 use std::ops::Range;
@@ -37,6 +38,8 @@ use self::open_lease::OpenLease;
 pub(super) use self::publication::LeasePeriod;
 use self::publication::PublicationState;
 use self::read_ahead::ReadAheadUnits;
+pub(super) use self::running_reads::RunningRead;
+use self::running_reads::RunningReads;
 pub(super) use self::saved::SavedState;
 use crate::Error;
 use crate::data_engine::DataEngine;
@@ -82,8 +85,6 @@ pub(super) struct State {
     pub(super) publication: PublicationState,
     pub(super) flush_queue: FlushQueue,
     pub(super) losses: LossLog,
-    /// How often buffers were discarded, also those of refused writes.
-    pub(super) discard_count: u64,
     pub(super) unsynced_mark: Option<UnsyncedMark>,
     pub(super) read_ahead: ReadAheadUnits,
     /// The size that quotas permit while the file has this generation.
@@ -93,6 +94,7 @@ pub(super) struct State {
     /// This client.
     holder: ClientId,
     lease: Option<ExclusiveLease>,
+    running_reads: RunningReads,
     /// The `File`s that are open for writing.
     writer_count: usize,
     /// Since the first open, the file has had a generation that this client did not cause.
@@ -135,12 +137,12 @@ impl State {
             publication: PublicationState::default(),
             flush_queue: FlushQueue::default(),
             losses: LossLog::default(),
-            discard_count: 0,
             unsynced_mark: None,
             read_ahead: ReadAheadUnits::default(),
             append_streak: AppendStreak::default(),
             holder,
             lease: None,
+            running_reads: RunningReads::default(),
             writer_count: 0,
             has_seen_other_writer: false,
         }
@@ -199,6 +201,12 @@ impl State {
             false => write.start..write.end.min(size),
         };
         changed_range.start.max(range.start) < changed_range.end.min(range.end)
+    }
+
+    /// Starts tracking a read of `range` that is planned on this state.
+    pub(super) fn start_read(&mut self, range: &Range<u64>) -> Arc<RunningRead> {
+        let stored_range = range.start..range.end.min(self.cache.get_size());
+        self.running_reads.add_read(stored_range, self.has_undecided_bytes(range))
     }
 
     /// Returns an upper bound on the bytes of committed holes that the visible buffers fill.
@@ -451,7 +459,9 @@ impl State {
         (now, wall_time): (MonotonicTime, Timestamp),
         usage: &Arc<BufferUsage>,
     ) {
-        self.discard_read_bytes(offset..offset + data.len() as u64);
+        let range = offset..offset + data.len() as u64;
+        self.running_reads.record_write(&range);
+        self.discard_read_bytes(range);
         let is_append = offset >= self.get_size();
         self.append_streak.record_write(is_append, now);
         let lease = self.lease.as_mut().expect("buffering requires the lease");
@@ -487,7 +497,7 @@ impl State {
             return;
         }
         self.discard_read_bytes(0..u64::MAX);
-        self.discard_count += 1;
+        self.running_reads.record_write(&(0..u64::MAX));
         if let Some(error) = self.lease.as_mut().and_then(|lease| lease.start_abort(error)) {
             tracing::warn!(byte_count, %error, "discarding writes that were not synced");
             self.losses.record_loss(error);

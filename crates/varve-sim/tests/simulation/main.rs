@@ -3,6 +3,7 @@
 mod acls;
 mod admission;
 mod cached_blocks;
+mod concurrent_reads;
 mod contended_names;
 mod contention;
 mod copies;
