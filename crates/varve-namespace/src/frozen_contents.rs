@@ -150,6 +150,10 @@ impl SnapshotFile<'_> {
         let frozen = self.get_frozen();
         frozen.late_states.retain(|state| retention.includes_any(state.epochs.clone()));
         frozen.clones.retain(|clone| retention.includes_any(clone.epochs.clone()));
+        if frozen.size > 0 {
+            // A reader of version 5 would otherwise take the objects for those of a removed clone.
+            frozen.first_epoch = retention.find_first_epoch(frozen.first_epoch);
+        }
         self.data.snapshots.frozen.take_if(|frozen| **frozen == FrozenContents::default());
     }
 

@@ -173,7 +173,8 @@ impl DataState {
     }
 
     /// Returns the inode whose objects have the unit at `offset` of the file `inode`, of `size`, in `snapshot`.
-    /// Returns `None` only if that snapshot has been deleted.
+    /// Returns `None` only if that snapshot has been deleted. The inode is wrong for some that were
+    /// deleted before this state was read, unless `snapshot` is at least [`SnapshotState::epoch`].
     pub fn find_snapshot_objects(
         &self,
         inode: InodeId,
@@ -191,6 +192,13 @@ impl DataState {
             .find(|it| it.epochs.contains(&snapshot) && it.offsets.contains(&offset));
         let is_frozen = snapshot >= frozen.first_epoch && size <= frozen.size;
         clone.map(|clone| clone.inode).or(is_frozen.then_some(inode))
+    }
+
+    /// Returns the offsets at which the result of [`Self::find_snapshot_objects`] can change.
+    pub fn list_clone_boundaries(&self, snapshot: SnapshotEpoch) -> impl Iterator<Item = u64> {
+        let clones = self.snapshots.frozen.iter().flat_map(|frozen| &frozen.clones);
+        let clones = clones.filter(move |clone| clone.epochs.contains(&snapshot));
+        clones.flat_map(|clone| [clone.offsets.start, clone.offsets.end])
     }
 
     /// Returns a hash of what must stay the same while a file of `size` is cloned with `method`.

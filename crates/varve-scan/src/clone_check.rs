@@ -34,10 +34,8 @@ pub(crate) fn find_snapshots_without_contents(
             return Ok(true);
         }
         let Some(data) = read_data(id)? else { return Ok(false) };
-        let clones = data.snapshots.frozen.iter().flat_map(|frozen| &frozen.clones);
-        let clones = clones.filter(|clone| clone.epochs.contains(&snapshot));
-        let boundaries = clones.flat_map(|clone| [clone.offsets.start, clone.offsets.end]);
-        for offset in boundaries.chain([0]).filter(|offset| *offset < inode.size) {
+        for offset in data.list_clone_boundaries(snapshot).chain([0]).filter(|it| *it < inode.size)
+        {
             let source = data.find_snapshot_objects(id, snapshot, inode.size, offset);
             if source.map(read_data).transpose()?.flatten().is_none() {
                 return Ok(false);

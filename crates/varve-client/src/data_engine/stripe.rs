@@ -569,22 +569,51 @@ impl<'a> StripeAccess<'a> {
         first_unit_index: u64,
         unit_count: u32,
     ) -> Result<(Vec<ObjectRange>, u64), CopyError> {
-        let list_copy = async |index| {
-            let object = self.0.locate_in_any_incarnation(index);
-            let request = DataRequest::ListExtents { object, first_unit_index, unit_count };
-            match self.0.execute_request(index, &request, &[]).await?.0 {
-                DataOutput::Extents { ranges, end_unit_index } => Ok((ranges, end_unit_index)),
-                output => Err(self.0.reject_output(index, &output)),
-            }
-        };
         let mut last_error = None;
         for index in self.0.list_readable_indexes() {
-            match list_copy(index).await {
+            match self.list_copy_extents(index, first_unit_index, unit_count).await {
                 Err(error) if error.failure != CopyFailure::StaleEpoch => last_error = Some(error),
                 result => return result,
             }
         }
         Err(last_error.expect("a stripe has an in-sync copy"))
+    }
+
+    async fn list_copy_extents(
+        &self,
+        index: usize,
+        first_unit_index: u64,
+        unit_count: u32,
+    ) -> Result<(Vec<ObjectRange>, u64), CopyError> {
+        let object = self.0.locate_in_any_incarnation(index);
+        let request = DataRequest::ListExtents { object, first_unit_index, unit_count };
+        match self.0.execute_request(index, &request, &[]).await?.0 {
+            DataOutput::Extents { ranges, end_unit_index } => Ok((ranges, end_unit_index)),
+            output => Err(self.0.reject_output(index, &output)),
+        }
+    }
+
+    /// Returns an index below which the units from `first_unit_index` on are holes. That is `u64::MAX`
+    /// if all are. With `may_differ`, they are holes in each in-sync copy.
+    pub(crate) async fn find_first_unit(
+        &self,
+        first_unit_index: u64,
+        may_differ: bool,
+    ) -> Result<u64, CopyError> {
+        /// Punched units are listed too, and have no extents.
+        const UNIT_COUNT: u32 = 16;
+        let get_first_index = |(ranges, end_index): (Vec<ObjectRange>, u64)| {
+            ranges.first().map_or(end_index, |range| range.offset / STRIPE_UNIT_BYTES)
+        };
+        if !may_differ {
+            return self.list_extents(first_unit_index, UNIT_COUNT).await.map(get_first_index);
+        }
+        let mut first_index = u64::MAX;
+        for index in self.0.list_readable_indexes() {
+            let extents = self.list_copy_extents(index, first_unit_index, UNIT_COUNT).await?;
+            first_index = first_index.min(get_first_index(extents));
+        }
+        Ok(first_index)
     }
 
     /// Returns the units of copy `index` that are not holes, from `first_unit_index` up to the

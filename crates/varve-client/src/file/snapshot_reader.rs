@@ -29,10 +29,11 @@ pub(crate) struct SnapshotReader {
 }
 
 impl SnapshotReader {
+    /// `snapshot` has a client that reads it.
     pub(crate) fn new(
         client: Client,
         inode: InodeId,
-        snapshot: SnapshotEpoch,
+        snapshot: (Client, SnapshotEpoch),
         size: u64,
     ) -> Result<Self, Error> {
         let contents = SnapshotContents::new(client.clone(), inode, snapshot, size).into();
@@ -72,6 +73,11 @@ impl SnapshotReader {
             self.get_units().lock().remove_range(range.clone());
         }
         self.contents.read_range(range).await
+    }
+
+    /// See [`SnapshotContents::skip_holes`].
+    pub(crate) async fn skip_holes(&self, offset: u64) -> Result<u64, Error> {
+        self.contents.skip_holes(offset).await
     }
 
     fn get_units(&self) -> Arc<Mutex<ReadAheadUnits>> {

@@ -1,6 +1,9 @@
 //! Compares two snapshots. Shards name the changed stripes and inodes, and this finds their paths.
 
+mod subtree;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use varve_proto::{
@@ -40,7 +43,7 @@ pub enum SnapshotChangeKind {
 pub struct SnapshotChange {
     pub kind: SnapshotChangeKind,
     pub node: Node,
-    /// In the earlier snapshot, for `Removed` and `Renamed`.
+    /// In the earlier snapshot, for `Removed` and `Renamed`, and see [`Client::diff_subtree`].
     pub old_path: Option<Vec<u8>>,
     /// In the later snapshot. `None` for `Removed`, and see [`DiffPaths::WithoutScan`].
     pub new_path: Option<Vec<u8>>,
@@ -54,6 +57,23 @@ type Location = (InodeId, Name);
 struct Links {
     removed: Vec<Location>,
     added: Vec<Location>,
+    /// It is a directory of the earlier snapshot, whose entry there was not compared.
+    has_unknown_origin: bool,
+}
+
+/// Bounds the memory of a comparison.
+struct Budget(AtomicUsize);
+
+impl Budget {
+    /// What a changed entry, stripe or inode takes, without its paths.
+    const CHANGE_BYTES: usize = 1 << 10;
+
+    /// Gives `E2BIG` once the sum of all calls exceeds the budget.
+    fn reserve_bytes(&self, byte_count: usize) -> Result<(), Errno> {
+        let subtract = |remaining_bytes: usize| remaining_bytes.checked_sub(byte_count);
+        let result = self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract);
+        result.map(drop).map_err(|_| Errno::E2BIG)
+    }
 }
 
 async fn run_concurrently<T, F: Future<Output = Result<T, Error>>>(
@@ -65,6 +85,7 @@ async fn run_concurrently<T, F: Future<Output = Result<T, Error>>>(
 /// The paths of directories in one snapshot.
 struct DirectoryPaths<'a> {
     client: &'a Client,
+    budget: &'a Budget,
     locations: BTreeMap<InodeId, Location>,
 }
 
@@ -94,13 +115,15 @@ impl DirectoryPaths<'_> {
         }
     }
 
-    fn build_path(&self, (directory, name): &Location) -> Vec<u8> {
+    fn build_path(&self, (directory, name): &Location) -> Result<Vec<u8>, Errno> {
         let ancestors =
             std::iter::successors(self.locations.get(directory), |it| self.locations.get(&it.0));
         // Only damage makes a cycle.
         let names = ancestors.take(self.locations.len()).map(|(_, name)| name);
         let names = Vec::from_iter([name].into_iter().chain(names));
-        names.iter().rev().flat_map(|name| [b"/", name.as_bytes()]).flatten().copied().collect()
+        let parts = Vec::from_iter(names.iter().rev().flat_map(|name| [b"/", name.as_bytes()]));
+        self.budget.reserve_bytes(parts.iter().map(|part| part.len()).sum())?;
+        Ok(parts.concat())
     }
 }
 
@@ -119,14 +142,52 @@ async fn list_subdirectories(
     Ok(locations)
 }
 
+async fn find_parent(client: &Client, directory: InodeId) -> Result<Option<InodeId>, Error> {
+    match client.locate_directory(directory).await {
+        Err(error) if error == Errno::ENOENT => Ok(None),
+        result => Ok(Some(result?.1)),
+    }
+}
+
 struct Comparison {
     old: SnapshotCut,
     old_client: Client,
     new_client: Client,
     shards: ShardSet,
+    /// Some changed stripes are not compared.
+    is_partial: bool,
+    budget: Budget,
 }
 
 impl Comparison {
+    /// With `max_bytes`, the comparison is partial.
+    fn new(
+        client: &Client,
+        old: SnapshotCut,
+        new: SnapshotCut,
+        max_bytes: Option<usize>,
+    ) -> Result<Self, Error> {
+        if old.epoch > new.epoch {
+            return Err(Errno::EINVAL.into());
+        }
+        Ok(Self {
+            old,
+            old_client: client.at_snapshot(old.epoch)?,
+            new_client: client.at_snapshot(new.epoch)?,
+            shards: ShardSet::from_count(new.shard_count),
+            is_partial: max_bytes.is_some(),
+            budget: Budget(max_bytes.unwrap_or(usize::MAX).into()),
+        })
+    }
+
+    /// Returns the parent of `directory` in the earlier snapshot, if that has it.
+    async fn find_old_parent(&self, directory: InodeId) -> Result<Option<InodeId>, Error> {
+        match directory.get_owner_shard().to_index() < self.old.shard_count {
+            true => find_parent(&self.old_client, directory).await,
+            false => Ok(None),
+        }
+    }
+
     async fn read_page(
         &self,
         shard: ShardId,
@@ -152,6 +213,7 @@ impl Comparison {
         let mut result = DiffPage { next_cursor: Some(Vec::new()), ..DiffPage::default() };
         while let Some(cursor) = result.next_cursor {
             let page = self.read_page(shard, task.clone(), cursor).await?;
+            self.budget.reserve_bytes(page.entries.len() * Budget::CHANGE_BYTES)?;
             result.changed_directories.extend(page.changed_directories);
             result.modified_nodes.extend(page.modified_nodes);
             result.entries.extend(page.entries);
@@ -186,6 +248,17 @@ impl Comparison {
             }
             // The first round has found all removed entries, and so all directories that have moved.
             added_directories.retain(|it| links[&Node::Directory(*it)].removed.is_empty());
+            if self.is_partial {
+                let is_old = async |it: DirectoryHandle| {
+                    Ok((it, self.find_old_parent(it.inode).await?.is_some()))
+                };
+                let searches = Vec::from_iter(added_directories.drain(..).map(&is_old));
+                for (directory, is_old) in run_concurrently(searches).await? {
+                    links.entry(Node::Directory(directory)).or_default().has_unknown_origin =
+                        is_old;
+                    added_directories.extend((!is_old).then_some(directory));
+                }
+            }
             let list_stripes =
                 |it: DirectoryHandle| it.shards.iter().map(move |shard| (shard, it.inode));
             stripes = added_directories.into_iter().flat_map(list_stripes).collect();
@@ -199,7 +272,7 @@ impl Comparison {
         mut directories: BTreeSet<InodeId>,
         links: &BTreeMap<Node, Links>,
     ) -> Result<Vec<ModifiedNode>, Error> {
-        for (node, Links { removed, added }) in links {
+        for (node, Links { removed, added, .. }) in links {
             removed.iter().chain(added).for_each(|(parent, _)| _ = directories.remove(parent));
             if added.is_empty() {
                 directories.remove(&node.get_inode());
@@ -277,6 +350,8 @@ impl Comparison {
     ) -> Result<BTreeMap<Node, Vec<Location>>, Error> {
         let locate_node = async |modified: ModifiedNode| {
             let known = self.locate_node(&modified, links.get(&modified.node)).await?;
+            let extra_name_count = (modified.name_count as usize).saturating_sub(1);
+            self.budget.reserve_bytes(extra_name_count * Budget::CHANGE_BYTES)?;
             Ok((modified.node, modified.name_count, known))
         };
         let (mut locations, mut unnamed_files) = (BTreeMap::new(), Vec::new());
@@ -305,6 +380,7 @@ impl Comparison {
 fn list_link_changes(
     node: Node,
     mut paths: [Vec<Vec<u8>>; 2],
+    has_unknown_origin: bool,
 ) -> impl Iterator<Item = SnapshotChange> {
     paths.iter_mut().for_each(|paths| paths.sort_unstable());
     let [mut old_paths, mut new_paths] = paths.map(Vec::into_iter);
@@ -313,8 +389,8 @@ fn list_link_changes(
         let kind = match (&old_path, &new_path) {
             (None, None) => return None,
             (Some(_), None) => SnapshotChangeKind::Removed,
-            (None, Some(_)) => SnapshotChangeKind::Added,
-            (Some(_), Some(_)) => SnapshotChangeKind::Renamed,
+            (None, Some(_)) if !has_unknown_origin => SnapshotChangeKind::Added,
+            (_, Some(_)) => SnapshotChangeKind::Renamed,
         };
         Some(SnapshotChange { kind, node, old_path, new_path })
     })
@@ -329,16 +405,7 @@ impl Client {
         new: SnapshotCut,
         paths: DiffPaths,
     ) -> Result<Vec<SnapshotChange>, Error> {
-        if old.epoch > new.epoch {
-            return Err(Errno::EINVAL.into());
-        }
-        let (old_client, new_client) = (self.at_snapshot(old.epoch)?, self.at_snapshot(new.epoch)?);
-        let comparison = Comparison {
-            old,
-            old_client,
-            new_client,
-            shards: ShardSet::from_count(new.shard_count),
-        };
+        let comparison = Comparison::new(self, old, new, None)?;
         let (mut stripes, mut modified_nodes) = (Vec::new(), Vec::new());
         let tasks =
             comparison.shards.iter().map(|it| comparison.read_all_pages(it, DiffTask::ListChanges));
@@ -347,13 +414,26 @@ impl Client {
                 .extend(page.changed_directories.into_iter().map(|directory| (shard, directory)));
             modified_nodes.extend(page.modified_nodes);
         }
-        let directories = stripes.iter().map(|(_, directory)| *directory).collect();
-        let links = comparison.compare_stripes(stripes).await?;
-        modified_nodes.extend(comparison.find_touched_directories(directories, &links).await?);
-        let modified_nodes = comparison.locate_nodes(modified_nodes, &links, paths).await?;
+        comparison.list_changes(stripes, modified_nodes, paths).await
+    }
+}
 
-        let [mut old_paths, mut new_paths] = [&comparison.old_client, &comparison.new_client]
-            .map(|client| DirectoryPaths { client, locations: BTreeMap::new() });
+impl Comparison {
+    /// Returns the changes of the entries of `stripes`, and those of `modified_nodes`, sorted by path.
+    async fn list_changes(
+        &self,
+        stripes: Vec<(ShardId, InodeId)>,
+        mut modified_nodes: Vec<ModifiedNode>,
+        paths: DiffPaths,
+    ) -> Result<Vec<SnapshotChange>, Error> {
+        let directories = stripes.iter().map(|(_, directory)| *directory).collect();
+        let links = self.compare_stripes(stripes).await?;
+        modified_nodes.extend(self.find_touched_directories(directories, &links).await?);
+        let modified_nodes = self.locate_nodes(modified_nodes, &links, paths).await?;
+
+        let [mut old_paths, mut new_paths] = [&self.old_client, &self.new_client].map(|client| {
+            DirectoryPaths { client, budget: &self.budget, locations: BTreeMap::new() }
+        });
         for (node, links) in links.iter().filter(|(node, _)| node.is_directory()) {
             old_paths
                 .locations
@@ -371,19 +451,20 @@ impl Client {
         )?;
 
         let mut changes = Vec::new();
-        for (node, Links { removed, added }) in &links {
-            let paths = [(removed, &old_paths), (added, &new_paths)].map(|(locations, paths)| {
-                locations.iter().map(|it| paths.build_path(it)).collect()
-            });
-            changes.extend(list_link_changes(*node, paths));
+        for (node, Links { removed, added, has_unknown_origin }) in &links {
+            let [removed, added] =
+                [(removed, &old_paths), (added, &new_paths)].map(|(locations, paths)| {
+                    locations.iter().map(|it| paths.build_path(it)).collect::<Result<_, _>>()
+                });
+            changes.extend(list_link_changes(*node, [removed?, added?], *has_unknown_origin));
         }
         for (node, locations) in modified_nodes {
-            let mut paths =
-                Vec::from_iter(locations.iter().map(|it| Some(new_paths.build_path(it))));
+            let paths = locations.iter().map(|it| new_paths.build_path(it).map(Some));
+            let mut paths = paths.collect::<Result<Vec<_>, _>>()?;
             if paths.is_empty() {
                 let path =
                     new_paths.locations.get(&node.get_inode()).map(|it| new_paths.build_path(it));
-                paths.push(path.or_else(|| node.is_directory().then(|| b"/".into())));
+                paths.push(path.transpose()?.or_else(|| node.is_directory().then(|| b"/".into())));
             }
             let (kind, old_path) = (SnapshotChangeKind::Modified, None);
             changes.extend(paths.into_iter().map(|new_path| SnapshotChange {

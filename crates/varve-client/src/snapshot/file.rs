@@ -32,7 +32,14 @@ impl SnapshotFile {
         let state = client.get_file_state(handle.inode, options.get_access()).await?;
         let data = state.data.unwrap_or_default();
         let objects = (data.uses_objects(state.size))
-            .then(|| SnapshotReader::new(live_client, handle.inode, snapshot, state.size))
+            .then(|| {
+                SnapshotReader::new(
+                    live_client,
+                    handle.inode,
+                    (client.clone(), snapshot),
+                    state.size,
+                )
+            })
             .transpose()?;
         Ok(Self { handle, size: state.size, inline_bytes: data.contents.bytes, objects })
     }
@@ -61,7 +68,13 @@ impl FileBackend for SnapshotFile {
     }
 
     async fn find_extent(&self, offset: u64, kind: ExtentKind) -> Result<Option<u64>, Error> {
-        Ok(find_dense_extent(offset, kind, self.get_size()))
+        let offset = match (&self.objects, kind) {
+            (_, ExtentKind::Hole) => offset,
+            (Some(objects), ExtentKind::Data) => objects.skip_holes(offset).await?,
+            (None, ExtentKind::Data) if offset < self.inline_bytes.len() as u64 => offset,
+            (None, ExtentKind::Data) => self.size,
+        };
+        Ok(find_dense_extent(offset, kind, self.size))
     }
 
     async fn write_at(&self, _: u64, _: &[u8]) -> Result<(), Error> {

@@ -10,8 +10,8 @@ use varve_namespace::{
     scan_history_index,
 };
 use varve_proto::{
-    ChangedEntry, DiffPage, DiffRequest, DiffTask, FileHandle, InodeId, ModifiedNode, Node,
-    ShardId, SnapshotEpoch,
+    ChangedEntry, DataState, DiffPage, DiffRequest, DiffTask, FileHandle, InodeId, ModifiedNode,
+    Node, ShardId, Sharing, SnapshotEpoch,
 };
 
 use super::SnapshotView;
@@ -74,14 +74,27 @@ fn read_entries(
 fn is_file_modified(old: &Inode, new: &Inode) -> bool {
     let summarize_file = |inode: &Inode| {
         let extension = inode.extension.as_deref().cloned().unwrap_or_default();
-        let digest = extension
-            .data
-            .filter(|_| inode.size > 0)
-            .map(|it| it.compute_content_digest(inode.size));
         let reserved = extension.reserved.unwrap_or_default();
-        (inode.permissions, inode.size, inode.times.modify, digest, extension.xattrs, reserved)
+        let attributes = (inode.permissions, inode.size, inode.times.modify);
+        ((attributes, extension.xattrs, reserved), extension.data.unwrap_or_default())
     };
-    summarize_file(old) != summarize_file(new)
+    let [(old_attributes, old_data), (new_attributes, new_data)] = [old, new].map(summarize_file);
+    old_attributes != new_attributes
+        || new.size > 0 && may_contents_differ(&old_data, &new_data, new.size)
+}
+
+/// `old` and `new` are the states of a file of `size` at two cuts.
+fn may_contents_differ(old: &DataState, new: &DataState, size: u64) -> bool {
+    // The later snapshot also has what that writer stored after the cut, or never committed.
+    if new.lease.sharing != Sharing::None {
+        return true;
+    }
+    // Moving or rebuilding a copy changes the digest, but no write is made without a new generation.
+    let get_write_version = |DataState { lease, contents, .. }: &DataState| {
+        (lease.sharing, lease.generation, lease.committed_time, contents.revision)
+    };
+    get_write_version(old) != get_write_version(new)
+        && old.compute_content_digest(size) != new.compute_content_digest(size)
 }
 
 /// A directory's modification time counts only if it was set explicitly.

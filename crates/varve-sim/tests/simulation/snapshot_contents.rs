@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use varve_client::{Error, File, OpenOptions};
+use varve_client::{DiffPaths, Error, ExtentKind, File, OpenOptions};
 use varve_maintenance::{ShardAccess, run_reclaim_worker, run_seal_worker};
 use varve_proto::{
-    ClientId, CloneMethod, DataChange, DataServerId, Errno, STRIPE_UNIT_BYTES, Space,
+    ClientId, CloneMethod, CopyChange, DataChange, DataServerId, Errno, STRIPE_UNIT_BYTES, Space,
 };
 use varve_sim::{Cluster, DataFault, FIRST_SNAPSHOT_SEED, Fault, SimulatedShardAccess};
 
@@ -191,6 +191,119 @@ fn overwrite_clones_only_its_units_until_a_file_has_had_eight() {
     assert!(fixture.read_file(Some("first")) == snapshots[0].1);
     fixture.delete_snapshot("first");
     fixture.wait_until(|cluster| count_objects(cluster) == 1);
+}
+
+/// Opens `/file` of 8 units in the snapshot "deleted", calls `change_file`, and reads the open file.
+fn check_reader_of_deleted_snapshot(
+    prepare_file: impl FnOnce(&mut Fixture),
+    change_file: impl FnOnce(&mut Fixture),
+) {
+    let mut fixture = Fixture::new();
+    fixture.write_file(0, &vec![1; 8 * UNIT_BYTES]).unwrap();
+    prepare_file(&mut fixture);
+    fixture.create_snapshot("deleted");
+    let expected_bytes = fixture.read_file(Some("deleted"));
+    let reader = fixture.cluster.run_task(1, async |client| {
+        let client = client.open_snapshot(&"deleted".parse().unwrap()).await.unwrap();
+        client.open("/file", OpenOptions::READ).await.unwrap()
+    });
+    change_file(&mut fixture);
+    match fixture.cluster.run_task(1, async move |_| reader.read_at(0, 8 * UNIT_BYTES).await) {
+        Ok(bytes) => assert!(bytes == expected_bytes, "the reader got later bytes"),
+        Err(error) => assert_eq!(error, Errno::ESTALE),
+    }
+}
+
+#[test]
+fn reader_of_a_deleted_snapshot_gets_no_later_bytes_once_its_clone_is_dropped() {
+    let change_file = |fixture: &mut Fixture| {
+        fixture.write_file(UNIT_BYTES, b"later").unwrap();
+        fixture.create_snapshot("kept");
+        fixture.delete_snapshot("deleted");
+        fixture.write_file(8 * UNIT_BYTES, b"end").unwrap();
+        fixture.read_file(None);
+    };
+    check_reader_of_deleted_snapshot(|_| (), change_file);
+}
+
+#[test]
+fn reader_of_a_deleted_snapshot_gets_no_later_bytes_of_a_unit_that_was_thawed_before_it() {
+    let prepare_file = |fixture: &mut Fixture| {
+        fixture.create_snapshot("earlier");
+        fixture.write_file(UNIT_BYTES, b"first").unwrap();
+        // This ends the lease, so that the next snapshot does not change the inode.
+        fixture.read_file(None);
+    };
+    let change_file = |fixture: &mut Fixture| {
+        fixture.delete_snapshot("deleted");
+        fixture.write_file(UNIT_BYTES, b"later").unwrap();
+        fixture.create_snapshot("kept");
+    };
+    check_reader_of_deleted_snapshot(prepare_file, change_file);
+}
+
+#[test]
+fn search_for_data_skips_the_holes_of_a_file_and_of_its_clones() {
+    let mut fixture = Fixture::with_copy_count(2);
+    let data_offsets = [0, 5 * STRIPE_UNIT_BYTES, 1 << 40];
+    data_offsets.iter().for_each(|offset| fixture.write_file(*offset as usize, b"old").unwrap());
+    fixture.truncate_file(15 << 40).unwrap();
+    fixture.create_snapshot("first");
+    for offset in [3 * UNIT_BYTES, 5 * UNIT_BYTES, 1 << 41] {
+        fixture.write_file(offset, b"new").unwrap();
+    }
+    fixture.read_file(None);
+    let found_offsets = fixture.cluster.run_task(1, async |client| {
+        let client = client.open_snapshot(&"first".parse().unwrap()).await.unwrap();
+        let file = client.open("/file", OpenOptions::READ).await.unwrap();
+        let (mut offsets, mut start) = (Vec::new(), 0);
+        while let Some(offset) = file.find_extent(start, ExtentKind::Data).await.unwrap()
+            && offsets.len() < 10
+        {
+            offsets.push(offset);
+            start = offset + STRIPE_UNIT_BYTES;
+        }
+        offsets
+    });
+    assert_eq!(found_offsets, data_offsets);
+}
+
+fn count_changes(fixture: &mut Fixture, names: [&'static str; 2]) -> usize {
+    fixture.cluster.run_task(1, async move |client| {
+        let find_cut = async |name: &str| {
+            client.find_snapshot(&name.parse().unwrap()).await.unwrap().cut.unwrap()
+        };
+        let (old, new) = (find_cut(names[0]).await, find_cut(names[1]).await);
+        client.diff_snapshots(old, new, DiffPaths::All).await.unwrap().len()
+    })
+}
+
+#[test]
+fn diff_lists_a_file_whose_writer_did_not_commit_before_the_snapshot() {
+    let mut fixture = Fixture::new();
+    fixture.read_file(None);
+    fixture.create_snapshot("first");
+    fixture.write_file(OLD_BYTES.len(), b"buffered").unwrap();
+    fixture.cluster.apply_fault(Fault::PauseClient(0));
+    fixture.create_snapshot("second");
+    assert_eq!(count_changes(&mut fixture, ["first", "second"]), 1);
+}
+
+#[test]
+fn diff_omits_a_file_whose_copies_alone_have_changed() {
+    let mut fixture = Fixture::with_copy_count(2);
+    fixture.read_file(None);
+    fixture.create_snapshot("first");
+    let data = read_data_state(&mut fixture.cluster, &fixture.file);
+    let changes = vec![CopyChange::Remove(data.layout.stripes[0].copies[1].get_id())];
+    let change = DataChange::ChangeCopies { epoch: data.fencing.epoch, changes };
+    change_data(&mut fixture.cluster, &fixture.file, change);
+    assert_ne!(
+        read_data_state(&mut fixture.cluster, &fixture.file).copy_versions,
+        data.copy_versions
+    );
+    fixture.create_snapshot("second");
+    assert_eq!(count_changes(&mut fixture, ["first", "second"]), 0);
 }
 
 #[test]

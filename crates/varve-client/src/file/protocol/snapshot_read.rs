@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
 use varve_proto::{
     ChangeOutput, CopyVersions, DataChange, DataState, Errno, InodeId, MonotonicTime, ObjectRange,
-    SnapshotEpoch, WriteSummary,
+    STRIPE_UNIT_BYTES, SnapshotEpoch, WriteSummary,
 };
 
 use super::cloning::find_data;
@@ -22,6 +22,8 @@ use crate::{Client, Error};
 pub(crate) struct SnapshotContents {
     /// Of the live namespace.
     client: Client,
+    /// Reads `snapshot`.
+    snapshot_client: Client,
     inode: InodeId,
     snapshot: SnapshotEpoch,
     size: u64,
@@ -30,11 +32,16 @@ pub(crate) struct SnapshotContents {
 }
 
 impl SnapshotContents {
-    pub(crate) fn new(client: Client, inode: InodeId, snapshot: SnapshotEpoch, size: u64) -> Self {
-        Self { client, inode, snapshot, size, states: Mutex::default() }
+    pub(crate) fn new(
+        client: Client,
+        inode: InodeId,
+        (snapshot_client, snapshot): (Client, SnapshotEpoch),
+        size: u64,
+    ) -> Self {
+        Self { client, snapshot_client, inode, snapshot, size, states: Mutex::default() }
     }
 
-    /// Reads `range`, which lies below the size. Gives `ESTALE` once a deletion has freed its bytes.
+    /// Reads `range`, which lies below the size. It may give `ESTALE` once the snapshot is deleted.
     pub(crate) async fn read_range(&self, range: Range<u64>) -> Result<Bytes, Error> {
         let deadline = self.client.compute_deadline();
         let units = split_into_units(range.start, range.end);
@@ -52,20 +59,58 @@ impl SnapshotContents {
         deadline: MonotonicTime,
     ) -> Result<Bytes, Error> {
         loop {
-            let data = self.read_state(self.inode).await?;
-            let source = data.find_snapshot_objects(self.inode, self.snapshot, self.size, offset);
-            let owner_shard = OwnerShard::new(&self.client, source.ok_or(Errno::ESTALE)?)?;
-            let data = match owner_shard.inode {
-                inode if inode == self.inode => data,
-                clone => self.read_state(clone).await?,
-            };
-            match try_read(owner_shard, &data, (offset, length), deadline).await {
-                Ok(Some(bytes)) => return Ok(bytes),
-                Err(error) if error != Errno::ENOENT => return Err(error),
-                _ => self.states.lock().await.retain(|_, state| !Arc::ptr_eq(state, &data)),
+            let (owner_shard, data, _) = self.find_objects(offset).await?;
+            let result = try_read(owner_shard, &data, (offset, length), deadline).await;
+            if let Some(bytes) = self.check_result(&data, result).await? {
+                return Ok(bytes);
             }
             owner_shard.check_deadline(deadline)?;
         }
+    }
+
+    /// Returns the first offset from `offset` on that may not be in a hole, or else at least the size.
+    pub(crate) async fn skip_holes(&self, mut offset: u64) -> Result<u64, Error> {
+        let mut deadline = self.client.compute_deadline();
+        while offset < self.size {
+            let (owner_shard, data, end) = self.find_objects(offset).await?;
+            let result = try_find_hole_end(owner_shard, &data, offset, deadline).await;
+            match self.check_result(&data, result).await? {
+                Some(hole_end) if hole_end <= offset => break,
+                Some(hole_end) => {
+                    (offset, deadline) = (hole_end.min(end), self.client.compute_deadline())
+                }
+                None => owner_shard.check_deadline(deadline)?,
+            }
+        }
+        Ok(offset)
+    }
+
+    /// Returns the inode whose objects have the bytes from `offset` on, its state, and an offset up
+    /// to which they have them.
+    async fn find_objects(
+        &self,
+        offset: u64,
+    ) -> Result<(OwnerShard<'_>, Arc<DataState>, u64), Error> {
+        let data = self.read_state(self.inode).await?;
+        let source = data.find_snapshot_objects(self.inode, self.snapshot, self.size, offset);
+        let source = source.ok_or(Errno::ESTALE)?;
+        let end = data.list_clone_boundaries(self.snapshot).filter(|it| *it > offset).min();
+        let data = if source == self.inode { data } else { self.read_state(source).await? };
+        Ok((OwnerShard::new(&self.client, source)?, data, end.unwrap_or(u64::MAX)))
+    }
+
+    /// Returns `None`, and forgets `data`, if `result` shows that it is outdated.
+    async fn check_result<T>(
+        &self,
+        data: &Arc<DataState>,
+        result: Result<Option<T>, Error>,
+    ) -> Result<Option<T>, Error> {
+        let output =
+            result.or_else(|error| if error == Errno::ENOENT { Ok(None) } else { Err(error) })?;
+        if output.is_none() {
+            self.states.lock().await.retain(|_, state| !Arc::ptr_eq(state, data));
+        }
+        Ok(output)
     }
 
     async fn read_state(&self, inode: InodeId) -> Result<Arc<DataState>, Error> {
@@ -74,8 +119,30 @@ impl SnapshotContents {
             return Ok(data.clone());
         }
         let data = find_data(OwnerShard::new(&self.client, inode)?).await?.ok_or(Errno::ESTALE)?;
+        if inode == self.inode && self.snapshot < data.snapshots.epoch {
+            // `data` locates only the bytes of snapshots that its shard still had. This query goes to
+            // that shard, and gives `ESTALE` once it has deleted the snapshot.
+            self.snapshot_client.get_file_state(inode, 0).await?;
+        }
         Ok(states.entry(inode).or_insert(data.into()).clone())
     }
+}
+
+/// Returns an offset below which the objects have no bytes from `offset` on, or `None` if `data` is
+/// outdated.
+async fn try_find_hole_end(
+    owner_shard: OwnerShard<'_>,
+    data: &DataState,
+    offset: u64,
+    deadline: MonotonicTime,
+) -> Result<Option<u64>, Error> {
+    let io = StripeIo::new(owner_shard, data, deadline);
+    let searches = (0..data.layout.stripes.len()).map(|index| {
+        io.find_first_unit(index, data.layout.get_object_size(index, offset) / STRIPE_UNIT_BYTES)
+    });
+    let offsets: Option<Vec<_>> =
+        try_join_all(Vec::from_iter(searches)).await?.into_iter().collect();
+    Ok(offsets.map(|offsets| offsets.into_iter().min().unwrap_or(u64::MAX)))
 }
 
 /// Reads `length` bytes within one unit. Returns `None` if `data` is outdated.

@@ -131,6 +131,30 @@ impl<'a> StripeIo<'a> {
         Ok(Some((ranges.into_iter().map(convert_range).collect(), end)))
     }
 
+    /// Returns a file offset below which no in-sync copy of a stripe has data from the unit
+    /// `first_unit_index` of its object on.
+    pub(crate) async fn find_first_unit(
+        self,
+        stripe_index: usize,
+        mut first_unit_index: u64,
+    ) -> Result<Option<u64>, Error> {
+        let (stripe, layout) = (self.open_stripe(stripe_index), &self.data.layout);
+        loop {
+            let search = stripe.find_first_unit(first_unit_index, self.data.may_differ);
+            let Some(result) = self.run_operation(stripe_index, search).await else {
+                return Ok(None);
+            };
+            match self.handle_result(result).await? {
+                result @ (None | Some(u64::MAX)) => return Ok(result),
+                Some(index) if layout.is_unit_reachable(stripe_index, index) => {
+                    let end = layout.get_file_size(stripe_index, index * STRIPE_UNIT_BYTES + 1);
+                    return Ok(Some(end - 1));
+                }
+                Some(index) => first_unit_index = index + 1,
+            }
+        }
+    }
+
     /// Makes the non-empty `writes` of an exclusive lease durable.
     pub(crate) async fn write_buffered(
         self,
