@@ -19,6 +19,7 @@ use varve_txn::{Engine, EngineSettings, Header, LockHolder, LockSet, LockTable, 
 use crate::TransactionRecord;
 use crate::coordinator::ChangeTask;
 use crate::outbox::Outbox;
+use crate::repair_fence::RepairFence;
 use crate::watch::{RecentWrites, Watch, Watches};
 
 /// A transaction that is in the log and holds its locks.
@@ -46,6 +47,7 @@ pub(crate) struct Database {
     pub(crate) namespace: Namespace,
     pub(crate) engine: Engine<Box<Prepared>>,
     pub(crate) locks: LockTable,
+    pub(crate) repair_fence: RepairFence,
     watches: Watches,
     recent_writes: RecentWrites,
     /// Running estimate of the median time from a prepare to its outcome.
@@ -62,6 +64,7 @@ impl Database {
             namespace: Namespace::new(shard, counts),
             engine: Engine::new(shard, settings),
             locks: LockTable::default(),
+            repair_fence: RepairFence::default(),
             watches: Watches::default(),
             recent_writes: RecentWrites::default(),
             median_lock_time: Duration::from_millis(1),
@@ -168,6 +171,9 @@ impl Database {
     pub(crate) fn apply_update(&mut self, record: &TransactionRecord, action: &Action) {
         record.apply_update(action, &mut self.namespace);
         self.update_count += 1;
+        if record.request.is_some() {
+            self.repair_fence.record_client_update(action);
+        }
     }
 
     /// Unlocks a transaction whose outcome was just appended. If that is a commit, the caller calls

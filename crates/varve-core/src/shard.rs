@@ -7,6 +7,7 @@ mod executor;
 mod frame_reader;
 mod peer_input;
 mod prefetch;
+mod repair;
 mod stop;
 
 use std::time::Duration;

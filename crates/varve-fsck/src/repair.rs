@@ -1,7 +1,8 @@
 //! Turns faults into repairs, and repeats check and repair until the namespace is consistent.
 //!
-//! Each repair is a one-shard transaction with a precondition, so an interrupted or concurrent
-//! run leaves only damage that the next round finds.
+//! Each repair is a one-shard transaction with a precondition, so an interrupted run leaves only damage
+//! that the next round finds. The shards refuse the repairs of a scan that another run's repairs have
+//! outdated (`varve-core/src/repair_fence.rs`), and the refused run scans again.
 //!
 //! | Kind | Meaning | Repair |
 //! |---|---|---|
@@ -35,7 +36,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use varve_client::Client;
 use varve_namespace::{Action, DirectoryChanges, ParentLink, Repair, Stripe};
 use varve_proto::{
@@ -44,7 +45,7 @@ use varve_proto::{
 };
 use varve_scan::{Fault, MaintenanceRequest, MaintenanceResponse, SharedAttributes, StoredEntry};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ShardConnection};
 use crate::driver::{Finding, FsckReport, Progress};
 
 const LOST_AND_FOUND: &str = "lost+found";
@@ -138,10 +139,15 @@ pub async fn repair_cluster(
                  files that you need"
             );
         }
-        report_findings(&report.findings)?;
-        match repairer.repair_faults(&faults).await {
+        let mut result = repairer.fence_other_scans().await;
+        if result.is_ok() {
+            report_findings(&report.findings)?;
+            result = repairer.repair_faults(&faults).await;
+        }
+        match result {
             Ok(()) if report.fault_count < lowest_fault_count => idle_round_count = 0,
             Ok(()) => idle_round_count += 1,
+            Err(error) if error.is::<OutdatedScan>() => {}
             Err(error) => repairer.cluster.reconnect_after_failover(error).await?,
         }
         lowest_fault_count = lowest_fault_count.min(report.fault_count);
@@ -290,7 +296,45 @@ struct Repairer<'a> {
     applied_count: u64,
 }
 
+#[derive(Debug)]
+struct OutdatedScan;
+
+impl std::fmt::Display for OutdatedScan {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("another repair has changed the namespace since the scan")
+    }
+}
+
+/// Returns for each action whether it was applied.
+async fn send_repairs(connection: &mut ShardConnection, actions: Vec<Action>) -> Result<Vec<bool>> {
+    match connection.send_maintenance(&MaintenanceRequest::Repair(actions)).await? {
+        MaintenanceResponse::Repaired(flags) => Ok(flags),
+        MaintenanceResponse::SnapshotAbandoned => bail!(OutdatedScan),
+        response => bail!("unexpected response {response:?}"),
+    }
+}
+
+/// Cancels no request, so that the connections stay usable after an [`OutdatedScan`]. Any other error
+/// takes precedence over that one.
+async fn finish_requests<T>(
+    requests: impl Iterator<Item = impl Future<Output = Result<T>>>,
+) -> Result<Vec<T>> {
+    let mut results = join_all(requests).await;
+    results.sort_by_key(|result| result.as_ref().is_err_and(|error| error.is::<OutdatedScan>()));
+    results.into_iter().collect()
+}
+
 impl Repairer<'_> {
+    /// Confirms that no other run has repaired any shard since the scan, and makes all shards refuse
+    /// the other runs' present scans. The first shard decides between simultaneous calls.
+    async fn fence_other_scans(&mut self) -> Result<()> {
+        let (first, others) = self.cluster.connections.split_at_mut(1);
+        for connections in [first, others] {
+            finish_requests(connections.iter_mut().map(|it| send_repairs(it, Vec::new()))).await?;
+        }
+        Ok(())
+    }
+
     /// Applies the actions in parallel, and returns for each whether it was applied.
     async fn apply_plan(&mut self, plan: Plan) -> Result<Vec<bool>> {
         let plan = &plan;
@@ -299,20 +343,13 @@ impl Repairer<'_> {
                 (0..plan.len()).filter(|it| plan[*it].0 == connection.shard).collect();
             let mut results = Vec::new();
             for batch in indexes.chunks(BATCH_LENGTH) {
-                let request = MaintenanceRequest::Repair(
-                    batch.iter().map(|it| plan[*it].1.clone()).collect(),
-                );
-                match connection.send_maintenance(&request).await? {
-                    MaintenanceResponse::Repaired(flags) => {
-                        results.extend(batch.iter().copied().zip(flags))
-                    }
-                    response => bail!("unexpected response {response:?}"),
-                }
+                let actions = batch.iter().map(|it| plan[*it].1.clone()).collect();
+                results.extend(batch.iter().copied().zip(send_repairs(connection, actions).await?));
             }
             Ok(results)
         });
         let mut flags = vec![false; plan.len()];
-        for (index, is_applied) in try_join_all(calls).await?.into_iter().flatten() {
+        for (index, is_applied) in finish_requests(calls).await?.into_iter().flatten() {
             flags[index] = is_applied;
             self.applied_count += u64::from(is_applied);
         }

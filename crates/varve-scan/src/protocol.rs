@@ -118,7 +118,8 @@ pub enum MaintenanceRequest {
     CancelSnapshot,
     /// Answered by `Scan`.
     Scan(ScanRequest),
-    /// Answered by `Repaired`, once the repairs are durable.
+    /// Answered by `Repaired`, once the repairs are durable. Answered by `SnapshotAbandoned`, possibly
+    /// after some of them, if another connection has sent this request since `BeginSnapshot`.
     Repair(Vec<Action>),
     /// Answered by `LostPeer`.
     GetLostPeerStatus {

@@ -4,4 +4,5 @@ mod damage;
 mod fixture;
 mod load;
 mod lost_disk;
+mod outdated_scan;
 mod snapshots;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use varve_core::{ClusterSnapshotState, RepairStatus, ShardStateMachine};
+use varve_core::{ClusterSnapshotState, RepairStatus, ScanId, ShardStateMachine};
 use varve_host::JobResult;
 use varve_namespace::Action;
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, Scanner};
@@ -22,6 +22,7 @@ pub(super) struct Maintenance {
     shard: ShardHandle,
     snapshot_id: Option<u64>,
     scan: Option<(Snapshot, Scanner)>,
+    scan_id: Option<ScanId>,
 }
 
 impl Drop for Maintenance {
@@ -32,7 +33,7 @@ impl Drop for Maintenance {
 
 impl Maintenance {
     pub(super) fn new(shard: ShardHandle) -> Self {
-        Self { shard, snapshot_id: None, scan: None }
+        Self { shard, snapshot_id: None, scan: None, scan_id: None }
     }
 
     fn end_cluster_snapshot(&mut self) {
@@ -54,6 +55,7 @@ impl Maintenance {
                 self.end_cluster_snapshot();
                 self.snapshot_id = Some(id);
                 self.scan = None;
+                self.scan_id = Some(self.shard.call_server(ShardStateMachine::begin_scan).await?);
                 self.shard.call_server(move |shard| shard.begin_cluster_snapshot(id)).await?;
                 self.shard
                     .wait_until(move |shard| {
@@ -86,9 +88,7 @@ impl Maintenance {
                 }
                 return Ok(MaintenanceResponse::Scan(response?));
             }
-            MaintenanceRequest::Repair(actions) => {
-                return Ok(MaintenanceResponse::Repaired(self.apply_repairs(actions).await?));
-            }
+            MaintenanceRequest::Repair(actions) => return self.apply_repairs(actions).await,
             MaintenanceRequest::GetLostPeerStatus { peer } => {
                 let status =
                     self.shard.call_server(move |shard| shard.get_lost_peer_status(peer)).await?;
@@ -141,30 +141,32 @@ impl Maintenance {
         Ok(is_written)
     }
 
-    /// Returns, for each action, whether it was applied.
-    async fn apply_repairs(&self, actions: Vec<Action>) -> Result<Vec<bool>> {
+    async fn apply_repairs(&self, actions: Vec<Action>) -> Result<MaintenanceResponse> {
+        let scan_id = self.scan_id.context("Repair requires BeginSnapshot")?;
         let (actions, deadline) = (Arc::new(actions), Instant::now() + REPAIR_TIMEOUT);
         let mut statuses = vec![RepairStatus::Pending; actions.len()];
+        let mut pending = Vec::from_iter(0..actions.len());
         loop {
-            let pending: Vec<_> =
-                (0..actions.len()).filter(|it| statuses[*it] == RepairStatus::Pending).collect();
+            // An empty batch fences the other scans.
+            let empty_batch = pending.is_empty().then_some(&[][..]);
+            for indexes in pending.chunks(REPAIR_BATCH_LENGTH).chain(empty_batch) {
+                let (actions, batch) = (actions.clone(), indexes.to_vec());
+                let attempt_repairs = move |shard: &mut ShardStateMachine| {
+                    shard.attempt_repairs(scan_id, batch.iter().map(|it| &actions[*it]))
+                };
+                let Some(results) = self.shard.call_server(attempt_repairs).await? else {
+                    return Ok(MaintenanceResponse::SnapshotAbandoned);
+                };
+                indexes.iter().zip(results).for_each(|(index, status)| statuses[*index] = status);
+            }
+            pending.retain(|index| statuses[*index] == RepairStatus::Pending);
             if pending.is_empty() || Instant::now() >= deadline {
                 break;
-            }
-            for indexes in pending.chunks(REPAIR_BATCH_LENGTH) {
-                let (actions, indexes) = (actions.clone(), indexes.to_vec());
-                let attempt_repairs = move |shard: &mut ShardStateMachine| {
-                    Vec::from_iter(
-                        indexes.into_iter().map(|it| (it, shard.attempt_repair(&actions[it]))),
-                    )
-                };
-                for (index, status) in self.shard.call_server(attempt_repairs).await? {
-                    statuses[index] = status;
-                }
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         self.shard.flush_log().await?;
-        Ok(statuses.into_iter().map(|status| status == RepairStatus::Applied).collect())
+        let flags = statuses.into_iter().map(|status| status == RepairStatus::Applied);
+        Ok(MaintenanceResponse::Repaired(flags.collect()))
     }
 }
