@@ -11,8 +11,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
 use varve_client::{Client, Connector};
 use varve_fsck::{
-    Cluster, DataCheckOptions, DataCounts, Fault, Finding, FsckReport, Progress, RepairSummary,
-    repair_cluster, retire_disk,
+    Cluster, DataCheckOptions, DataCounts, Fault, Finding, FsckReport, ObjectAction,
+    ObjectActionKind, Progress, RepairSummary, repair_cluster, retire_disk,
 };
 use varve_maintenance::ObjectClient;
 use varve_net::{AdminConnection, ClusterConfig, TlsCredentials};
@@ -31,16 +31,17 @@ pub(crate) struct FsckArgs {
     /// Its keys are clean, file_count, directory_count, entry_count, object_count,
     /// deleted_object_count, degraded_file_count, unchecked_file_count, down_data_servers,
     /// snapshot_count, fault_count, faults (each with kind, path and message), half_applied_count,
-    /// seconds, and repair (with lost_names, incomplete_directories and recovered)
+    /// object_actions (each with action, data_server, object and size), seconds, and repair (with lost_names, incomplete_directories and recovered)
     #[arg(long)]
     json: bool,
     /// Restore a consistent namespace, and move orphans to /lost+found
     #[arg(long)]
     repair: bool,
-    /// List what --repair would remove and recover, and change nothing
+    /// List what --repair would remove, delete and recover, and change nothing
     #[arg(long, requires = "repair")]
     dry_run: bool,
-    /// Make the files that are listed as `discarded_writes` readable, with those writes
+    /// Make the files that are listed as `discarded_writes` readable, with those writes. Existing
+    /// snapshots give EIO for them
     #[arg(long, requires = "repair", conflicts_with = "dry_run")]
     accept_discarded_writes: bool,
     /// First read all file contents on the data servers, and check their checksums
@@ -219,6 +220,35 @@ fn encode_consequences(consequences: &RepairSummary, repair_count: u64, is_dry_r
     })
 }
 
+fn format_object_actions(actions: &[ObjectAction]) -> String {
+    let format_action = |ObjectAction { kind, server, object }: &ObjectAction| {
+        let object = format!("{} of {} bytes on data server {server}", object.id, object.size);
+        match kind {
+            ObjectActionKind::Delete => format!("deleted object: {object}\n"),
+            ObjectActionKind::DeleteIfRedundant => {
+                format!("deleted object: {object}, only if its file has other intact copies\n")
+            }
+            ObjectActionKind::Truncate { size } => {
+                format!("truncated object: {object}, to {size} bytes\n")
+            }
+            ObjectActionKind::Keep => {
+                format!("kept object: {object}, which may be the last copy of its file's bytes\n")
+            }
+        }
+    };
+    actions.iter().map(format_action).collect()
+}
+
+fn encode_object_action(ObjectAction { kind, server, object }: &ObjectAction) -> Value {
+    let action = match kind {
+        ObjectActionKind::Delete => "delete",
+        ObjectActionKind::DeleteIfRedundant => "delete_if_redundant",
+        ObjectActionKind::Truncate { .. } => "truncate",
+        ObjectActionKind::Keep => "keep",
+    };
+    json!({"action": action, "data_server": server, "object": object.id.to_string(), "size": object.size})
+}
+
 fn format_redundancy(counts: &DataCounts) -> String {
     let mut text = String::new();
     for server in &counts.down_servers {
@@ -323,16 +353,20 @@ async fn check_and_repair(
     let deletes_orphans = args.repair && !args.dry_run;
     let options = DataCheckOptions {
         deletes_orphans,
+        lists_repairs: args.repair,
         accepts_discarded_writes: args.accept_discarded_writes,
         compares_bytes: args.compare_contents,
         max_fault_count,
     };
-    let check_data = async |cluster: &mut Cluster| {
-        let mut report = report.clone();
-        let counts = cluster.check_data(client, &mut report, options).await?;
-        Ok((report, counts))
+    let check_data = async |cluster: &mut Cluster, report: &FsckReport| {
+        let attempt_check = async |cluster: &mut Cluster| {
+            let mut report = report.clone();
+            let counts = cluster.check_data(client, &mut report, options).await?;
+            Ok((report, counts))
+        };
+        cluster.repeat_after_failover(attempt_check).await
     };
-    let (mut data_report, mut data_counts) = cluster.repeat_after_failover(check_data).await?;
+    let (mut data_report, mut data_counts) = check_data(&mut cluster, &report).await?;
     let is_repaired = |finding: &Finding| match finding.fault {
         Fault::WrongObjectEpoch { .. } => deletes_orphans,
         Fault::DiscardedWrites { .. } => args.accept_discarded_writes,
@@ -346,15 +380,22 @@ async fn check_and_repair(
         }
         data_report.findings.retain(is_repaired);
         output.print_text(|| format_findings(&data_report.findings))?;
-        let deleted_count = data_counts.deleted_count;
-        (data_report, data_counts) = cluster.repeat_after_failover(check_data).await?;
+        // An acceptance gives the snapshots clones, which only a new scan has.
+        if data_report.findings.iter().any(|it| matches!(it.fault, Fault::DiscardedWrites { .. })) {
+            report = cluster.check_namespace(max_fault_count, show_progress).await?;
+        }
+        let DataCounts { deleted_count, mut object_actions, .. } = data_counts;
+        object_actions.retain(|action| action.kind != ObjectActionKind::Keep);
+        (data_report, data_counts) = check_data(&mut cluster, &report).await?;
         data_counts.deleted_count += deleted_count;
+        data_counts.object_actions.splice(..0, object_actions);
     }
     let check_snapshots = async |cluster: &mut Cluster| {
         let mut report = data_report.clone();
         cluster.check_snapshots(&mut report).await.map(|()| report)
     };
     let report = cluster.repeat_after_failover(check_snapshots).await?;
+    output.print_text(|| format_object_actions(&data_counts.object_actions))?;
     if deletes_orphans {
         output.print_text(|| {
             format!("repair: {} orphaned objects deleted\n", data_counts.deleted_count)
@@ -389,6 +430,7 @@ async fn check_and_repair(
             "entry_count": report.counts.entry_count,
             "object_count": data_counts.object_count,
             "deleted_object_count": data_counts.deleted_count,
+            "object_actions": Vec::from_iter(data_counts.object_actions.iter().map(encode_object_action)),
             "degraded_file_count": data_counts.degraded_file_count,
             "unchecked_file_count": data_counts.unchecked_file_count,
             "down_data_servers": data_counts.down_servers,

@@ -3,31 +3,30 @@
 //! Objects have no snapshot, so each suspicion is confirmed by a second read. That relies on two
 //! orders: a layout or an epoch reaches the inode before the object, and reclamation marks the
 //! inode before it deletes objects, and removes it afterwards.
+//!
+//! A recovered inode may list only copies that have since moved. An object that its inode does not list
+//! is therefore deleted only after every byte of the file has been read from the listed copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
-use futures::StreamExt;
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
 use varve_client::{Cause, Client};
-use varve_maintenance::{CopyChecker, CopyReport, ObjectClient};
+use varve_maintenance::{CopyChecker, CopyReport, ObjectClient, Readability};
 use varve_proto::{
     Change, CopyId, DataChange, DataEpoch, DataServerId, DataServerStatus, DataSettings, DataState,
-    Errno, InodeId, OBJECT_BUCKET_COUNT, ObjectSummary, Sharing,
+    Errno, FileState, InodeId, InodeRole, OBJECT_BUCKET_COUNT, ObjectSummary, Sharing,
 };
-use varve_scan::{
-    Fact, Fault, MAX_BATCH_LENGTH, ScanRequest, ScanResponse, StoredEntry, get_bucket,
-};
+use varve_scan::{Fault, MAX_BATCH_LENGTH};
 
-use crate::ancestry::Ancestry;
 use crate::cluster::{Cluster, ShardConnection};
 use crate::driver::{Finding, FsckReport};
-use crate::shards::Shards;
-use crate::shards::{ScanConnection, create_response_error};
+use crate::file_paths::locate_files;
+use crate::shards::{Shards, read_files};
 
 /// Queries in flight for one data server.
 const QUERY_COUNT: usize = 1024;
-const LOCATION_BUCKET_COUNT: u32 = 1 << 24;
 
 /// Files of one shard whose copies are checked together.
 const CONCURRENT_FILE_COUNT: usize = 32;
@@ -36,6 +35,8 @@ const CONCURRENT_FILE_COUNT: usize = 32;
 pub struct DataCheckOptions {
     /// Delete the objects that no inode uses, and fence those that are ahead of their inode.
     pub deletes_orphans: bool,
+    /// List the deletions and truncations that `deletes_orphans` makes, even without that option.
+    pub lists_repairs: bool,
     /// Make the files of each `Fault::DiscardedWrites` readable, with those writes.
     pub accepts_discarded_writes: bool,
     /// Read and compare the bytes of all copies, besides their stamps.
@@ -43,11 +44,34 @@ pub struct DataCheckOptions {
     pub max_fault_count: usize,
 }
 
+/// What a repair does with the bytes of an object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ObjectActionKind {
+    Delete,
+    /// Only the repair can tell whether the object's file has other intact copies.
+    DeleteIfRedundant,
+    /// The bytes from `size` on are not part of the file.
+    Truncate {
+        size: u64,
+    },
+    /// The inode does not list the object, but lacks an intact copy.
+    Keep,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ObjectAction {
+    pub kind: ObjectActionKind,
+    pub server: DataServerId,
+    pub object: ObjectSummary,
+}
+
 /// Counts of [`Cluster::check_data`].
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct DataCounts {
     pub object_count: u64,
     pub deleted_count: u64,
+    /// At most `max_fault_count` for each server.
+    pub object_actions: Vec<ObjectAction>,
     /// Files that are readable, but lack an intact copy on a server that is up.
     pub degraded_file_count: u64,
     /// Files that could not be checked, and the error of a data server that they need.
@@ -114,6 +138,7 @@ impl Cluster {
         for part in parts {
             counts.object_count += part.counts.object_count;
             counts.deleted_count += part.counts.deleted_count;
+            counts.object_actions.extend(part.counts.object_actions);
             counts.degraded_file_count += part.counts.degraded_file_count;
             counts.unchecked_file_count += part.counts.unchecked_file_count;
             counts.unchecked_cause = counts.unchecked_cause.or(part.counts.unchecked_cause);
@@ -155,6 +180,20 @@ impl Checker<'_> {
         }
     }
 
+    fn add_action(
+        &self,
+        results: &mut Results,
+        kind: ObjectActionKind,
+        (server, object): (DataServerId, ObjectSummary),
+    ) {
+        let actions = &mut results.counts.object_actions;
+        if (self.options.lists_repairs || kind == ObjectActionKind::Keep)
+            && actions.len() < self.options.max_fault_count
+        {
+            actions.push(ObjectAction { kind, server, object });
+        }
+    }
+
     /// A shard beyond `shard_count` may have been added since the check began.
     fn has_owner_shard(&self, inode: InodeId) -> bool {
         inode.get_owner_shard().to_index() < self.shard_count
@@ -165,21 +204,21 @@ impl Checker<'_> {
         ignore_conflict(self.client.change(Change::Data { inode, change }).await.map(drop))
     }
 
-    /// Returns the present data state of `inode` with its size, if it has one.
-    async fn read_data_state(&self, inode: InodeId) -> Result<Option<(DataState, u64)>> {
+    /// Returns the present state of `inode`, if it is a regular file.
+    async fn read_file_state(&self, inode: InodeId) -> Result<Option<FileState>> {
         if !self.has_owner_shard(inode) {
             return Ok(None);
         }
         match self.client.get_file_state(inode, 0).await {
             Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => Ok(None),
-            result => Ok(result.map(|state| state.data.zip(Some(state.size)))?),
+            result => Ok(Some(result?)),
         }
     }
 
-    async fn read_data_states(&self, inodes: &[InodeId]) -> Result<Vec<Option<(DataState, u64)>>> {
+    async fn read_file_states(&self, inodes: &[InodeId]) -> Result<Vec<Option<FileState>>> {
         let mut states = Vec::new();
         for inodes in inodes.chunks(QUERY_COUNT) {
-            states.extend(try_join_all(inodes.iter().map(|it| self.read_data_state(*it))).await?);
+            states.extend(try_join_all(inodes.iter().map(|it| self.read_file_state(*it))).await?);
         }
         Ok(states)
     }
@@ -188,11 +227,7 @@ impl Checker<'_> {
     async fn check_inodes(&self, connection: &mut ShardConnection) -> Result<Results> {
         let (mut results, mut next_inode) = (Results::default(), Some(InodeId(0)));
         while let Some(start) = next_inode {
-            let ScanResponse::Files(page) =
-                connection.send_request(ScanRequest::ReadFiles(start)).await?
-            else {
-                return Err(create_response_error());
-            };
+            let page = read_files(connection, start).await?;
             next_inode = page.next_inode;
             let Self { client, down_servers, options, .. } = *self;
             let checker =
@@ -208,7 +243,10 @@ impl Checker<'_> {
                     let objects = ObjectClient::new(client);
                     ignore_conflict(
                         objects.accept_discarded_writes(inode, &report.discarded_copies).await,
-                    )?;
+                    )
+                    .with_context(|| {
+                        format!("cannot accept the discarded writes of inode {inode}")
+                    })?;
                 }
                 self.add_copy_report(&mut results, inode, report);
             }
@@ -255,6 +293,71 @@ impl Checker<'_> {
         Ok(results)
     }
 
+    /// Reports or repairs an `object` that is ahead of its file, which has `data` and `size`. Returns
+    /// whether it is.
+    async fn check_excess(
+        &self,
+        (server, object): (DataServerId, ObjectSummary),
+        (data, size): (&DataState, u64),
+        results: &mut Results,
+    ) -> Result<bool> {
+        let (inode, copy) = (object.id.inode, CopyId { server, object_index: object.id.index });
+        let has_later_epoch =
+            object.epoch > data.fencing.epoch || object.committed_time > data.lease.committed_time;
+        if !has_later_epoch && !exceeds_size(&object, copy, data, size) {
+            return Ok(false);
+        } else if has_later_epoch || !self.options.deletes_orphans {
+            self.add_fault(results, Fault::WrongObjectEpoch { server, object });
+        }
+        if let Some((stripe_index, _)) = data.layout.find_copy(copy) {
+            let size = match data.copy_versions.get_version(copy) {
+                None if has_later_epoch => 0,
+                _ => data.layout.get_object_size(stripe_index, data.get_object_end(size)),
+            };
+            if size < object.size {
+                self.add_action(results, ObjectActionKind::Truncate { size }, (server, object));
+            }
+        }
+        if self.options.deletes_orphans && has_later_epoch {
+            let epoch = object.epoch.max(data.fencing.epoch.get_next());
+            self.repair_file(inode, DataChange::InvalidateObjects { epoch }).await?;
+            ignore_conflict(ObjectClient::new(self.client).apply_epoch(inode, copy).await)?;
+        } else if self.options.deletes_orphans {
+            let change = DataChange::TrimObjects { generation: data.lease.generation };
+            self.repair_file(inode, change).await?;
+        }
+        Ok(true)
+    }
+
+    /// `state` was read after `object`.
+    async fn check_object(
+        &self,
+        (server, object): (DataServerId, ObjectSummary),
+        state: Option<FileState>,
+        results: &mut Results,
+    ) -> Result<Option<Suspicion>> {
+        let Some(FileState { data, size, .. }) = state else { return Ok(Some(Suspicion::NoInode)) };
+        let Some(data) = data else { return Ok(Some(Suspicion::Unlisted(object.epoch, None))) };
+        let copy = CopyId { server, object_index: object.id.index };
+        // The reclaim worker deletes an abandoned clone, whose objects may have any size.
+        if data.is_reclaiming || *data.get_role() == InodeRole::UnfinishedClone {
+            return Ok(None);
+        }
+        let is_ahead = self.check_excess((server, object), (&data, size), results).await?;
+        Ok(if data.removed_copies.iter().any(|it| it.id == copy) {
+            None
+        } else if data.layout.find_copy(copy).is_none() {
+            // The repair deletes an object with a later epoch in its next check.
+            let epoch = data.fencing.epoch.max(object.epoch);
+            (!is_ahead || !self.options.deletes_orphans)
+                .then(|| Suspicion::Unlisted(epoch, Some(Box::new(data))))
+        } else {
+            // The check of its inode covers a mirrored file, and the repair worker replaces the copy.
+            (!is_ahead && object.epoch < data.fencing.confirmed_epoch && !data.layout.is_mirrored())
+                .then_some(Suspicion::LacksEpoch(data.fencing.confirmed_epoch))
+        })
+    }
+
     async fn check_listed_objects(
         &self,
         server: DataServerId,
@@ -263,86 +366,92 @@ impl Checker<'_> {
     ) -> Result<()> {
         let inodes = Vec::from_iter(objects.iter().map(|object| object.id.inode));
         let mut suspects = BTreeMap::new();
-        for (object, state) in objects.iter().zip(self.read_data_states(&inodes).await?) {
-            let copy = CopyId { server, object_index: object.id.index };
-            let (state, size) = state.unzip();
-            let suspicion = match state {
-                None => Suspicion::NoInode,
-                Some(data)
-                    if object.epoch > data.fencing.epoch
-                        || object.committed_time > data.lease.committed_time =>
-                {
-                    self.add_fault(results, Fault::WrongObjectEpoch { server, object: *object });
-                    if self.options.deletes_orphans {
-                        let epoch = object.epoch.max(data.fencing.epoch.get_next());
-                        let change = DataChange::InvalidateObjects { epoch };
-                        self.repair_file(object.id.inode, change).await?;
-                        let objects = ObjectClient::new(self.client);
-                        ignore_conflict(objects.apply_epoch(object.id.inode, copy).await)?;
-                    }
-                    continue;
-                }
-                Some(data) if size.is_some_and(|size| exceeds_size(object, copy, &data, size)) => {
-                    if self.options.deletes_orphans {
-                        let change = DataChange::TrimObjects { generation: data.lease.generation };
-                        self.repair_file(object.id.inode, change).await?;
-                    } else {
-                        self.add_fault(
-                            results,
-                            Fault::WrongObjectEpoch { server, object: *object },
-                        );
-                    }
-                    continue;
-                }
-                Some(data)
-                    if data.is_reclaiming || data.removed_copies.iter().any(|it| it.id == copy) =>
-                {
-                    continue;
-                }
-                Some(data) if data.layout.find_copy(copy).is_none() => {
-                    Suspicion::Unlisted(data.fencing.epoch)
-                }
-                // The check of its inode covers a mirrored file, and the repair worker replaces the copy.
-                Some(data)
-                    if object.epoch >= data.fencing.confirmed_epoch
-                        || data.layout.is_mirrored() =>
-                {
-                    continue;
-                }
-                Some(data) => Suspicion::LacksEpoch(data.fencing.confirmed_epoch),
-            };
-            suspects.insert(object.id, suspicion);
+        for (object, state) in objects.iter().zip(self.read_file_states(&inodes).await?) {
+            let suspicion = self.check_object((server, *object), state, results).await?;
+            suspects.extend(suspicion.map(|suspicion| (object.id, suspicion)));
         }
         if suspects.is_empty() {
             return Ok(());
         }
         let client = ObjectClient::new(self.client);
-        let mut orphans = Vec::new();
+        let (mut orphans, mut unlisted_objects) = (Vec::new(), Vec::new());
         for object in
             client.inspect_objects(server, suspects.keys().map(|it| (*it, None)).collect()).await?
         {
-            match suspects.get(&object.id).copied() {
+            match suspects.remove(&object.id) {
                 Some(Suspicion::LacksEpoch(epoch)) if object.epoch < epoch => {
                     self.add_fault(results, Fault::WrongObjectEpoch { server, object });
                 }
                 None | Some(Suspicion::LacksEpoch(_)) => {}
                 // A deleted copy leaves its epoch, and one that has joined since has a later one.
-                Some(Suspicion::Unlisted(epoch)) if object.size == 0 || object.epoch > epoch => {}
-                Some(_)
-                    if !self.options.deletes_orphans || !self.has_owner_shard(object.id.inode) =>
-                {
-                    self.add_fault(results, Fault::OrphanObject { server, object })
+                Some(Suspicion::Unlisted(epoch, _)) if object.size == 0 || object.epoch > epoch => {
                 }
-                Some(Suspicion::NoInode) => orphans.push(object.id),
-                Some(Suspicion::Unlisted(epoch)) => {
-                    let incarnation = self.statuses[server.to_index()].clone()?.incarnation;
-                    client.delete_copy((server, incarnation), object.id, epoch).await?;
-                    results.counts.deleted_count += 1;
+                Some(Suspicion::Unlisted(epoch, data)) => {
+                    unlisted_objects.push((object, epoch, data))
+                }
+                Some(Suspicion::NoInode) => {
+                    let is_deletable = self.has_owner_shard(object.id.inode);
+                    if is_deletable {
+                        self.add_action(results, ObjectActionKind::Delete, (server, object));
+                    }
+                    match is_deletable && self.options.deletes_orphans {
+                        true => orphans.push(object.id),
+                        false => self.add_fault(results, Fault::OrphanObject { server, object }),
+                    }
                 }
             }
         }
         results.counts.deleted_count += orphans.len() as u64;
-        Ok(client.delete_objects(server, orphans).await?)
+        client.delete_objects(server, orphans).await?;
+        let removals = unlisted_objects.into_iter().map(|(object, epoch, data)| async move {
+            let kind =
+                self.remove_unlisted_object((server, object), epoch, data.as_deref()).await?;
+            anyhow::Ok((object, kind))
+        });
+        let mut removals = futures::stream::iter(removals).buffered(CONCURRENT_FILE_COUNT);
+        while let Some((object, kind)) = removals.try_next().await? {
+            let Some(kind) = kind else { continue };
+            match (kind, self.options.deletes_orphans) {
+                (ObjectActionKind::Keep, _) => {}
+                (ObjectActionKind::Delete, true) => results.counts.deleted_count += 1,
+                _ => self.add_fault(results, Fault::OrphanObject { server, object }),
+            }
+            if kind != ObjectActionKind::DeleteIfRedundant || !self.options.deletes_orphans {
+                self.add_action(results, kind, (server, object));
+            }
+        }
+        Ok(())
+    }
+
+    /// Decides about an `object` that its inode, with `data`, does not list in `epoch`. A repair deletes it
+    /// if the result is `Delete`. Returns `None` if it has become a copy again.
+    async fn remove_unlisted_object(
+        &self,
+        (server, object): (DataServerId, ObjectSummary),
+        epoch: DataEpoch,
+        data: Option<&DataState>,
+    ) -> Result<Option<ObjectActionKind>> {
+        let Self { client, down_servers, options, .. } = *self;
+        if let Some(data) = data {
+            let checker =
+                CopyChecker { client, down_servers, compares_bytes: options.lists_repairs };
+            match checker.check_readability(object.id.inode, data).await? {
+                Readability::Readable => {}
+                Readability::Unreadable => return Ok(Some(ObjectActionKind::Keep)),
+                Readability::Unknown => return Ok(Some(ObjectActionKind::DeleteIfRedundant)),
+            }
+        }
+        if options.deletes_orphans {
+            let incarnation = self.statuses[server.to_index()].clone()?.incarnation;
+            match ObjectClient::new(client)
+                .delete_copy((server, incarnation), object.id, epoch)
+                .await
+            {
+                Err(error) if error == Errno::ESTALE => return Ok(None),
+                result => result?,
+            }
+        }
+        Ok(Some(ObjectActionKind::Delete))
     }
 }
 
@@ -352,7 +461,6 @@ fn exceeds_size(object: &ObjectSummary, copy: CopyId, data: &DataState, size: u6
     data.layout.find_copy(copy).is_some_and(|(stripe_index, copy)| {
         let is_primary = copy == data.layout.stripes[stripe_index].get_primary();
         data.lease.sharing == Sharing::None
-            && !data.is_reclaiming
             && !object.is_damaged
             && (is_primary || !(copy.is_joining || data.may_differ))
             && data.fencing.truncations.iter().all(|truncation| truncation.epoch <= object.epoch)
@@ -361,75 +469,10 @@ fn exceeds_size(object: &ObjectSummary, copy: CopyId, data: &DataState, size: u6
 }
 
 /// Why an object is read again.
-#[derive(Clone, Copy)]
 enum Suspicion {
     NoInode,
-    /// Its inode does not list it in this epoch.
-    Unlisted(DataEpoch),
+    /// Its inode, which has this data state, does not list it up to this epoch.
+    Unlisted(DataEpoch, Option<Box<DataState>>),
     /// Its server has confirmed this epoch.
     LacksEpoch(DataEpoch),
-}
-
-/// Repeats each fault for every entry of its file, with that path.
-async fn locate_files(
-    mut servers: Shards<'_, ShardConnection>,
-    faults: Vec<Fault>,
-) -> Result<Vec<Finding>> {
-    let get_inode = |fault: &Fault| match fault {
-        Fault::LostData { inode, .. }
-        | Fault::DiscardedWrites { inode, .. }
-        | Fault::DifferentCopies { inode, .. } => Some(*inode),
-        _ => None,
-    };
-    let inodes = BTreeSet::from_iter(faults.iter().filter_map(get_inode));
-    if inodes.is_empty() {
-        return Ok(Vec::new());
-    }
-    let bucket_count = LOCATION_BUCKET_COUNT;
-    let buckets =
-        BTreeSet::from_iter(inodes.iter().map(|it| get_bucket(*it, bucket_count as usize) as u32));
-    let request =
-        ScanRequest::StartPass { bucket_count, selected_buckets: Some(Vec::from_iter(buckets)) };
-    servers.send_requests(|_| [request.clone()]).await?;
-    let mut entries = BTreeMap::<_, BTreeMap<_, _>>::new();
-    let mut finished = BTreeSet::new();
-    while finished.len() < servers.0.len() {
-        let create_request =
-            |server| (!finished.contains(&server)).then_some(ScanRequest::ContinuePass);
-        for (server, response) in servers.send_requests(create_request).await? {
-            let ScanResponse::Step(step) = response else { return Err(create_response_error()) };
-            finished.extend(step.digests.map(|_| server));
-            for fact in step.facts {
-                if let Fact::Entry(entry) = fact
-                    && inodes.contains(&entry.node.get_inode())
-                {
-                    let names = entries.entry(entry.node.get_inode()).or_default();
-                    names.insert((entry.directory.inode, entry.name.clone()), entry);
-                }
-            }
-        }
-    }
-    let repeat_fault = |fault: Fault| {
-        let Some(names) = get_inode(&fault).and_then(|inode| entries.get(&inode)) else {
-            return vec![fault];
-        };
-        let add_entry = |name: &StoredEntry| {
-            let mut fault = fault.clone();
-            if let Fault::LostData { entry, .. }
-            | Fault::DiscardedWrites { entry, .. }
-            | Fault::DifferentCopies { entry, .. } = &mut fault
-            {
-                *entry = Some(name.clone());
-            }
-            fault
-        };
-        names.values().map(add_entry).collect()
-    };
-    let faults: Vec<_> = faults.into_iter().flat_map(repeat_fault).collect();
-    let ancestry = Ancestry::read_ancestors(&mut servers, &faults, &[]).await?;
-    let create_finding = |fault: Fault| Finding {
-        path: fault.get_location().map(|(inode, name)| ancestry.build_path(inode, name)),
-        fault,
-    };
-    Ok(faults.into_iter().map(create_finding).collect())
 }

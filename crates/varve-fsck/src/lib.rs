@@ -29,8 +29,8 @@ mod analysis;
 mod ancestry;
 mod cluster;
 mod data;
-
 mod driver;
+mod file_paths;
 mod repair;
 mod replacement;
 mod shards;
@@ -43,7 +43,7 @@ use varve_proto::{DirectoryHandle, ShardId};
 use varve_scan::{ScanRequest, ScanResponse, Scanner};
 
 pub use cluster::Cluster;
-pub use data::{DataCheckOptions, DataCounts};
+pub use data::{DataCheckOptions, DataCounts, ObjectAction, ObjectActionKind};
 
 pub use driver::{Finding, FsckReport, Progress};
 pub use repair::{RepairReport, RepairSummary, repair_cluster};

@@ -18,13 +18,13 @@
 //! | `wrong_rank` | The rank order that excludes cycles is broken | Lowers the ancestors' ranks, or corrects the bound |
 //! | `wrong_stripe_counts` | A stripe miscounts its entries or subdirectories | Sets the counts |
 //! | `misplaced_entry`, `stray_entry` | No lookup finds the entry: it is on the wrong stripe, or in none | Removes it; an inode without another name becomes an orphan |
-//! | `damaged_snapshot` | A snapshot has one of the other faults, a file's old contents are missing, or a shard has lost its part. One more pass checks all snapshots, except for their ranks | None: copy what you need, and delete the snapshot |
+//! | `damaged_snapshot` | A snapshot has one of the other faults, a file's old contents are missing or damaged, or a shard has lost its part. One more pass checks all snapshots, except for their ranks | None: copy what you need, and delete the snapshot |
 //! | `wrong_queue_entry` | The queue of file data to truncate or reclaim does not match the inode | Updates the queue |
 //! | `wrong_usage` | A shard's usage counters differ from the sums over its inodes | Corrects the counters |
 //! | `lost_data` | In every copy, bytes that the file has written are missing, truncated, outdated or fail a checksum. Every path of the file is listed. With `--scrub`, all checksums are checked first | None. Remove or restore the file |
 //! | `discarded_writes` | The file was written after the state to which its inode was recovered or restored, and gives `EIO` | None by default: see `--accept-discarded-writes` |
 //! | `different_copies` | Two in-sync copies of a file without a writer differ | None. Check the file, and restore it |
-//! | `orphan_object` | No inode uses the object: its metadata disk was replaced, its data disk is an old copy, or a suspended client wrote after the file was reclaimed | Deletes the object, unless its inode belongs to a shard that the cluster does not have |
+//! | `orphan_object` | No inode uses the object: its metadata disk was replaced, its data disk is an old copy, or a suspended client wrote after the file was reclaimed | Deletes the object, unless its inode belongs to a shard that the cluster does not have, or exists and lacks an intact copy |
 //! | `wrong_object_epoch` | After a recovery that lost data, the object has bytes beyond its file's size, or a later epoch. Or it lacks a truncation that its server confirmed | Discards such bytes. If a discarded truncation has removed some of its bytes, makes the file give `EIO` until it is truncated to 0, as `lost_data`. Then remove or restore the file. If it was overwritten, lists the file as `discarded_writes` |
 //! | `invalid_key` | A key or value in the store cannot be decoded, or belongs on another server | None. `--repair` refuses to run; replace that server's disk |
 //!

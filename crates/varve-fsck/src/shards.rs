@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use futures::future::try_join_all;
 use varve_namespace::ParentLink;
-use varve_proto::{DirectoryHandle, InodeId, ShardId};
+use varve_proto::{DirectoryHandle, FilePage, InodeId, ShardId};
 use varve_scan::{MAX_BATCH_LENGTH, ScanRequest, ScanResponse, StoredEntry, StoredStripe};
 
 /// The connections, by shard index.
@@ -81,6 +81,17 @@ impl<C: ScanConnection> Shards<'_, C> {
 /// A way to reach one shard's scanner.
 pub(crate) trait ScanConnection {
     async fn send_request(&mut self, request: ScanRequest) -> anyhow::Result<ScanResponse>;
+}
+
+/// Reads a page of the inodes that have a data state, from `start` on.
+pub(crate) async fn read_files(
+    connection: &mut impl ScanConnection,
+    start: InodeId,
+) -> Result<FilePage> {
+    match connection.send_request(ScanRequest::ReadFiles(start)).await? {
+        ScanResponse::Files(page) => Ok(page),
+        _ => Err(create_response_error()),
+    }
 }
 
 pub(crate) fn create_response_error() -> anyhow::Error {

@@ -1,11 +1,17 @@
 //! Checks the snapshots of the file system: all in one pass, and then each that has a fault by itself.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
 use anyhow::Result;
-use varve_proto::{CATALOG_SHARD, DirectoryHandle, ShardSet, SnapshotEpoch, SnapshotName};
+use varve_proto::{
+    CATALOG_SHARD, DirectoryHandle, InodeId, InodeRole, ShardSet, SnapshotEpoch, SnapshotName,
+};
 use varve_scan::{Fault, ScanRequest, ScanResponse, SnapshotScanRequest};
 
 use crate::driver::check_namespace;
-use crate::shards::{ScanConnection, Shards, create_response_error};
+use crate::file_paths::{get_file_inode, locate_files};
+use crate::shards::{ScanConnection, Shards, create_response_error, read_files};
 use crate::{Finding, FsckReport};
 
 /// The faults that are listed for one snapshot.
@@ -53,6 +59,61 @@ async fn list_whole_snapshots(
     Ok(whole_snapshots)
 }
 
+/// Returns each use by snapshots of one of `inodes` that has no links: the file that the snapshots have,
+/// their epochs, and that inode, which is the file itself or its clone.
+async fn list_retained_uses(
+    connections: &mut [impl ScanConnection],
+    inodes: &BTreeSet<InodeId>,
+) -> Result<Vec<(InodeId, Range<SnapshotEpoch>, InodeId)>> {
+    let mut uses = Vec::new();
+    for shard in ShardSet::from_iter(inodes.iter().map(|inode| inode.get_owner_shard())).iter() {
+        let mut next_inode = Some(InodeId(0));
+        while let Some(start) = next_inode {
+            let page = read_files(&mut connections[shard.to_index()], start).await?;
+            next_inode = page.next_inode;
+            for (file, state) in page.files {
+                let Some(frozen) = state.data.and_then(|data| data.snapshots.frozen) else {
+                    continue;
+                };
+                uses.extend(frozen.clones.into_iter().map(|it| (file, it.epochs, it.inode)));
+                if let InodeRole::Retained(epochs) = frozen.role {
+                    uses.push((file, epochs, file));
+                }
+            }
+            uses.retain(|(.., inode)| inodes.contains(inode));
+        }
+    }
+    Ok(uses)
+}
+
+/// Reports the snapshots and paths of the damaged contents in `report` that no live entry names.
+async fn locate_damaged_contents(
+    connections: &mut [impl ScanConnection],
+    snapshots: &[(SnapshotEpoch, SnapshotName)],
+    report: &mut FsckReport,
+) -> Result<()> {
+    let faults = report.findings.iter().filter(|it| it.path.is_none()).map(|it| &it.fault);
+    let causes =
+        BTreeMap::from_iter(faults.filter_map(|it| Some((get_file_inode(it)?, it.to_string()))));
+    let uses = list_retained_uses(connections, &causes.keys().copied().collect()).await?;
+    for (epoch, name) in snapshots {
+        let uses = uses.iter().filter(|(_, epochs, _)| epochs.contains(epoch));
+        let causes = BTreeMap::from_iter(uses.map(|(file, _, inode)| (*file, &causes[inode])));
+        if causes.is_empty() {
+            continue;
+        }
+        broadcast_request(connections, SnapshotScanRequest::Select(Some(*epoch))).await?;
+        let create_fault = |&inode| Fault::LostData { inode, servers: Vec::new(), entry: None };
+        let faults = causes.keys().map(create_fault).collect();
+        for Finding { fault, path } in locate_files(Shards(connections), faults).await? {
+            if let Some(inode) = get_file_inode(&fault).filter(|_| path.is_some()) {
+                add_fault(report, name, causes[&inode].clone(), path);
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Adds the faults of the snapshots to `report`. The stores behind `connections` form a consistent cut.
 pub(crate) async fn check_snapshots(
     connections: &mut [impl ScanConnection],
@@ -86,6 +147,7 @@ pub(crate) async fn check_snapshots(
             }
         }
     }
+    locate_damaged_contents(connections, &snapshots, report).await?;
     for ((epoch, name), _) in snapshots.iter().zip(sums).filter(|(_, sum)| *sum != 0) {
         broadcast_request(connections, SnapshotScanRequest::Select(Some(*epoch))).await?;
         let mut findings =

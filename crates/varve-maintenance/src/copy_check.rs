@@ -36,6 +36,15 @@ impl CopyReport {
     }
 }
 
+/// Whether the copies that a file's inode lists have all its bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Readability {
+    Readable,
+    Unreadable,
+    /// A copy is on a server that is down, or has a later epoch than the inode.
+    Unknown,
+}
+
 #[derive(Debug, Clone, Copy)]
 pub struct CopyChecker<'a> {
     pub client: &'a Client,
@@ -85,6 +94,21 @@ impl CopyChecker<'_> {
             data = current;
         }
         Ok(CopyReport::default())
+    }
+
+    /// Precedes the deletion of an object that `data` does not list. After a recovery of the inode, that
+    /// object may be the only intact copy.
+    pub async fn check_readability(
+        self,
+        inode: InodeId,
+        data: &DataState,
+    ) -> Result<Readability, Error> {
+        Ok(match self.check_stripes(OwnerShard::new(self.client, inode)?, data).await {
+            Ok(report) if report.is_unreadable() => Readability::Unreadable,
+            Ok(report) if report.awaited_servers.is_empty() => Readability::Readable,
+            Ok(_) | Err(Error::Errno(Errno::ESTALE)) => Readability::Unknown,
+            Err(error) => return Err(error),
+        })
     }
 
     async fn check_stripes(

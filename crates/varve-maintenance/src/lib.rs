@@ -10,7 +10,7 @@ mod repair;
 mod seal;
 mod shard_access;
 
-pub use copy_check::{CopyChecker, CopyReport};
+pub use copy_check::{CopyChecker, CopyReport, Readability};
 pub use objects::ObjectClient;
 pub use reclaim::run_reclaim_worker;
 pub use repair::run_repair_worker;

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use varve_client::data_engine::convert_data_error;
-use varve_client::internal::{OwnerShard, confirm_copy, fetch_statuses, get_data};
+use varve_client::internal::{OwnerShard, clone_contents, confirm_copy, fetch_statuses, get_data};
 use varve_client::{Client, Error};
 use varve_proto::{
-    CopyChange, CopyId, DataChange, DataEpoch, DataError, DataOutput, DataRequest, DataServerId,
-    DataSettings, DiskVersion, Errno, InodeId, ObjectId, ObjectReference, ObjectSummary,
+    ALL_OFFSETS, CloneMethod, CopyChange, CopyId, DataChange, DataEpoch, DataError, DataOutput,
+    DataRequest, DataServerId, DataSettings, DiskVersion, Errno, InodeId, ObjectId,
+    ObjectReference, ObjectSummary,
 };
 
 use crate::repair::fetch_settings;
@@ -53,7 +54,7 @@ impl<'a> ObjectClient<'a> {
     }
 
     /// Deletes an object that its inode does not list in `epoch`. The server had `incarnation` before
-    /// the inode was read. It refuses if the object may have become a copy again.
+    /// the inode was read. Gives `ESTALE` if the object may have become a copy again.
     pub async fn delete_copy(
         self,
         (server, incarnation): (DataServerId, u32),
@@ -72,7 +73,19 @@ impl<'a> ObjectClient<'a> {
             is_leased: false,
             version: None,
         };
-        self.send_object_request(server, DataRequest::DeleteCopy { object }).await.map(drop)
+        let (request, deadline) =
+            (DataRequest::DeleteCopy { object }, self.client.compute_deadline());
+        match self
+            .client
+            .get_data_service()?
+            .engine
+            .send_request(server, deadline, &request)
+            .await?
+        {
+            Ok(_) => Ok(()),
+            Err(DataError::StaleEpoch { .. }) => Err(Errno::ESTALE.into()),
+            Err(error) => Err(convert_data_error(server, error)),
+        }
     }
 
     /// Applies the present epoch of `inode` to its copy `id`, if it has that.
@@ -84,8 +97,9 @@ impl<'a> ObjectClient<'a> {
         confirm_copy(owner_shard, data, copy, self.client.compute_deadline()).await.map(drop)
     }
 
-    /// Makes the bytes of `copies`, which have discarded writes, the contents of `inode`. Gives `ESTALE`
-    /// if its copies change meanwhile.
+    /// Makes the bytes of `copies`, which have discarded writes, the contents of `inode`. Their stripes
+    /// stay unreadable in the existing snapshots. Gives `ESTALE` if its copies change meanwhile, or if
+    /// only snapshots use it.
     pub async fn accept_discarded_writes(
         self,
         inode: InodeId,
@@ -102,7 +116,15 @@ impl<'a> ObjectClient<'a> {
         owner_shard
             .change_data(DataChange::ChangeCopies { epoch: data.fencing.epoch, changes })
             .await?;
-        let state = owner_shard.get_state().await?;
+        // The snapshots move to a clone, in which each stripe that cannot be read is lost.
+        let state = loop {
+            let deadline = self.client.compute_deadline();
+            clone_contents(owner_shard, CloneMethod::Copy, ALL_OFFSETS, deadline).await?;
+            let state = owner_shard.get_state().await?;
+            if get_data(&state)?.get_frozen_size() == 0 {
+                break state;
+            }
+        };
         let data = get_data(&state)?;
         for (stripe_index, copy) in copies.iter().filter_map(|id| data.layout.find_copy(*id)) {
             let object = ObjectReference {

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use varve_client::{Error, OpenOptions};
 use varve_cluster::testing::TestCluster;
-use varve_proto::{DataEpoch, InodeId, LayoutRequest};
+use varve_proto::{
+    ALL_OFFSETS, Change, CloneMethod, DataChange, DataEpoch, InodeId, LayoutRequest,
+};
 
 use crate::support::*;
 
@@ -114,6 +116,31 @@ async fn fsck_is_clean_while_files_are_written_truncated_and_reclaimed() {
     .await;
     IS_DONE.store(true, Relaxed);
     writer.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn object_of_an_unfinished_clone_is_no_fault() {
+    let cluster = create_cluster(1);
+    let mut config = cluster.load_config().unwrap();
+    config.hold_term_seconds = None;
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/file", b"saved").await.unwrap();
+    client.create_snapshot(&"old".parse().unwrap()).await.unwrap();
+    let inode = client.stat("/file").await.unwrap().node.get_inode();
+    let (holder, method) = (client.get_client_id(), CloneMethod::Copy);
+    let change = DataChange::BeginClone { holder, method, offsets: ALL_OFFSETS };
+    client.change(Change::Data { inode, change }).await.unwrap();
+    let data = client.get_file_state(inode, 0).await.unwrap().data.unwrap();
+    let name = format!("{}.1", data.get_pending_clone().unwrap().inode);
+    // A server that crashes during the clone leaves whole blocks.
+    for bucket in fs::read_dir(list_object_paths(&cluster)[0].ancestors().nth(2).unwrap()).unwrap()
+    {
+        fs::write(bucket.unwrap().path().join(&name), [0; 4096]).unwrap();
+    }
+    assert_eq!(list_faults(&cluster, &[]), [""; 0]);
+    assert_eq!(list_faults(&cluster, &["--repair"]), [""; 0]);
 }
 
 /// Copies the directory of data server 0.

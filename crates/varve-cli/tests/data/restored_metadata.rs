@@ -190,3 +190,118 @@ async fn fsck_lists_the_discarded_overwrites_of_a_lease_that_the_restored_inode_
     assert_eq!(list_faults(&cluster, &["--repair"]), ["discarded_writes /file"]);
     assert_unreadable(&cluster, "/file").await;
 }
+
+/// Returns the action and the data server of each object that fsck lists, sorted.
+fn list_object_actions(cluster: &TestCluster, options: &[&str]) -> Vec<String> {
+    let output = cluster.run_command([&["fsck", "--json"], options].concat());
+    let report: serde_json::Value = serde_json::from_str(&output.stdout).expect(&output.stderr);
+    let actions = report["object_actions"].as_array().unwrap().iter();
+    let mut actions = Vec::from_iter(
+        actions.map(|it| format!("{} {}", it["action"].as_str().unwrap(), it["data_server"])),
+    );
+    actions.sort();
+    actions
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_keeps_the_only_copy_of_a_file_that_has_moved_since_the_restored_state() {
+    let cluster = start_cluster(2);
+    cluster.run_successfully(["drain-data-server", "1"]);
+    let (client, contents) = (connect_client(&cluster).await, generate_bytes(1, 50_000));
+    write_file(&client, "/file", &contents).await.unwrap();
+    client.close().await;
+    cluster.run_successfully(["drain-data-server", "1", "--cancel"]);
+    discard_changes(&cluster, async {
+        cluster.run_successfully(["drain-data-server", "0"]);
+        wait_until("the old copy is deleted", async || list_object_paths(&cluster).len() == 1)
+            .await;
+    })
+    .await;
+
+    let actions = list_object_actions(&cluster, &["--repair", "--dry-run"]);
+    assert!(actions == ["delete_if_redundant 1"] || actions == ["keep 1"], "{actions:?}");
+    for _ in 0..2 {
+        assert_eq!(list_object_actions(&cluster, &["--repair"]), ["keep 1"]);
+        let objects = list_object_paths(&cluster).into_iter().map(|it| std::fs::read(it).unwrap());
+        assert_eq!(objects.filter(|bytes| bytes.starts_with(&contents)).count(), 1);
+    }
+    assert_eq!(list_faults(&cluster, &[]), ["lost_data /file"]);
+
+    let client = connect_client(&cluster).await;
+    let inode = client.stat("/file").await.unwrap().node.get_inode();
+    client.unlink("/file").await.unwrap();
+    wait_until("the file is reclaimed", async || client.get_file_state(inode, 0).await.is_err())
+        .await;
+    assert_eq!(list_object_actions(&cluster, &["--repair"]), ["delete 1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dry_run_lists_the_deletions_and_truncations_of_the_repair() {
+    let cluster = start_cluster(1);
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/appended", b"saved").await.unwrap();
+    client.create("/unopened", 0o644).await.unwrap();
+    client.close().await;
+    discard_changes(&cluster, async {
+        let client = connect_client(&cluster).await;
+        write_file(&client, "/new", b"later").await.unwrap();
+        for path in ["/appended", "/unopened"] {
+            let file = client.open(path, OpenOptions::WRITE).await.unwrap();
+            file.write_at(5, b"later").await.unwrap();
+            file.close().await.unwrap();
+        }
+    })
+    .await;
+    for options in [&["--repair", "--dry-run"][..], &["--repair"]] {
+        assert_eq!(list_object_actions(&cluster, options), ["delete 0", "delete 0", "truncate 0"]);
+    }
+    assert_eq!(list_faults(&cluster, &[]), [""; 0]);
+    let client = connect_client(&cluster).await;
+    let file = client.open("/unopened", OpenOptions::READ_WRITE).await.unwrap();
+    file.write_at(8, b"new").await.unwrap();
+    file.sync().await.unwrap();
+    assert_eq!(read_contents(&file).await.unwrap(), b"\0\0\0\0\0\0\0\0new");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepted_writes_appear_in_no_earlier_snapshot() {
+    let (cluster, paths) = (start_cluster(1), ["/file", "/removed"]);
+    let (client, name) = (connect_client(&cluster).await, "old".parse().unwrap());
+    for path in paths {
+        write_file(&client, path, b"saved").await.unwrap();
+    }
+    client.create_snapshot(&name).await.unwrap();
+    client.close().await;
+    discard_changes(&cluster, async {
+        let client = connect_client(&cluster).await;
+        for path in paths {
+            let file = client.open(path, OpenOptions::WRITE).await.unwrap();
+            file.write_at(0, b"later").await.unwrap();
+            file.close().await.unwrap();
+        }
+    })
+    .await;
+    let faults = list_faults(&cluster, &["--repair"]);
+    assert_eq!(faults, paths.map(|path| format!("discarded_writes {path}")));
+    let client = connect_client(&cluster).await;
+    let inode = client.stat("/removed").await.unwrap().node.get_inode();
+    client.unlink("/removed").await.unwrap();
+    wait_until("only the snapshot has the file", async || {
+        client.get_file_state(inode, 0).await.unwrap().data.unwrap().is_retained()
+    })
+    .await;
+
+    let faults = list_faults(&cluster, &["--repair", "--accept-discarded-writes"]);
+    assert_eq!(read_file(&client, "/file").await.unwrap(), b"later");
+    let snapshot = client.open_snapshot(&name).await.unwrap();
+    for path in paths {
+        assert_eq!(read_file(&snapshot, path).await.map_err(|it| it.to_errno()), Err(Errno::EIO));
+        assert!(faults.contains(&format!("damaged_snapshot {path}")), "{faults:?}");
+    }
+    let new_name = "new".parse().unwrap();
+    client.create_snapshot(&new_name).await.unwrap();
+    let snapshot = client.open_snapshot(&new_name).await.unwrap();
+    assert_eq!(read_file(&snapshot, "/file").await.unwrap(), b"later");
+    client.delete_snapshot(&name).await.unwrap();
+    wait_until("fsck is clean", async || list_faults(&cluster, &[]).is_empty()).await;
+}

@@ -2,7 +2,7 @@
 //! part of its stable interface.
 
 pub use super::attributes::stat_file;
-pub use super::protocol::cloning::seal_contents;
+pub use super::protocol::cloning::{clone_contents, seal_contents};
 pub use super::protocol::copies::{confirm_copy, list_incarnation_changes};
 pub use super::protocol::deletion::{delete_objects, list_object_ids};
 pub use super::protocol::holder_probe::HolderWait;

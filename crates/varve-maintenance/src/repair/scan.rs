@@ -19,7 +19,7 @@ use super::file_repair::{FileRepair, Scope, find_new_default_count};
 use super::rebalance::rebalance_files;
 use super::servers::{Condition, ServerView};
 use super::{POLL_PERIOD, ShardAccess, Worker};
-use crate::ObjectClient;
+use crate::{CopyChecker, ObjectClient, Readability};
 
 const PAGE_INODE_COUNT: usize = 1024;
 /// Reading a page takes about 1 ms, so this bounds the share of a core.
@@ -364,6 +364,18 @@ async fn repair_damaged_objects(
         // A client with an outdated inode has addressed a copy that is no longer listed.
         let copy = CopyId { server, object_index: object.id.index };
         if !data.layout.is_empty() && !list_object_ids(&data).contains(&copy) {
+            let servers = worker.get_servers();
+            let down_servers = data.layout.list_copies().map(|(_, copy)| copy.server);
+            let down_servers =
+                &down_servers.filter(|it| servers.get_status(*it).is_none()).collect();
+            let checker =
+                CopyChecker { client: worker.client, down_servers, compares_bytes: false };
+            if object.size > 0
+                && checker.check_readability(object.id.inode, &data).await
+                    != Ok(Readability::Readable)
+            {
+                return;
+            }
             // The next pass repeats a deletion that fails.
             let _ = client.delete_copy((server, incarnation), object.id, data.fencing.epoch).await;
         } else if data == DataState::default() {

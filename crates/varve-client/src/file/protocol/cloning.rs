@@ -53,7 +53,7 @@ pub async fn seal_contents(
 /// Clones frozen bytes, so that those at `offsets` may be changed. [`CloneMethod::Link`] makes one attempt,
 /// and permits only a truncation to 0. The caller then reads the inode again, because
 /// the clone may be another client's. No error changes the file's contents.
-pub(crate) async fn clone_contents(
+pub async fn clone_contents(
     owner_shard: OwnerShard<'_>,
     method: CloneMethod,
     offsets: Range<u64>,
