@@ -4,6 +4,7 @@
 //! 60 s without use or when it has too many, and loses it at a restart. The listing then resumes if the
 //! stripe is unchanged, and otherwise fails with `ESTALE`.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -22,6 +23,8 @@ use crate::{PageRead, SnapshotId, StoreRequest};
 pub(crate) const PAGE_RESERVATION_BYTES: usize = 64 << 10;
 /// Entries that all snapshots together may hold in memory.
 const MAX_OVERLAY_COUNT: usize = 2 << 20;
+/// Evicted snapshots that a shard can still order before its open ones.
+const MAX_EVICTION_COUNT: usize = 16 << 10;
 
 struct OpenListing {
     snapshot: SnapshotId,
@@ -37,6 +40,8 @@ struct OpenListing {
 #[derive(Default)]
 pub(crate) struct Listings {
     open: FxHashMap<(InodeId, u64), OpenListing>,
+    /// The latest evictions, from the oldest.
+    evictions: VecDeque<((InodeId, u64), SnapshotId)>,
     overlay_count: usize,
     last_snapshot: u64,
 }
@@ -91,12 +96,16 @@ impl Listings {
         while self.open.len() >= context.settings.listing_count
             || self.overlay_count > MAX_OVERLAY_COUNT
         {
-            let Some((&key, _)) =
+            let Some((&key, open)) =
                 self.open.iter().min_by_key(|(_, open)| (open.last_use, open.snapshot))
             else {
                 break;
             };
             record_mark("listing_evicted");
+            if self.evictions.len() == MAX_EVICTION_COUNT {
+                self.evictions.pop_front();
+            }
+            self.evictions.push_back((key, open.snapshot));
             self.remove_listing(context, key);
         }
         let snapshot = self.open_snapshot(context);
@@ -145,13 +154,15 @@ impl Listings {
         keys.into_iter().for_each(|key| self.remove_listing(context, key));
     }
 
-    /// Returns the key of the newest durable snapshot that is at least as new as `listing`. Readers
-    /// that lost their snapshots share it; if each took a new one, they would evict each other.
+    /// Returns the key of the newest durable snapshot that was opened after the evicted `listing`.
+    /// Readers that lost their snapshots share it; if each took a new one, they would evict each other.
+    /// A version is a sum of hashes, so only the snapshots' IDs have an order.
     fn find_replacement(&self, listing: &ListingId) -> Option<(InodeId, u64)> {
-        let candidates = self.open.iter().filter(|((inode, version), open)| {
-            *inode == listing.directory.inode && *version >= listing.version && open.is_durable
-        });
-        candidates.map(|(&key, _)| key).max()
+        let candidates = (self.open.iter())
+            .filter(|((inode, _), open)| *inode == listing.directory.inode && open.is_durable);
+        let (&key, newest) = candidates.max_by_key(|(_, open)| open.snapshot)?;
+        let (_, evicted) = self.evictions.iter().rfind(|(key, _)| *key == get_key(listing))?;
+        (newest.snapshot > *evicted).then_some(key)
     }
 
     /// Hands a page read to a store thread. The snapshot's version is durable, so the answer need

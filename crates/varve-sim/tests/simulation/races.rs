@@ -1,6 +1,6 @@
 //! Pairs of conflicting operations, started at every distance in events from each other.
 
-use varve_client::Error;
+use varve_client::{Client, DirectoryReader, Error};
 use varve_proto::{Change, Errno, LinkSource, ShardId};
 use varve_sim::{Cluster, ClusterConfig, Fault};
 
@@ -250,4 +250,47 @@ fn resumable_listings_share_a_snapshot_instead_of_evicting_each_other() {
         assert_eq!(cluster.finish_task(&task), expected_names);
     }
     cluster.finish_scenario();
+}
+
+#[test]
+fn resumable_listing_never_continues_in_an_older_snapshot() {
+    // Each seed orders the two versions' hashes anew.
+    for (seed, is_evicted) in (0..32).map(|seed| (seed, seed % 2 == 0)) {
+        let mut config = ClusterConfig::new(2, seed);
+        config.settings.listing_count = 2;
+        config.settings.page_entry_count = 10;
+        let timeout = config.settings.listing_timeout;
+        let mut cluster = Cluster::start_cluster(config);
+        let [directory, other_directory] =
+            ["/directory", "/other"].map(|path| cluster.create_directory(path, &[1]));
+        let create_files = |cluster: &mut Cluster, directory, indexes: std::ops::Range<usize>| {
+            for name in indexes.map(|index| create_name(&index.to_string())) {
+                cluster.run_change(build_create(directory, name)).unwrap();
+            }
+        };
+        let open_reader = |cluster: &mut Cluster, client_index, directory| {
+            let open = async move |client: Client| client.read_directory_of(directory).await;
+            let task = cluster.spawn_task(client_index, open);
+            cluster.finish_task(&task).unwrap()
+        };
+        let read_first_page = |cluster: &mut Cluster, mut reader: DirectoryReader| {
+            let task = cluster.spawn_task(1, async move |_| {
+                reader.seek_to_hash(0);
+                reader.read_entry().await.map(|_| reader)
+            });
+            cluster.finish_task(&task).unwrap()
+        };
+        create_files(&mut cluster, other_directory, 0..100);
+        create_files(&mut cluster, directory, 0..100);
+        let mut old_reader = open_reader(&mut cluster, 1, directory);
+        create_files(&mut cluster, directory, 100..150);
+        let reader = open_reader(&mut cluster, 0, directory).into_resumable();
+        for _ in 0..3 {
+            cluster.run_for(if is_evicted { MILLISECOND } else { timeout / 2 });
+            old_reader = read_first_page(&mut cluster, old_reader);
+        }
+        let _evicting_reader = is_evicted.then(|| open_reader(&mut cluster, 1, other_directory));
+        let task = cluster.spawn_task(0, async move |_| reader.collect_entries().await);
+        assert_eq!(cluster.finish_task(&task).unwrap().len(), 150, "seed {seed}");
+    }
 }
