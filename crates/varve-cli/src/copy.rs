@@ -108,7 +108,7 @@ impl Location {
             Self::Cluster(path) => {
                 let path = resolver.resolve_path(client, path, Symlinks::Follow).await;
                 let path = path.with_context(|| self.to_string())?;
-                match client.resolve_path(path, Symlinks::Follow).await {
+                match path.resolve_node(client, Symlinks::Follow).await {
                     Err(error) if error == Errno::ENOENT => Ok(false),
                     result => Ok(result.with_context(|| self.to_string())?.is_directory()),
                 }
@@ -156,7 +156,7 @@ impl Stream {
             }
             Location::Cluster(path) => {
                 let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
-                let file = client.open(path, OpenOptions::READ).await?;
+                let file = path.open_file(client, OpenOptions::READ).await?;
                 let permissions = client.get_permissions_of(Node::File(file.get_handle())).await?;
                 Ok((Self::Cluster(file), permissions.mode & 0o777))
             }
@@ -185,9 +185,9 @@ impl Stream {
             Location::StandardStream => Self::from_descriptor(io::stdout())?,
             Location::Cluster(path) => {
                 let path = &resolver.resolve_path(client, path, Symlinks::Follow).await?;
-                match client.create_and_open(path, mode).await {
+                match path.create_and_open(client, mode).await {
                     Err(error) if error == Errno::EEXIST => {
-                        Self::Cluster(client.open(path, OpenOptions::WRITE).await?)
+                        Self::Cluster(path.open_file(client, OpenOptions::WRITE).await?)
                     }
                     result => return Ok(Self::Cluster(result?)),
                 }

@@ -18,8 +18,7 @@ use varve_proto::{Errno, Node};
 
 pub(crate) use self::layout::list_servers;
 use crate::client::find_client_error;
-use crate::operand::{Operand, OperandResolver, OutsideCluster};
-use crate::text::VarvePath;
+use crate::operand::{ClusterPath, Operand, OperandResolver, OutsideCluster};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum FileCommand {
@@ -75,10 +74,10 @@ pub(crate) fn run_file_command(command: FileCommand) -> anyhow::Result<ExitCode>
 /// Returns what `path` names, or `None` if it does not exist.
 pub(crate) async fn find_node(
     client: &Client,
-    path: &VarvePath,
+    path: &ClusterPath,
     symlinks: Symlinks,
 ) -> Result<Option<Node>, Error> {
-    match client.resolve_path(path, symlinks).await {
+    match path.resolve_node(client, symlinks).await {
         Err(Error::Errno(Errno::ENOENT)) => Ok(None),
         result => result.map(Some),
     }
@@ -90,16 +89,11 @@ async fn follow_operand(
     resolver: &OperandResolver,
     operand: &Operand,
 ) -> anyhow::Result<Option<Node>> {
-    let resolve_node = async {
-        let path =
-            resolver.with_read_access().resolve_path(client, operand, Symlinks::Follow).await?;
-        Ok(client.resolve_path(path, Symlinks::Follow).await?)
-    };
-    ignore_unresolvable(resolve_node.await)
+    ignore_unresolvable(resolver.with_read_access().resolve_node(client, operand).await)
 }
 
 /// Turns an errno, or a path that leaves the cluster, into `None`.
-fn ignore_unresolvable<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+pub(crate) fn ignore_unresolvable<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
     match result {
         Err(error) if error.is::<OutsideCluster>() => Ok(None),
         Err(error) if matches!(find_client_error(&error), Some(Error::Errno(_))) => Ok(None),

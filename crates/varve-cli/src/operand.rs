@@ -3,6 +3,8 @@
 //! A relative path, and one that leads into a mount of the cluster, means what it means to the
 //! shell. Any other absolute path, and one with the prefix `varve:`, starts at the cluster's root.
 
+mod cluster_path;
+mod link_destination;
 mod walk;
 
 use std::ffi::{OsStr, OsString};
@@ -16,6 +18,7 @@ use varve_client::{Client, Error, Symlinks};
 use varve_cluster::{MountTableEntry, read_mount_table, read_visible_mounts};
 use varve_proto::{Errno, FileKind, Node};
 
+pub(crate) use self::cluster_path::ClusterPath;
 pub(crate) use self::walk::list_entries_from_root;
 use self::walk::{Level, Walk};
 use crate::client::find_client_error;
@@ -95,15 +98,22 @@ pub(crate) struct OperandResolver {
 }
 
 pub(crate) struct ResolvedOperand {
-    pub path: VarvePath,
+    pub path: ClusterPath,
     /// Without symbolic links. `None` unless the operand leads through a mount.
     local_path: Option<PathBuf>,
     is_mount_point: bool,
+    /// Whether the path leads through a mount, and through a symbolic link to a missing name.
+    pub has_dangling_link: bool,
 }
 
 impl ResolvedOperand {
     fn from_cluster_path(text: &[u8]) -> Self {
-        Self { path: VarvePath(text.into()), local_path: None, is_mount_point: false }
+        Self {
+            path: VarvePath(text.into()).into(),
+            local_path: None,
+            is_mount_point: false,
+            has_dangling_link: false,
+        }
     }
 
     /// Fails if this path from the cluster's root leads to nothing through an absolute symbolic
@@ -112,16 +122,16 @@ impl ResolvedOperand {
         if self.local_path.is_some() {
             return Ok(());
         }
-        let is_link = match client.resolve_path(&self.path, Symlinks::NoFollow).await {
+        let is_link = match self.path.resolve_node(client, Symlinks::NoFollow).await {
             Err(Error::Errno(_)) => false,
             result => matches!(result?, Node::File(file) if file.kind == FileKind::Symlink),
         };
         let mut walk = Walk::from_cluster_root(client);
         if is_link {
-            walk.follow_path(&self.path.0, Symlinks::Follow).await?;
+            walk.follow_path(&self.path.text.0, Symlinks::Follow).await?;
         }
         ensure!(
-            !walk.has_followed_absolute_link,
+            walk.absolute_link_path.is_none(),
             "'{}' is an absolute symbolic link that leads to nothing from the cluster's root; use its path in a mount, or -T to replace it",
             self.path
         );
@@ -133,7 +143,7 @@ impl ResolvedOperand {
     }
 
     /// A mount point names its mount's root, and not that directory's entry in the cluster.
-    pub(crate) fn get_entry_path(&self) -> VarvePath {
+    pub(crate) fn get_entry_path(&self) -> ClusterPath {
         if self.is_mount_point { self.path.join_name(b".") } else { self.path.clone() }
     }
 }
@@ -175,7 +185,7 @@ impl OperandResolver {
         client: &Client,
         operand: &Operand,
         symlinks: Symlinks,
-    ) -> anyhow::Result<VarvePath> {
+    ) -> anyhow::Result<ClusterPath> {
         Ok(self.resolve_inode(client, operand, symlinks).await?.path)
     }
 
@@ -190,12 +200,22 @@ impl OperandResolver {
         self.resolve_operand(client, operand, symlinks).await
     }
 
+    /// Returns the inode that `operand` leads to.
+    pub(crate) async fn resolve_node(
+        &self,
+        client: &Client,
+        operand: &Operand,
+    ) -> anyhow::Result<Node> {
+        let path = self.resolve_path(client, operand, Symlinks::Follow).await?;
+        Ok(path.resolve_node(client, Symlinks::Follow).await?)
+    }
+
     /// Returns the path of the entry that `operand` names, which is to be made, moved or removed.
     pub(crate) async fn resolve_entry(
         &self,
         client: &Client,
         operand: &Operand,
-    ) -> anyhow::Result<VarvePath> {
+    ) -> anyhow::Result<ClusterPath> {
         Ok(self.resolve_operand(client, operand, Symlinks::NoFollow).await?.get_entry_path())
     }
 
@@ -204,14 +224,14 @@ impl OperandResolver {
         &self,
         client: &Client,
         operand: &Operand,
-    ) -> anyhow::Result<Vec<VarvePath>> {
+    ) -> anyhow::Result<Vec<ClusterPath>> {
         let entry = self.resolve_operand(client, operand, Symlinks::NoFollow).await?;
         let mut paths = vec![entry.get_entry_path()];
         for parent in std::iter::successors(operand.0.split_last().0, |path| path.split_last().0) {
             let parent = self.resolve_operand(client, &Operand(parent), Symlinks::NoFollow).await?;
             if parent.is_mount_point
                 || parent.local_path.is_some() != entry.local_path.is_some()
-                || parent.path.0 == b"/"
+                || parent.path.text.0 == b"/"
             {
                 break;
             }
@@ -222,12 +242,12 @@ impl OperandResolver {
 
     /// Returns the paths in the cluster of the mount points below `operand`, unless their mounts
     /// show the same directory and permit the access.
-    pub(crate) fn list_inner_mount_points(&self, operand: &ResolvedOperand) -> Vec<VarvePath> {
+    pub(crate) fn list_inner_mount_points(&self, operand: &ResolvedOperand) -> Vec<ClusterPath> {
         let convert_mount = |mount: &Mount| {
             let suffix = mount.mount_point.strip_prefix(operand.local_path.as_ref()?).ok()?;
             let path = operand.path.join_name(suffix.as_os_str().as_bytes());
             let is_equivalent = mount.cluster_root.as_deref()
-                == Some(Path::new(OsStr::from_bytes(&path.0)))
+                == Some(Path::new(OsStr::from_bytes(&path.text.0)))
                 && (!mount.is_read_only || self.access == Access::Read);
             (!is_equivalent && !suffix.as_os_str().is_empty()).then_some(path)
         };
@@ -250,7 +270,7 @@ impl OperandResolver {
         &self,
         client: &Client,
         local_path: &Path,
-    ) -> anyhow::Result<Vec<VarvePath>> {
+    ) -> anyhow::Result<Vec<ClusterPath>> {
         let Ok(real_path) = local_path.canonicalize() else { return Ok(Vec::new()) };
         // A link is copied, and not followed.
         let has_subtree = !local_path.is_symlink();
@@ -259,8 +279,8 @@ impl OperandResolver {
             .iter()
             .filter(|mount| has_subtree && mount.mount_point.starts_with(&real_path));
         let roots = inner_mounts.filter_map(|mount| mount.cluster_root.as_ref());
-        let mut paths: Vec<_> =
-            roots.map(|root| VarvePath(root.as_os_str().as_bytes().into())).collect();
+        let mut paths: Vec<ClusterPath> =
+            roots.map(|root| VarvePath(root.as_os_str().as_bytes().into()).into()).collect();
         let operand = real_path.into_os_string().into();
         match self.with_read_access().resolve_operand(client, &operand, Symlinks::NoFollow).await {
             Err(error) if error.is::<OutsideCluster>() => {}
@@ -297,7 +317,7 @@ impl OperandResolver {
                 .with_read_access()
                 .resolve_shell_path(client, text, Symlinks::NoFollow)
                 .await?;
-            anyhow::Ok(client.resolve_path(resolved.path, Symlinks::NoFollow).await?)
+            anyhow::Ok(resolved.path.resolve_node(client, Symlinks::NoFollow).await?)
         };
         match resolve_node.await {
             Err(error) if find_client_error(&error).is_some_and(Error::is_retryable) => Err(error),
@@ -336,7 +356,12 @@ impl OperandResolver {
             _ => path,
         };
         let is_mount_point = self.mounts.iter().any(|mount| mount.mount_point == walk.local_path);
-        Ok(ResolvedOperand { path, local_path: Some(walk.local_path), is_mount_point })
+        Ok(ResolvedOperand {
+            path,
+            local_path: Some(walk.local_path),
+            is_mount_point,
+            has_dangling_link: walk.has_dangling_link,
+        })
     }
 
     /// An absolute path outside the mounts is one in the cluster. This fails if the user may mean

@@ -235,10 +235,7 @@ pub(crate) fn run_project(command: ProjectCommand) -> anyhow::Result<ExitCode> {
         ProjectCommand::Show { path, client } => {
             let resolver = OperandResolver::new(&client.config, Access::Read)?;
             let read_project = async |client: &Client| {
-                let path = resolver.resolve_path(client, &path, Symlinks::Follow).await?;
-                Ok(client
-                    .get_project_of(client.resolve_path(path, Symlinks::Follow).await?)
-                    .await?)
+                Ok(client.get_project_of(resolver.resolve_node(client, &path).await?).await?)
             };
             let project_id = client.run_with_client(read_project);
             let project_id = project_id.with_context(|| format!("cannot access '{path}'"))?;

@@ -35,20 +35,16 @@ impl VarvePath {
         Self([&self.0, separator, name].concat())
     }
 
+    pub(crate) fn iterate_names(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.split(|&byte| byte == b'/').filter(|name| !name.is_empty())
+    }
+
     /// Returns the path of the parent, which is `None` if that is the root, and the last component.
     pub(crate) fn split_last(&self) -> (Option<Self>, &[u8]) {
         let path = trim_trailing_slashes(&self.0);
         let name_start = path.iter().rposition(|&byte| byte == b'/').map_or(0, |index| index + 1);
         let parent = trim_trailing_slashes(&path[..name_start]);
         ((!parent.is_empty()).then(|| Self(parent.into())), &path[name_start..])
-    }
-
-    /// Returns the path of what a symbolic link at this path with `target` names.
-    pub(crate) fn resolve_link_target(&self, target: &[u8]) -> Self {
-        match self.split_last().0 {
-            Some(parent) if !target.starts_with(b"/") => parent.join_name(target),
-            _ => Self(target.into()),
-        }
     }
 }
 

@@ -143,7 +143,7 @@ impl<V: Visitor> TreeWalker<V> {
         let client = &self.workers[0].client;
         let resolve_node = async {
             let resolved = resolver.resolve_inode(client, operand, symlinks).await?;
-            let node = client.resolve_path(&resolved.path, symlinks).await?;
+            let node = resolved.path.resolve_node(client, symlinks).await?;
             let mut directory = None;
             if let (Node::Directory(handle), 1..) = (node, self.visitor.get_max_depth()) {
                 let mount_paths = resolver.list_inner_mount_points(&resolved);

@@ -12,7 +12,9 @@ use crate::file::{self, DataService};
 use crate::file::{Linkage, create_file};
 use crate::handle::extract_attributes;
 use crate::path_change::Resolver;
-use crate::{ChangeListener, Client, Error, File, FileSubscription, OpenOptions, Symlinks};
+use crate::{
+    ChangeListener, Client, Error, File, FileSubscription, OpenOptions, RelativePath, Symlinks,
+};
 
 /// Sums over the data servers that are connected.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -24,10 +26,19 @@ pub struct DataSpace {
 impl Client {
     /// Opens the regular file at `path`.
     pub async fn open(&self, path: impl AsRef<[u8]>, options: OpenOptions) -> Result<File, Error> {
+        self.open_relative_path(RelativePath::from_root(path.as_ref()), options).await
+    }
+
+    #[doc(hidden)]
+    pub async fn open_relative_path(
+        &self,
+        path: RelativePath<'_>,
+        options: OpenOptions,
+    ) -> Result<File, Error> {
         let mut removed_file = None;
         loop {
             let link_time = self.get_engine().get_time();
-            let Node::File(file) = self.resolve_path(path.as_ref(), Symlinks::Follow).await? else {
+            let Node::File(file) = path.resolve_node(self, Symlinks::Follow).await? else {
                 return Err(Errno::EISDIR.into());
             };
             // A writer must not get a replaced file while the path names another.

@@ -7,8 +7,8 @@ use varve_proto::{
 
 use crate::handle::{extract_bytes, extract_xattr_names};
 use crate::path_change::Resolver;
-use crate::walk::{LastComponent, Walk};
-use crate::{Changed, Client, Created, DirectoryReader, Error, PathChange, Symlinks};
+use crate::walk::Walk;
+use crate::{Changed, Client, Created, DirectoryReader, Error, PathChange, RelativePath, Symlinks};
 
 impl Client {
     /// Returns the handle of what `path` names.
@@ -37,11 +37,7 @@ impl Client {
         &self,
         path: impl AsRef<[u8]>,
     ) -> Result<(DirectoryHandle, Name), Error> {
-        let mut walk = Walk::new(self, path.as_ref(), None)?;
-        match walk.resolve_parent().await? {
-            LastComponent::Name(name) => Ok((walk.directory, name)),
-            _ => Err(Errno::EINVAL.into()),
-        }
+        RelativePath::from_root(path.as_ref()).resolve_parent(self).await
     }
 
     pub async fn stat(&self, path: impl AsRef<[u8]>) -> Result<Attributes, Error> {

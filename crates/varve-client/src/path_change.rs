@@ -75,12 +75,21 @@ enum SourceResolution {
     Found(Node),
 }
 
+/// Selects one of the paths of a change. One with a single path has only a target.
+#[derive(Clone, Copy)]
+enum PathRole {
+    Source,
+    Target,
+}
+
 /// Resolves the paths of one operation under one deadline.
 pub(crate) struct Resolver<'a> {
     client: &'a Client,
     deadline: Option<MonotonicTime>,
     /// Applies to the next resolution only.
     link_source: SourceResolution,
+    /// The [`crate::RelativePath::directories`] of each [`PathRole`].
+    starts: &'a [&'a [DirectoryHandle]; 2],
 }
 
 impl Client {
@@ -126,7 +135,19 @@ impl Client {
 
 impl<'a> Resolver<'a> {
     pub(crate) fn new(client: &'a Client) -> Self {
-        Self { client, deadline: None, link_source: SourceResolution::Lookup }
+        Self { client, deadline: None, link_source: SourceResolution::Lookup, starts: &[&[]; 2] }
+    }
+
+    pub(crate) fn with_starts(self, starts: &'a [&'a [DirectoryHandle]; 2]) -> Self {
+        Self { starts, ..self }
+    }
+
+    #[inline]
+    fn start_walk<'b>(&self, path: &'b [u8], role: PathRole) -> Result<Walk<'b>, Errno>
+    where
+        'a: 'b,
+    {
+        Ok(Walk::new(self.client, path, self.deadline)?.with_start(self.starts[role as usize]))
     }
 
     #[inline]
@@ -139,35 +160,42 @@ impl<'a> Resolver<'a> {
         path: &[u8],
         symlinks: Symlinks,
     ) -> Result<Node, Error> {
-        let mut walk = Walk::new(self.client, path, self.deadline)?;
+        self.finish_walk(self.start_walk(path, PathRole::Target)?, symlinks).await
+    }
+
+    async fn finish_walk(&mut self, mut walk: Walk<'_>, symlinks: Symlinks) -> Result<Node, Error> {
         let node = walk.resolve_node(symlinks).await?;
         self.deadline = Some(walk.get_deadline());
         Ok(node)
     }
 
     #[inline]
-    async fn resolve_location(&mut self, path: &[u8]) -> Result<Location, Error> {
-        let mut walk = Walk::new(self.client, path, self.deadline)?;
+    async fn resolve_location(&mut self, path: &[u8], role: PathRole) -> Result<Location, Error> {
+        let mut walk = self.start_walk(path, role)?;
         let last = walk.resolve_parent().await?;
         self.deadline = Some(walk.get_deadline());
         Ok(Location { parent: walk.directory, last, has_trailing_slash: walk.has_trailing_slash() })
     }
 
-    async fn resolve_change(&mut self, change: &PathChange<'_>) -> Result<Change, Error> {
+    pub(crate) async fn resolve_change(
+        &mut self,
+        change: &PathChange<'_>,
+    ) -> Result<Change, Error> {
         Ok(match *change {
             PathChange::Create { path, ref file, mode } => {
                 let (parent, name) = self.resolve_new_file(path, *file == NewFile::Regular).await?;
                 Change::Create { parent, name, file: file.clone(), mode }
             }
             PathChange::Mkdir { path, mode, layout } => {
-                let Location { parent, last, .. } = self.resolve_location(path).await?;
+                let Location { parent, last, .. } =
+                    self.resolve_location(path, PathRole::Target).await?;
                 let LastComponent::Name(name) = last else { return Err(Errno::EEXIST.into()) };
                 Change::Mkdir { parent, name, mode, layout }
             }
             PathChange::Link { source, target } => self.resolve_link(source, target).await?,
             PathChange::Unlink { path } => {
                 let Location { parent, last, has_trailing_slash } =
-                    self.resolve_location(path).await?;
+                    self.resolve_location(path, PathRole::Target).await?;
                 let LastComponent::Name(name) = last else { return Err(Errno::EISDIR.into()) };
                 if has_trailing_slash {
                     self.require_directory(parent, name).await?;
@@ -176,7 +204,8 @@ impl<'a> Resolver<'a> {
                 Change::create_unlink(parent, name)
             }
             PathChange::Rmdir { path } => {
-                let Location { parent, last, .. } = self.resolve_location(path).await?;
+                let Location { parent, last, .. } =
+                    self.resolve_location(path, PathRole::Target).await?;
                 match last {
                     LastComponent::Name(name) => Change::create_rmdir(parent, name),
                     LastComponent::Dot => return Err(Errno::EINVAL.into()),
@@ -206,7 +235,8 @@ impl<'a> Resolver<'a> {
         path: &[u8],
         is_open_call: bool,
     ) -> Result<(DirectoryHandle, Name), Error> {
-        let Location { parent, last, has_trailing_slash } = self.resolve_location(path).await?;
+        let Location { parent, last, has_trailing_slash } =
+            self.resolve_location(path, PathRole::Target).await?;
         match last {
             LastComponent::Name(name) if !has_trailing_slash => Ok((parent, name)),
             LastComponent::Name(_) if is_open_call => Err(Errno::EISDIR.into()),
@@ -220,9 +250,12 @@ impl<'a> Resolver<'a> {
     async fn resolve_link(&mut self, source: &[u8], target: &[u8]) -> Result<Change, Error> {
         let node = match std::mem::take(&mut self.link_source) {
             SourceResolution::Found(node) => node,
-            SourceResolution::Lookup => self.resolve_node(source, Symlinks::NoFollow).await?,
+            SourceResolution::Lookup => {
+                self.finish_walk(self.start_walk(source, PathRole::Source)?, Symlinks::NoFollow)
+                    .await?
+            }
             SourceResolution::Entry => {
-                let mut walk = Walk::new(self.client, source, self.deadline)?;
+                let mut walk = self.start_walk(source, PathRole::Source)?;
                 let last = walk.resolve_parent().await?;
                 self.deadline = Some(walk.get_deadline());
                 // In a striped directory, a rename usually moves the entry off the file's owner shard, and
@@ -271,8 +304,8 @@ impl<'a> Resolver<'a> {
         target: &[u8],
         no_replace: bool,
     ) -> Result<Change, Error> {
-        let source = self.resolve_location(source).await?;
-        let target = self.resolve_location(target).await?;
+        let source = self.resolve_location(source, PathRole::Source).await?;
+        let target = self.resolve_location(target, PathRole::Target).await?;
         let LastComponent::Name(source_name) = source.last else { return Err(Errno::EBUSY.into()) };
         let LastComponent::Name(target_name) = target.last else {
             return Err(if no_replace { Errno::EEXIST } else { Errno::EBUSY }.into());
@@ -289,8 +322,8 @@ impl<'a> Resolver<'a> {
     }
 
     async fn resolve_exchange(&mut self, source: &[u8], target: &[u8]) -> Result<Change, Error> {
-        let source = self.resolve_location(source).await?;
-        let target = self.resolve_location(target).await?;
+        let source = self.resolve_location(source, PathRole::Source).await?;
+        let target = self.resolve_location(target, PathRole::Target).await?;
         let LastComponent::Name(source_name) = source.last else { return Err(Errno::EBUSY.into()) };
         let LastComponent::Name(target_name) = target.last else { return Err(Errno::EBUSY.into()) };
         if source.has_trailing_slash {

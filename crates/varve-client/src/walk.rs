@@ -41,6 +41,8 @@ pub(crate) struct Walk<'a> {
     /// The directories that led to `directory`, without the root, for `..`.
     ancestors: SmallVec<[DirectoryHandle; 4]>,
     symlink_count: usize,
+    /// Whether the walk has started at a handle of the caller.
+    is_relative: bool,
     /// How many bytes at the end of `path` are the caller's, and not those of a link.
     caller_byte_count: usize,
     /// Shared by all calls of the operation. The first cache read sets it if it is unset.
@@ -69,11 +71,20 @@ impl<'a> Walk<'a> {
                 directory: client.get_root(),
                 ancestors: SmallVec::new(),
                 symlink_count: 0,
+                is_relative: false,
                 caller_byte_count: path.len(),
                 deadline,
             }),
             _ => Err(Errno::ENAMETOOLONG),
         }
+    }
+
+    /// See [`crate::RelativePath::directories`].
+    #[inline]
+    pub(crate) fn with_start(mut self, directories: &[DirectoryHandle]) -> Self {
+        directories.iter().for_each(|&directory| self.enter_directory(directory));
+        self.is_relative = !directories.is_empty();
+        self
     }
 
     #[inline]
@@ -327,6 +338,7 @@ impl<'a> Walk<'a> {
         self.symlink_count += 1;
         match path.first() {
             None => return Err(Errno::ENOENT.into()),
+            Some(b'/') if self.is_relative => return Err(Errno::EXDEV.into()),
             Some(b'/') => {
                 (self.directory, self.ancestors) = (self.client.get_root(), SmallVec::new())
             }

@@ -109,16 +109,15 @@ impl Operation {
             return Err(Errno::EPERM.into());
         }
         // The library's path walk has Linux's rules for all other cases, but needs more requests.
-        let paths =
-            [source.create_cluster_path(source_directory), target.create_cluster_path(directory)];
-        let [source, target] = [&paths[0][..], &paths[1]];
+        let starts = [source_directory, directory].map(|it| std::slice::from_ref(&it.handle));
+        let [source, target] = [source.last_component, target.last_component];
         let change = match kind {
             Kind::Mkdir => PathChange::Mkdir { path: target, mode, layout },
             Kind::Unlink => PathChange::Unlink { path: target },
             Kind::Rename => PathChange::Rename { source, target, no_replace },
             Kind::Link => PathChange::Link { source, target },
         };
-        Ok((&directory.mount, Box::pin(client.resolve_change(change)).await?))
+        Ok((&directory.mount, Box::pin(client.resolve_relative_change(change, starts)).await?))
     }
 
     pub(crate) async fn apply_change(&self, operands: &[Location<'_>]) -> Result<(), Failure> {

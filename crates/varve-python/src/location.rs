@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use pyo3::pybacked::PyBackedBytes;
 use rustc_hash::FxHashMap;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{CWD, Mode, OFlags};
 use varve_client::proxy::read_file_identity;
 use varve_client::{Client, ClientOptions, Error, MountConnector};
 use varve_cluster::read_mount_table;
@@ -34,8 +34,6 @@ pub(crate) struct Mount {
 pub(crate) struct Directory {
     pub(crate) mount: Arc<Mount>,
     pub(crate) handle: DirectoryHandle,
-    /// From the file system's root.
-    path: PathBuf,
     /// The entries that another mount covers.
     covered_names: Vec<Vec<u8>>,
 }
@@ -44,7 +42,7 @@ pub(crate) struct Location<'a> {
     pub(crate) directory: Result<Arc<Directory>, Failure>,
     pub(crate) local_path: &'a [u8],
     /// The last component, with its trailing slashes.
-    last_component: &'a [u8],
+    pub(crate) last_component: &'a [u8],
 }
 
 impl Location<'_> {
@@ -65,10 +63,6 @@ impl Location<'_> {
             false => Ok(directory),
         }
     }
-
-    pub(crate) fn create_cluster_path(&self, directory: &Directory) -> Vec<u8> {
-        [directory.path.as_os_str().as_bytes(), b"/", self.last_component].concat()
-    }
 }
 
 /// Returns the `st_ino` that a mount shows.
@@ -87,7 +81,7 @@ fn split_path(path: &[u8]) -> (&[u8], &[u8]) {
     let name_end = path.iter().rposition(|byte| *byte != b'/').map_or(0, |index| index + 1);
     match path[..name_end].iter().rposition(|byte| *byte == b'/') {
         Some(index) => path.split_at(index + 1),
-        None if name_end == 0 => (path, b""),
+        None if name_end == 0 => (path, path),
         None => (b".", path),
     }
 }
@@ -115,8 +109,12 @@ impl Locator {
             read_mount_table().map_err(|error| Failure::new(Errno::EIO, format!("{error:#}")))?;
         let entry = table.iter().find(|entry| entry.id == id && entry.config_path.is_some());
         let entry = entry.ok_or_else(|| Failure::new(Errno::EOPNOTSUPP, "Not in a Varve mount"))?;
+        let client = connect_to_mount(&entry.mount_point, timeout)?;
+        if read_file_identity(CWD, &entry.mount_point)?.stx_mnt_id != id {
+            return Err(Failure::new(Errno::ESTALE, "Another mount covers the directory's mount"));
+        }
         Ok(Arc::new(Mount {
-            client: connect_to_mount(&entry.mount_point, timeout)?,
+            client,
             mount_point: entry.mount_point.clone(),
             device: entry.device,
             root: entry.root.clone(),
@@ -177,5 +175,5 @@ async fn resolve_directory(
     let mount_points = mount.mount_points.iter().filter(|it| it.parent() == Some(&local_path));
     let covered_names =
         mount_points.filter_map(|it| Some(it.file_name()?.as_bytes().into())).collect();
-    Ok(Arc::new(Directory { mount, handle, path, covered_names }))
+    Ok(Arc::new(Directory { mount, handle, covered_names }))
 }

@@ -76,6 +76,14 @@ class Operations(MountTest):
         varve.mkdir_many(f"archive/{name}/child" for name in names)
         self.assertEqual([os.listdir(self.second / "archive" / name) for name in names], [["child"]] * 3)
 
+    def test_name_with_a_trailing_slash_stays_in_its_resolved_directory(self) -> None:
+        os.makedirs("run/output")
+        # The last operation starts only when many others have finished.
+        other_pairs = [(f"missing-{index}", f"new-{index}") for index in range(6000)]
+        pairs = [("run", "moved"), *other_pairs, ("run/output/", "run/renamed/")]
+        self.assertIsNone(varve.rename_many(pairs, return_exceptions=True)[-1])
+        self.assertEqual(os.listdir("moved"), ["renamed"])
+
     def test_mkdir_has_its_stripe_count_and_the_umask(self) -> None:
         self.addCleanup(os.umask, os.umask(0o027))
         varve.mkdir_many(["a", "b/"], stripe_count=3)
@@ -181,6 +189,17 @@ class Operations(MountTest):
             is_done.set()
             thread.join()
         self.assertEqual(varve.stat_many(paths)[0].st_nlink, 17)
+
+
+class CoveredMounts(MountTest):
+    def test_cluster_that_covers_the_mount_is_not_changed(self) -> None:
+        other_file = Path(os.environ["OTHER_MOUNT"], "file")
+        other_file.touch()
+        (FIRST / "file").touch()
+        script = 'mount --bind "$OTHER_MOUNT" "$FIRST"; "$0" -c "import varve; varve.unlink_many([\'file\'])"'
+        result = subprocess.run(["unshare", "--mount", "sh", "-ec", script, sys.executable], cwd=FIRST, capture_output=True, check=False)
+        self.assertIn(b"Another mount covers", result.stderr)
+        self.assertTrue(other_file.exists())
 
 
 class Requests(MountTest):

@@ -28,7 +28,7 @@ use self::source::Source;
 use self::target::Target;
 use crate::client::ClientArgs;
 use crate::file::find_node;
-use crate::operand::{Access, Operand, OperandResolver};
+use crate::operand::{Access, ClusterPath, Operand, OperandResolver};
 use crate::text::VarvePath;
 use crate::tree::{Directory, get_worker_count};
 
@@ -93,10 +93,10 @@ pub(super) fn import_trees(
                 }
                 _ => target_path.clone(),
             };
-            let copy_path = Path::new(OsStr::from_bytes(&path.0));
+            let copy_path = Path::new(OsStr::from_bytes(&path.text.0));
             if let Some(mount_path) = mount_paths
                 .iter()
-                .find(|it| Path::new(OsStr::from_bytes(&it.0)).starts_with(copy_path))
+                .find(|it| Path::new(OsStr::from_bytes(&it.text.0)).starts_with(copy_path))
             {
                 bail!("{source:?}: another mount covers '{mount_path}' in its copy");
             }
@@ -152,17 +152,21 @@ fn get_source_name(source: &Path) -> Option<Vec<u8>> {
 }
 
 /// Returns whether `path` is `ancestor` or below it, whatever symbolic links either leads through.
-async fn is_within(client: &Client, path: &VarvePath, ancestor: &VarvePath) -> Result<bool, Error> {
-    let ancestor = match client.resolve_directory(ancestor).await {
-        Err(Error::Errno(_)) => return Ok(path == ancestor),
+async fn is_within(
+    client: &Client,
+    path: &ClusterPath,
+    ancestor: &ClusterPath,
+) -> Result<bool, Error> {
+    let ancestor = match ancestor.resolve_directory(client).await {
+        Err(Error::Errno(_)) => return Ok(path.text == ancestor.text),
         result => result?,
     };
-    let mut path = match client.resolve_directory(path).await {
-        Err(Error::Errno(_)) => path.split_last().0.unwrap_or(VarvePath(b"/".into())),
+    let mut path = match path.resolve_directory(client).await {
+        Err(Error::Errno(_)) => path.get_parent().unwrap_or(ClusterPath::create_root(client)),
         _ => path.clone(),
     };
     loop {
-        let directory = match client.resolve_directory(&path).await {
+        let directory = match path.resolve_directory(client).await {
             Err(Error::Errno(Errno::ENOENT | Errno::ENOTDIR)) => return Ok(false),
             result => result?,
         };
@@ -175,18 +179,21 @@ async fn is_within(client: &Client, path: &VarvePath, ancestor: &VarvePath) -> R
 
 async fn create_top(
     client: &Client,
-    path: VarvePath,
+    path: ClusterPath,
     handle: DirectoryHandle,
 ) -> anyhow::Result<Arc<Directory>> {
-    Directory::from_operand(client, &Operand(path.clone()), handle, &path, &[]).await
+    Directory::from_operand(client, &Operand(path.text.clone()), handle, &path, &[]).await
 }
 
-async fn find_target(client: &Client, path: &VarvePath) -> anyhow::Result<Target> {
-    let (parent, name) = client.resolve_parent(path).await?;
-    let parent_path = path.split_last().0.unwrap_or(VarvePath(b"/".into()));
+async fn find_target(client: &Client, path: &ClusterPath) -> anyhow::Result<Target> {
+    let (parent, name) = path.resolve_parent(client).await?;
+    let parent_path = path.get_parent().unwrap_or(ClusterPath::create_root(client));
     let parent = create_top(client, parent_path, parent).await?;
     let mut target = Target { parent, name, old_node: None, may_inherit_acl: true };
     target.refresh_old_node(client).await?;
+    if let Some(Ok(node @ Node::Directory(_))) = path.get_resolved_node() {
+        ensure!(target.old_node == Some(node), Error::from(Errno::ESTALE));
+    }
     Ok(target)
 }
 
@@ -194,19 +201,19 @@ async fn copy_operand(
     importer: &Arc<Importer>,
     client: &Client,
     source_path: &Path,
-    path: &VarvePath,
+    path: &ClusterPath,
     is_target_operand: bool,
     options: ImportOptions,
 ) -> anyhow::Result<()> {
     let source = Source::read_local(source_path, None).await?;
     let (is_directory, root) = (source.is_directory, client.get_root());
-    ensure!(is_directory || !path.0.ends_with(b"/"), Errno::ENOTDIR);
-    if is_directory && is_target_operand && client.resolve_directory(path).await == Ok(root) {
+    ensure!(is_directory || !path.text.0.ends_with(b"/"), Errno::ENOTDIR);
+    if is_directory && is_target_operand && path.resolve_directory(client).await == Ok(root) {
         importer.copy_entries(&source, create_top(client, path.clone(), root).await?, true).await?;
         return importer.finish_directory(&source, root, true, false).await;
     }
-    let path = VarvePath(path.0.strip_suffix(b"/.").unwrap_or(&path.0).into());
-    let target = find_target(client, &path).await?;
+    let parent_path = path.get_parent().filter(|_| path.text.0.ends_with(b"/."));
+    let target = find_target(client, parent_path.as_ref().unwrap_or(path)).await?;
     // A mistyped operand must not replace a directory with a file, or the reverse.
     ensure!(
         target.old_node.is_none_or(|node| node.is_directory() == is_directory),

@@ -92,8 +92,7 @@ fn run_update(
     targets.change.run_operands(name, arguments, &targets.paths, async |step, path| {
         let StepRunner { client, resolver, .. } = *step;
         let plan = async || {
-            let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
-            let node = client.resolve_path(path, Symlinks::Follow).await?;
+            let node = resolver.resolve_node(client, path).await?;
             Ok(update.plan_change(client, node).await?)
         };
         step.apply_change(plan).await.with_context(|| format!("cannot {name} '{path}'"))

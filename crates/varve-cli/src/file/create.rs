@@ -15,8 +15,7 @@ use super::change_runner::{ChangeArgs, StepRunner};
 use super::layout::{check_stripe_count, count_servers, parse_stripe_count};
 use super::mode::{ModeChange, read_umask};
 use super::{find_node, has_errno, ignore_errno, ignore_unresolvable};
-use crate::operand::{Operand, OperandResolver};
-use crate::text::VarvePath;
+use crate::operand::{ClusterPath, Operand, OperandResolver};
 
 #[derive(clap::Args, Serialize)]
 pub(crate) struct MkdirArgs {
@@ -91,11 +90,13 @@ async fn make_directory(
             return Ok(None);
         }
         let layout = args.resolve_layout(client).await?;
-        let path = resolver.resolve_entry(client, operand).await?;
-        if let Some(parent) = path.split_last().0.filter(|_| args.parents && !saves_parents) {
-            parent_client.mkdir_all(parent, 0o777, LayoutRequest::Default).await?;
+        let path = resolve_new_directory(client, resolver, operand).await?;
+        if args.parents && !saves_parents {
+            path.get_relative_path().create_ancestors(parent_client, 0o777).await?;
         }
-        Ok(Some(client.resolve_change(PathChange::Mkdir { path: &path.0, mode, layout }).await?))
+        Ok(Some(
+            path.resolve_change(client, |path| PathChange::Mkdir { path, mode, layout }).await?,
+        ))
     };
     let result = step.apply_change(plan).await;
     if args.parents && has_errno(&result, Errno::EEXIST) && is_directory().await? {
@@ -119,6 +120,17 @@ async fn make_directory(
     Ok(())
 }
 
+/// Gives `ENOENT` behind a dangling link, whose target is not among the parents that `-p` makes.
+async fn resolve_new_directory(
+    client: &Client,
+    resolver: &OperandResolver,
+    operand: &Operand,
+) -> anyhow::Result<ClusterPath> {
+    let resolved = resolver.resolve_operand(client, operand, Symlinks::NoFollow).await?;
+    ensure!(!resolved.has_dangling_link, Error::from(Errno::ENOENT));
+    Ok(resolved.get_entry_path())
+}
+
 /// Makes each directory that `operand` leaves through `..`, without which it cannot be resolved.
 async fn make_left_directories(
     client: &Client,
@@ -136,13 +148,8 @@ async fn make_left_directories(
             && resolved.is_mounted()
             && find_node(client, &resolved.path, Symlinks::NoFollow).await?.is_none()
         {
-            client
-                .mkdir_all(
-                    resolver.resolve_entry(client, &parent).await?,
-                    0o777,
-                    LayoutRequest::Default,
-                )
-                .await?;
+            let path = resolve_new_directory(client, resolver, &parent).await?.join_name(b".");
+            path.get_relative_path().create_ancestors(client, 0o777).await?;
         }
     }
     Ok(())
@@ -151,9 +158,9 @@ async fn make_left_directories(
 /// Makes each missing ancestor with a saved request, so that no delayed copy makes it again later.
 async fn make_saved_parents(step: &mut StepRunner<'_>, operand: &Operand) -> anyhow::Result<()> {
     let StepRunner { client, resolver, .. } = *step;
-    let path = resolver.with_read_access().resolve_entry(client, operand).await?;
+    let path = resolve_new_directory(client, &resolver.with_read_access(), operand).await?;
     let ancestors: Vec<_> =
-        std::iter::successors(path.split_last().0, |path| path.split_last().0).collect();
+        std::iter::successors(path.get_parent(), ClusterPath::get_parent).collect();
     for (index, ancestor) in ancestors.iter().enumerate().rev() {
         let plan = async || {
             if find_node(client, ancestor, Symlinks::NoFollow).await?.is_some() {
@@ -161,12 +168,9 @@ async fn make_saved_parents(step: &mut StepRunner<'_>, operand: &Operand) -> any
             }
             // This refuses an operand that must not be changed.
             resolver.resolve_entry(client, operand).await?;
-            let mkdir = PathChange::Mkdir {
-                path: &ancestor.0,
-                mode: 0o777,
-                layout: LayoutRequest::Default,
-            };
-            Ok(Some(client.resolve_change(mkdir).await?))
+            let mkdir =
+                |path| PathChange::Mkdir { path, mode: 0o777, layout: LayoutRequest::Default };
+            Ok(Some(ancestor.resolve_change(client, mkdir).await?))
         };
         ignore_errno(step.apply_preparatory_change(index, plan).await, Errno::EEXIST, true)?;
     }
@@ -224,7 +228,7 @@ pub(super) fn run_touch(args: TouchArgs) -> anyhow::Result<ExitCode> {
 /// `creation_mode` is `None` if a missing file is not to be created.
 async fn plan_touch(
     client: &Client,
-    path: &VarvePath,
+    path: &ClusterPath,
     creation_mode: Option<u16>,
 ) -> Result<Option<Change>, Error> {
     let mut path = path.clone();
@@ -232,7 +236,7 @@ async fn plan_touch(
     for _ in 0..=MAX_SYMLINK_DEPTH {
         match (find_node(client, &path, Symlinks::NoFollow).await?, creation_mode) {
             (Some(Node::File(file)), _) if file.kind == FileKind::Symlink => {
-                client.check_trailing_link(client.resolve_parent(&path).await?.0, file).await?;
+                client.check_trailing_link(path.resolve_parent(client).await?.0, file).await?;
                 path = path.resolve_link_target(&client.readlink_of(file).await?);
             }
             (Some(node), _) => {
@@ -242,8 +246,8 @@ async fn plan_touch(
                 return Ok(Some(Change::SetAttributes { node, changes }));
             }
             (None, Some(mode)) => {
-                let create = PathChange::Create { path: &path.0, file: NewFile::Regular, mode };
-                return client.resolve_change(create).await.map(Some);
+                let create = |path| PathChange::Create { path, file: NewFile::Regular, mode };
+                return path.resolve_change(client, create).await.map(Some);
             }
             (None, None) => return Ok(None),
         }

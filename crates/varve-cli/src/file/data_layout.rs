@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use varve_client::{Client, Error, Symlinks};
+use varve_client::{Client, Error};
 use varve_proto::{
     COPY_COUNT_XATTR, Change, DataChange, DataPolicy, DataServerId, DataStripe, Errno, FileKind,
     MAX_DATA_COPY_COUNT, MAX_DATA_STRIPE_COUNT, Node, STRIPE_COUNT_XATTR, XattrChange,
@@ -38,8 +38,7 @@ impl DataLayoutArgs {
         ] {
             let Some(count) = count else { continue };
             let plan = async || {
-                let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
-                let node = client.resolve_path(path, Symlinks::Follow).await?;
+                let node = resolver.resolve_node(client, path).await?;
                 plan_change(client, node, name, count).await.map(Some)
             };
             match step.apply_change(plan).await {

@@ -133,7 +133,10 @@ pub(super) fn run_ls(mut args: LsArgs) -> anyhow::Result<ExitCode> {
             if args.long && directory.is_none() {
                 let client = &workers[0].client;
                 let cluster_path = resolver.resolve_path(client, path, Symlinks::NoFollow).await?;
-                let details = read_details(client, || client.lstat(&cluster_path)).await?;
+                let details = read_details(client, || {
+                    cluster_path.read_attributes(client, Symlinks::NoFollow)
+                })
+                .await?;
                 output.extend(align_columns(&format_row(&path.0.0, details)).bytes());
                 return Ok(output);
             }
@@ -164,7 +167,7 @@ async fn list_path(
     operand: &Operand,
 ) -> anyhow::Result<(SortedSpool<NamedNode>, Option<DirectoryHandle>)> {
     let path = resolver.resolve_path(client, operand, Symlinks::NoFollow).await?;
-    let node = client.resolve_path(path, Symlinks::NoFollow).await?;
+    let node = path.resolve_node(client, Symlinks::NoFollow).await?;
     let directory = match node {
         _ if args.directory => None,
         Node::Directory(directory) => Some(directory),
@@ -203,7 +206,7 @@ async fn list_path(
     }
     if args.all {
         let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
-        let parent = client.resolve_path(path.join_name(b".."), Symlinks::Follow).await?;
+        let parent = path.join_name(b"..").resolve_node(client, Symlinks::Follow).await?;
         entries.push_items([(b".".into(), Node::Directory(directory)), (b"..".into(), parent)])?;
     }
     Ok((entries, Some(directory)))
@@ -262,15 +265,25 @@ async fn read_details<F: Future<Output = Result<Attributes, Error>>>(
     client: &Client,
     stat_name: impl Fn() -> F,
 ) -> Result<(Attributes, Option<VarvePath>), Error> {
+    read_link(client, stat_name, |attributes| attributes.node).await
+}
+
+/// Like [`read_details`], for any result of `read_name` from which `get_node` selects an inode.
+async fn read_link<T, F: Future<Output = Result<T, Error>>>(
+    client: &Client,
+    read_name: impl Fn() -> F,
+    get_node: fn(&T) -> Node,
+) -> Result<(T, Option<VarvePath>), Error> {
     let mut missing_node = None;
     loop {
-        let attributes = stat_name().await?;
-        match read_target(client, attributes.node).await {
+        let output = read_name().await?;
+        let node = get_node(&output);
+        match read_target(client, node).await {
             // A rename may have replaced the link.
-            Err(Error::Errno(Errno::ENOENT)) if missing_node != Some(attributes.node) => {
-                missing_node = Some(attributes.node)
+            Err(Error::Errno(Errno::ENOENT)) if missing_node != Some(node) => {
+                missing_node = Some(node)
             }
-            result => return Ok((attributes, result?)),
+            result => return Ok((output, result?)),
         }
     }
 }
@@ -292,10 +305,7 @@ pub(super) fn run_stat(args: StatArgs) -> anyhow::Result<ExitCode> {
         let client = &workers[0].client;
         let symlinks = if args.dereference { Symlinks::Follow } else { Symlinks::NoFollow };
         let cluster_path = resolver.resolve_path(client, path, symlinks).await?;
-        let stat_path = async || match args.dereference {
-            true => client.stat(&cluster_path).await,
-            false => client.lstat(&cluster_path).await,
-        };
+        let stat_path = async || cluster_path.read_attributes(client, symlinks).await;
         let text = match &args.format {
             Some(format) => expand_format(format, path, &stat_path().await?)?,
             None => {
@@ -402,7 +412,9 @@ pub(super) fn run_readlink(args: ReadlinkArgs) -> anyhow::Result<ExitCode> {
             let client = &workers[0].client;
             let mut output = Vec::new();
             let path = resolver.resolve_path(client, path, Symlinks::NoFollow).await?;
-            append_record(&client.readlink(path).await?, false, &mut output);
+            let resolve_link = || path.resolve_node(client, Symlinks::NoFollow);
+            let (_, target) = read_link(client, resolve_link, |node| *node).await?;
+            append_record(&target.ok_or(Error::from(Errno::EINVAL))?.0, false, &mut output);
             Ok(output)
         },
     )

@@ -88,7 +88,7 @@ pub(super) fn run_layout(args: LayoutArgs) -> anyhow::Result<ExitCode> {
             let plan = async || {
                 check_stripe_count(client, count).await?;
                 let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
-                let node = Node::Directory(client.resolve_directory(path).await?);
+                let node = Node::Directory(path.resolve_directory(client).await?);
                 let changes = AttributeChanges { default_stripe_count, ..Default::default() };
                 Ok(Some(Change::SetAttributes { node, changes }))
             };
@@ -111,9 +111,7 @@ async fn read_layout<'a>(
     resolver: &OperandResolver,
     path: &'a Operand,
 ) -> anyhow::Result<Layout<'a>> {
-    let cluster_path =
-        resolver.with_read_access().resolve_path(client, path, Symlinks::Follow).await?;
-    let node = client.resolve_path(cluster_path, Symlinks::Follow).await?;
+    let node = resolver.with_read_access().resolve_node(client, path).await?;
     let Node::Directory(directory) = node else {
         let servers = list_servers(client, node.get_inode().get_owner_shard().into()).await?;
         return Ok(Layout {

@@ -1,8 +1,5 @@
 //! `varve mv` and `varve ln`.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
@@ -11,9 +8,8 @@ use varve_client::{Client, Error, PathChange, Symlinks};
 use varve_proto::{Change, Errno, FileKind, LinkSource, NewFile, Node};
 
 use super::change_runner::{ChangeArgs, StepRunner};
-use super::{find_node, follow_operand, ignore_errno, ignore_unresolvable};
-use crate::operand::{CLUSTER_PREFIX, Operand, OperandResolver, OutsideCluster};
-use crate::text::VarvePath;
+use super::{find_node, ignore_errno, ignore_unresolvable};
+use crate::operand::{CLUSTER_PREFIX, ClusterPath, Operand, OperandResolver, OutsideCluster};
 
 #[derive(clap::Args, Serialize)]
 struct Operands {
@@ -67,7 +63,7 @@ impl Operands {
         resolver: &OperandResolver,
         source: &Operand,
         symlinks: Symlinks,
-    ) -> anyhow::Result<VarvePath> {
+    ) -> anyhow::Result<ClusterPath> {
         if self.no_target_directory {
             ensure!(self.sources.len() == 1, "-T takes one source");
             return resolver.resolve_entry(client, &self.destination).await;
@@ -96,9 +92,8 @@ impl Operands {
                 let first_source = self.sources.iter().find(is_repeated).unwrap_or(source);
                 ensure!(first_source == source, "'{first_source}' has the same last component");
                 let path = directory.path.join_name(name);
-                let is_same_path = |other: &VarvePath| {
-                    Path::new(OsStr::from_bytes(&other.0)) == Path::new(OsStr::from_bytes(&path.0))
-                };
+                let is_same_path =
+                    |other: &ClusterPath| other.text.iterate_names().eq(path.text.iterate_names());
                 ensure!(
                     !resolver.list_inner_mount_points(&directory).iter().any(is_same_path),
                     Error::from(Errno::EBUSY)
@@ -117,18 +112,17 @@ impl Operands {
 async fn is_same_file(
     client: &Client,
     resolver: &OperandResolver,
-    source: &Operand,
-    target: &VarvePath,
+    (source, source_path): (&Operand, &ClusterPath),
+    target: &ClusterPath,
 ) -> anyhow::Result<bool> {
     let find_file =
-        async |path: &VarvePath| match client.resolve_path(path, Symlinks::NoFollow).await {
+        async |path: &ClusterPath| match path.resolve_node(client, Symlinks::NoFollow).await {
             Ok(Node::File(file)) => Ok(Some(file)),
             // The rename reports its own errno.
             Ok(Node::Directory(_)) | Err(Error::Errno(_)) => Ok(None),
             Err(error) => Err(error),
         };
-    let source_path = resolver.resolve_entry(client, source).await?;
-    let Some(source_file) = find_file(&source_path).await? else { return Ok(false) };
+    let Some(source_file) = find_file(source_path).await? else { return Ok(false) };
     let is_symlink = source_file.kind == FileKind::Symlink;
     let has_one_name = async {
         !is_symlink
@@ -141,14 +135,17 @@ async fn is_same_file(
     let target_file = tokio::select! {
         result = find_file(target) => result?,
         true = has_one_name => {
-            let find_entry = async |path| ignore_unresolvable(client.resolve_parent(path).await.map_err(Into::into));
-            return Ok(find_entry(&source_path).await? == find_entry(target).await?);
+            let find_entry = async |path: &ClusterPath| ignore_unresolvable(path.resolve_parent(client).await.map_err(Into::into));
+            return Ok(find_entry(source_path).await? == find_entry(target).await?);
         }
     };
     let Some(target_file) = target_file else { return Ok(false) };
     Ok(source_file == target_file
         || is_symlink
-            && follow_operand(client, resolver, source).await? == Some(Node::File(target_file)))
+            && resolver
+                .list_link_destinations(client, source)
+                .await?
+                .contains(&Node::File(target_file)))
 }
 
 pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {
@@ -158,13 +155,13 @@ pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {
         let plan = async || {
             let target =
                 operands.resolve_target(client, resolver, source, Symlinks::Follow).await?;
+            let path = resolver.resolve_entry(client, source).await?;
             if !no_replace {
-                let is_same = is_same_file(client, resolver, source, &target).await?;
+                let is_same = is_same_file(client, resolver, (source, &path), &target).await?;
                 ensure!(!is_same, "they are the same file");
             }
-            let source = resolver.resolve_entry(client, source).await?;
-            let rename = PathChange::Rename { source: &source.0, target: &target.0, no_replace };
-            Ok(Some(client.resolve_change(rename).await?))
+            let rename = |source, target| PathChange::Rename { source, target, no_replace };
+            Ok(Some(path.resolve_change_to(client, &target, rename).await?))
         };
         ignore_errno(step.apply_change(plan).await, Errno::EEXIST, no_replace)
             .with_context(|| format!("cannot move '{source}' to '{}'", operands.destination))
@@ -194,18 +191,16 @@ async fn plan_link(
             !contents.starts_with(CLUSTER_PREFIX),
             "with -s, SOURCE is the link's contents, in which 'varve:' has no meaning"
         );
-        let create = PathChange::Create {
-            path: &target.0,
+        let create = |path| PathChange::Create {
+            path,
             file: NewFile::Symlink { target: contents.clone() },
             mode: 0o777,
         };
-        (client.resolve_change(create).await?, target.resolve_link_target(contents))
+        (target.resolve_change(client, create).await?, target.resolve_link_target(contents))
     } else {
         let path = resolver.resolve_entry(client, source).await?;
-        (
-            client.resolve_change(PathChange::Link { source: &path.0, target: &target.0 }).await?,
-            path,
-        )
+        let link = |source, target| PathChange::Link { source, target };
+        (path.resolve_change_to(client, &target, link).await?, path)
     };
     let (parent, name, link) = match change {
         Change::Link { source, parent, name, .. } if args.force => (parent, name, source),
@@ -214,9 +209,14 @@ async fn plan_link(
         }
         change => return Ok(Some(change)),
     };
+    let mut destinations = Vec::new();
+    if args.symbolic || matches!(link, LinkSource::File(file) if file.kind == FileKind::Symlink) {
+        // ln(1) also refuses what SOURCE leads to from the working directory.
+        destinations = resolver.list_link_destinations(client, source).await?;
+    }
     let mut source_paths = vec![source_path];
     if args.symbolic {
-        // ln(1) also refuses what SOURCE leads to from the working directory.
+        destinations.extend(resolver.list_path_destinations(client, &source_paths[0].text).await?);
         let result =
             resolver.with_read_access().resolve_path(client, source, Symlinks::Follow).await;
         source_paths.extend(ignore_unresolvable(result)?);
@@ -226,27 +226,26 @@ async fn plan_link(
             )?);
         }
     }
+    let mut is_same = is_last_name(client, &target, &destinations).await?;
     for path in source_paths {
-        let source_entry =
-            ignore_unresolvable(client.resolve_parent(&path).await.map_err(Into::into))?;
-        let is_same = source_entry == Some((parent, name.clone()))
-            || args.symbolic && is_last_name(client, &target, &path).await?;
-        ensure!(!is_same, "they are the same file");
+        let entry = ignore_unresolvable(path.resolve_parent(client).await.map_err(Into::into))?;
+        is_same |= entry == Some((parent, name.clone()));
     }
+    ensure!(!is_same, "they are the same file");
     Ok(Some(Change::Link { source: link, parent, name, replaces_file: true, preconditions: None }))
 }
 
-/// Returns whether `entry_path` is the only name of the file that `path` leads to.
+/// Returns whether `entry_path` is the only name of a file among `nodes`.
 async fn is_last_name(
     client: &Client,
-    entry_path: &VarvePath,
-    path: &VarvePath,
+    entry_path: &ClusterPath,
+    nodes: &[Node],
 ) -> anyhow::Result<bool> {
-    let compare_paths = async {
-        let node = client.resolve_path(entry_path, Symlinks::NoFollow).await?;
+    let compare_nodes = async {
+        let node = entry_path.resolve_node(client, Symlinks::NoFollow).await?;
         Ok(!node.is_directory()
-            && node == client.resolve_path(path, Symlinks::Follow).await?
+            && nodes.contains(&node)
             && client.get_attributes_of(node).await?.link_count == 1)
     };
-    Ok(ignore_unresolvable(compare_paths.await)? == Some(true))
+    Ok(!nodes.is_empty() && ignore_unresolvable(compare_nodes.await)? == Some(true))
 }

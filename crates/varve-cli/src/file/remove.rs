@@ -77,10 +77,11 @@ async fn plan_removal(
     let resolved = resolver.resolve_operand(client, operand, Symlinks::NoFollow).await?;
     let path = resolved.get_entry_path();
     if args.recursive || args.removes_directories {
-        let is_named = path.0.is_empty() || !matches!(path.split_last().1, b"" | b"." | b"..");
+        let is_named =
+            path.text.0.is_empty() || !matches!(path.text.split_last().1, b"" | b"." | b"..");
         ensure!(is_named, "the root, a mount point, '.' and '..' are never removed");
         // This ignores trailing slashes, so a link to a directory is never followed.
-        let (parent, name) = client.resolve_parent(&path).await?;
+        let (parent, name) = path.resolve_parent(client).await?;
         if let node @ Node::Directory(handle) = client.lookup_at(parent, name.clone()).await? {
             let mut expected_path = Vec::new();
             if args.recursive {
@@ -95,7 +96,7 @@ async fn plan_removal(
             return Ok(Some(Change::create_removal(parent, name, preconditions)));
         }
     }
-    Ok(Some(client.resolve_change(PathChange::Unlink { path: &path.0 }).await?))
+    Ok(Some(path.resolve_change(client, |path| PathChange::Unlink { path }).await?))
 }
 
 pub(crate) struct Remover;
@@ -151,7 +152,7 @@ pub(super) fn run_rmdir(args: RmdirArgs) -> anyhow::Result<ExitCode> {
                 let Some(path) = paths.get_or_try_init(resolve_paths).await?.get(index) else {
                     return Ok(None);
                 };
-                Ok(Some(client.resolve_change(PathChange::Rmdir { path: &path.0 }).await?))
+                Ok(Some(path.resolve_change(client, |path| PathChange::Rmdir { path }).await?))
             };
             let result = step.apply_change(plan).await;
             result.with_context(|| format!("cannot remove directory '{prefix}'"))?;

@@ -14,19 +14,24 @@ use varve_proto::{
     DirectoryHandle, Errno, FileHandle, FileKind, Name, Node, PathEntry, Permissions,
 };
 
-use super::Mount;
+use super::{ClusterPath, Mount};
 use crate::text::VarvePath;
 
 /// One component of the local path that a walk has reached.
 #[derive(Default)]
 pub(super) struct Level {
     /// `None` outside the cluster.
-    pub cluster_path: Option<VarvePath>,
-    /// `None` if it is not known to be a directory of the cluster or the root of a mount.
-    node: Option<Node>,
+    pub cluster_path: Option<ClusterPath>,
     pub is_read_only: bool,
     /// `None` outside the cluster.
     mount_id: Option<u64>,
+}
+
+impl Level {
+    /// Returns `None` outside the cluster, and for a name that is missing or was not looked up.
+    pub(super) fn get_node(&self) -> Option<Node> {
+        self.cluster_path.as_ref()?.get_resolved_node()?.ok()
+    }
 }
 
 pub(super) struct Walk<'a> {
@@ -37,7 +42,10 @@ pub(super) struct Walk<'a> {
     /// For `/` and each component of `local_path`.
     pub levels: Vec<Level>,
     pub has_entered_varve: bool,
-    pub has_followed_absolute_link: bool,
+    /// The first absolute target of a symbolic link, followed by what remained of the path.
+    pub absolute_link_path: Option<VarvePath>,
+    /// Whether a name in the target of a symbolic link was missing.
+    pub has_dangling_link: bool,
     symlink_count: usize,
 }
 
@@ -55,21 +63,21 @@ impl<'a> Walk<'a> {
             local_path: "/".into(),
             levels: vec![Level::default()],
             has_entered_varve: false,
-            has_followed_absolute_link: false,
+            absolute_link_path: None,
+            has_dangling_link: false,
             symlink_count: 0,
         }
     }
 
     pub(super) fn from_cluster_root(client: &'a Client) -> Self {
-        let (cluster_path, node) =
-            (Some(VarvePath(b"/".into())), Some(Node::Directory(client.get_root())));
+        let cluster_path = Some(ClusterPath::create_root(client));
         Self {
-            levels: vec![Level { cluster_path, node, ..Level::default() }],
+            levels: vec![Level { cluster_path, ..Level::default() }],
             ..Self::from_local_root(client, &[])
         }
     }
 
-    fn get_level(&self) -> &Level {
+    pub(super) fn get_level(&self) -> &Level {
         self.levels.last().expect("the root's level is never removed")
     }
 
@@ -80,7 +88,10 @@ impl<'a> Walk<'a> {
     ) -> anyhow::Result<()> {
         let mut names = Vec::new();
         push_components(path, &mut names);
+        let mut operand_name_count = names.len();
         while let Some(name) = names.pop() {
+            let is_from_link = names.len() >= operand_name_count;
+            operand_name_count = operand_name_count.min(names.len());
             if name == b".." {
                 self.check_directory().await?;
                 self.leave_level();
@@ -88,9 +99,16 @@ impl<'a> Walk<'a> {
                 let is_followed = !names.is_empty() || symlinks == Symlinks::Follow;
                 let Some(target) = self.enter_level(&name, is_followed, names.is_empty()).await?
                 else {
+                    let path = self.get_level().cluster_path.as_ref().filter(|_| is_from_link);
+                    self.has_dangling_link |=
+                        path.and_then(ClusterPath::get_resolved_node) == Some(Err(Errno::ENOENT));
                     continue;
                 };
-                self.has_followed_absolute_link |= target.starts_with(b"/");
+                if target.starts_with(b"/") && self.absolute_link_path.is_none() {
+                    let path = VarvePath(target.clone());
+                    self.absolute_link_path =
+                        Some(names.iter().rfold(path, |path, name| path.join_name(name)));
+                }
                 self.symlink_count += 1;
                 ensure!(self.symlink_count <= MAX_SYMLINK_DEPTH, Error::from(Errno::ELOOP));
                 self.leave_level();
@@ -158,17 +176,17 @@ impl<'a> Walk<'a> {
             self.enter_mount(mount).await?;
             return Ok(None);
         }
-        let parent = self.get_level().node.filter(|_| is_followed);
+        let parent = self.get_level().get_node().filter(|_| is_followed);
         let cluster_path = self.get_level().cluster_path.as_ref().map(|path| path.join_name(name));
-        let mut level = Level { cluster_path, node: None, ..*self.get_level() };
+        let mut level = Level { cluster_path, ..*self.get_level() };
         let mut target = None;
-        if let Some(Node::Directory(parent)) = parent {
+        if let (Some(Node::Directory(parent)), Some(path)) = (parent, &mut level.cluster_path) {
             match self.client.lookup_at(parent, Name::new(name).map_err(Error::from)?).await {
-                Ok(node @ Node::Directory(_)) => level.node = Some(node),
                 Ok(Node::File(link)) if link.kind == FileKind::Symlink => {
                     target = Some(self.read_cluster_link((parent, name), link, is_trailing).await?);
                 }
-                Ok(Node::File(_)) | Err(Error::Errno(_)) => {}
+                Ok(node) => path.record_lookup(Ok(node)),
+                Err(Error::Errno(errno)) => path.record_lookup(Err(errno)),
                 Err(error) => bail!(error),
             }
         } else if is_followed && level.cluster_path.is_none() {
@@ -178,17 +196,27 @@ impl<'a> Walk<'a> {
         Ok(target)
     }
 
+    fn enter_resolved_directory(&mut self, name: &[u8], directory: DirectoryHandle) {
+        let mut cluster_path = self.get_level().cluster_path.as_ref().map(|it| it.join_name(name));
+        cluster_path.iter_mut().for_each(|it| it.record_lookup(Ok(Node::Directory(directory))));
+        self.local_path.push(OsStr::from_bytes(name));
+        self.levels.push(Level { cluster_path, ..*self.get_level() });
+    }
+
     async fn enter_mount(&mut self, mount: &Mount) -> anyhow::Result<()> {
         self.has_entered_varve |= mount.is_varve;
         let Some(root) = &mount.cluster_root else {
             self.levels.push(Level::default());
             return Ok(());
         };
-        let path = VarvePath(root.as_os_str().as_bytes().into());
-        let node = Some(self.client.resolve_path(&path, Symlinks::NoFollow).await?);
+        let mut path = ClusterPath::create_root(self.client);
+        for name in root.iter().skip(1) {
+            path.resolve_directory(self.client).await?;
+            path = path.join_name(name.as_bytes());
+            path.record_lookup(Ok(path.resolve_node(self.client, Symlinks::NoFollow).await?));
+        }
         self.levels.push(Level {
             cluster_path: Some(path),
-            node,
             is_read_only: mount.is_read_only,
             mount_id: Some(mount.id),
         });
@@ -197,10 +225,8 @@ impl<'a> Walk<'a> {
 
     /// Fails as the kernel would at a `..` that follows a file or a missing name.
     async fn check_directory(&self) -> Result<(), Error> {
-        if let Level { cluster_path: Some(path), node: None | Some(Node::File(_)), .. } =
-            self.get_level()
-        {
-            self.client.resolve_directory(path).await?;
+        if let Some(path) = &self.get_level().cluster_path {
+            path.resolve_directory(self.client).await?;
         }
         Ok(())
     }
@@ -208,13 +234,13 @@ impl<'a> Walk<'a> {
     /// The kernel keeps the old path of a working directory or a bind mount that another node has
     /// moved or a mount has covered, and that path may now name another directory.
     pub(super) fn check_same_directory(&self, local_path: &Path) -> anyhow::Result<()> {
-        let Level { node, mount_id: Some(mount_id), .. } = *self.get_level() else { return Ok(()) };
+        let Some(mount_id) = self.get_level().mount_id else { return Ok(()) };
         let status = read_file_identity(CWD, local_path)?;
         let is_same = |node: Node| {
             node == Node::Directory(self.client.get_root()) || node.get_inode().0 == status.stx_ino
         };
         ensure!(
-            status.stx_mnt_id == mount_id && node.is_some_and(is_same),
+            status.stx_mnt_id == mount_id && self.get_level().get_node().is_some_and(is_same),
             "the directory {:?} has been moved, or cannot be reached by that path",
             self.local_path
         );
@@ -226,18 +252,22 @@ impl<'a> Walk<'a> {
 /// `path`. Gives `ENOENT` if `path` no longer leads to it.
 pub(crate) async fn list_entries_from_root(
     client: &Client,
-    path: &VarvePath,
+    path: &ClusterPath,
     directory: DirectoryHandle,
 ) -> anyhow::Result<Vec<PathEntry>> {
-    let mut walk = Walk::from_cluster_root(client);
-    walk.follow_path(&path.join_name(b".").0, Symlinks::Follow).await?;
-    ensure!(walk.get_level().node == Some(Node::Directory(directory)), Error::from(Errno::ENOENT));
-    let mut entries = Vec::new();
-    for (level, name) in walk.levels.iter().zip(walk.local_path.iter().skip(1)) {
-        let Some(Node::Directory(parent)) = level.node else {
-            unreachable!("the ancestors of a level with a node are directories")
-        };
-        entries.push((parent, Name::new(name.as_bytes()).map_err(Error::from)?));
+    let (mut walk, relative_path) = (Walk::from_cluster_root(client), path.get_relative_path());
+    for (name, &directory) in
+        path.text.iterate_names().zip(relative_path.directories.iter().skip(1))
+    {
+        walk.enter_resolved_directory(name, directory);
     }
-    Ok(entries)
+    walk.follow_path(relative_path.path, Symlinks::Follow).await?;
+    let path =
+        walk.levels.pop().and_then(|level| level.cluster_path).expect("it is in the cluster");
+    ensure!(
+        path.get_resolved_node() == Some(Ok(Node::Directory(directory))),
+        Error::from(Errno::ENOENT)
+    );
+    let entries = path.get_relative_path().directories.iter().zip(path.text.iterate_names());
+    entries.map(|(&parent, name)| Ok((parent, Name::new(name).map_err(Error::from)?))).collect()
 }

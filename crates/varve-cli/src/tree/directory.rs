@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use varve_client::{Client, Error};
 use varve_proto::{DirectoryHandle, Errno, Name, Node, PathEntry};
 
-use crate::operand::{Operand, list_entries_from_root};
+use crate::operand::{ClusterPath, Operand, list_entries_from_root};
 use crate::text::VarvePath;
 
 /// A check covers this many levels from the top of the tree, and as many up from the directory.
@@ -63,13 +63,13 @@ impl Directory {
         client: &Client,
         operand: &Operand,
         handle: DirectoryHandle,
-        path: &VarvePath,
-        mount_paths: &[VarvePath],
+        path: &ClusterPath,
+        mount_paths: &[ClusterPath],
     ) -> anyhow::Result<Arc<Self>> {
         let path_entries = list_entries_from_root(client, path, handle).await?;
         let mut mount_points = Vec::new();
         for path in mount_paths {
-            match client.resolve_parent(path).await {
+            match path.resolve_parent(client).await {
                 // The walk cannot reach it either.
                 Err(Error::Errno(_)) => {}
                 result => mount_points.push(result?),

@@ -259,7 +259,7 @@ async fn resolve_directory(
     operand: &Operand,
 ) -> anyhow::Result<(VarvePath, Vec<Node>)> {
     let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
-    let handle = client.resolve_directory(&path).await?;
+    let handle = path.resolve_directory(client).await?;
     let entries = list_entries_from_root(client, &path, handle).await?;
     let path = entries
         .iter()

@@ -3,13 +3,13 @@
 use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
-use varve_client::{Client, Error};
+use varve_client::{Client, Error, Symlinks};
 use varve_proto::{AttributeFilter, Attributes, Change, Errno, Name, Node, Preconditions};
 
 use super::directory::Directory;
 use crate::client::defer_interruption;
 use crate::entry_access::read_listed_attributes;
-use crate::operand::Operand;
+use crate::operand::{ClusterPath, Operand};
 use crate::text::{VarvePath, describe_type};
 
 /// What a visitor is called for.
@@ -22,7 +22,7 @@ pub(crate) struct Entry<'a> {
 #[derive(Clone, Copy)]
 pub(super) enum Origin<'a> {
     /// With its path in the cluster.
-    Operand(&'a Operand, &'a VarvePath),
+    Operand(&'a Operand, &'a ClusterPath),
     Listing(&'a Directory, &'a Name),
 }
 
@@ -66,7 +66,7 @@ impl Entry<'_> {
         let origin = self.origin;
         let stat_name = move || async move {
             match origin {
-                Origin::Operand(_, path) => client.lstat(path).await,
+                Origin::Operand(_, path) => path.read_attributes(client, Symlinks::NoFollow).await,
                 Origin::Listing(parent, name) => client.stat_at(parent.handle, name.clone()).await,
             }
         };
@@ -86,7 +86,7 @@ impl Entry<'_> {
         match self.origin {
             Origin::Operand(_, path) => {
                 // Boxed to keep the common future small.
-                let (parent, name) = Box::pin(client.resolve_parent(path)).await?;
+                let (parent, name) = Box::pin(path.resolve_parent(client)).await?;
                 let preconditions = Preconditions { node, path: Vec::new(), filter };
                 let _guard = defer_interruption().await;
                 client.change(Change::create_removal(parent, name, preconditions)).await.map(drop)

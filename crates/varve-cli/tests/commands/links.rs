@@ -24,6 +24,40 @@ fn forced_symbolic_link_never_replaces_the_file_that_its_source_names() {
 }
 
 #[test]
+fn link_that_was_made_on_a_mount_never_replaces_its_target() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    symlink(mount.join("output/keep"), mount.join("absolute")).unwrap();
+    symlink(mount.join("output"), mount.join("directory")).unwrap();
+    symlink("/not/mounted/here/output/keep", mount.join("remote")).unwrap();
+    symlink("/not/mounted/here/directory/keep", mount.join("remote-chain")).unwrap();
+    run_lines(&cluster, &["ln -s absolute /chain", "ln -s directory/keep /inner"]);
+    for name in ["absolute", "remote", "remote-chain", "chain", "inner"] {
+        for line in ["mv varve:/", "ln -f varve:/", "ln -sf ../"] {
+            run_line(&cluster, &format!("{line}{name} varve:/output/keep"))
+                .expect_failure(1, &["same file"]);
+        }
+    }
+    assert!(!mount.join("output/keep").is_symlink());
+    // This target only has the end of the link's contents as its path.
+    run_lines(&cluster, &["touch /keep", "mv /absolute /keep", "touch /output/result"]);
+    symlink("/not/mounted/here/project/output/result", mount.join("other")).unwrap();
+    run_lines(&cluster, &["mv /other /output/result"]);
+}
+
+#[test]
+fn parents_are_not_made_behind_a_dangling_link() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    symlink("missing/tree", mount.join("link")).unwrap();
+    let request_option =
+        format!("--request-file {}", cluster.get_scratch_path("request").display());
+    for arguments in ["link/new", "link/new/../other", &format!("link/new {request_option}")] {
+        run_in_directory(&cluster, &mount, &format!("mkdir -p {arguments}"))
+            .expect_failure(1, &["ENOENT"]);
+    }
+    assert_eq!(run_line(&cluster, "ls /").expect_success(), "link\noutput\nproject\n");
+}
+
+#[test]
 fn absolute_link_that_dangles_from_the_clusters_root_is_replaced_only_on_request() {
     let Some((cluster, mount)) = start_mounted_cluster() else { return };
     symlink(mount.join("project"), mount.join("absolute")).unwrap();

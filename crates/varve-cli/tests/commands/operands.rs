@@ -5,9 +5,12 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse};
+use rustix::process::Signal;
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_until};
+use varve_proto::MetadataServerId;
 
-use crate::support::{PROGRAM, run_line, run_lines, sort_lines};
+use crate::support::{BackgroundCommand, PROGRAM, run_line, run_lines, sort_lines};
+use crate::trees::run_with_client;
 
 const OUTSIDE_MESSAGE: &str = "is not in a mount of this cluster";
 
@@ -112,6 +115,62 @@ fn moved_working_directory_is_not_confused_with_its_successor() {
         output.expect_failure(1, &["has been moved"]);
     }
     assert_eq!(run_line(&cluster, "ls /project").expect_success(), "output\n");
+}
+
+/// Returns whether the process `pid` has a TCP connection to `port`.
+fn has_connection(pid: u32, port: &str) -> bool {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+    let targets: Vec<_> = descriptors.flat_map(|entry| fs::read_link(entry.path())).collect();
+    let suffix = format!(":{:04X}", port.parse::<u16>().unwrap());
+    fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        fields[2].ends_with(&suffix) && targets.contains(&format!("socket:[{}]", fields[9]).into())
+    })
+}
+
+#[test]
+fn working_directory_that_is_exchanged_during_a_command_stays_its_directory() {
+    if !require_fuse() {
+        return;
+    }
+    let (cluster, server) = (TestCluster::start(PROGRAM, 3, 1), MetadataServerId(2));
+    let mount = cluster.get_scratch_path("mount");
+    cluster.mount_cluster(&mount).unwrap();
+    let address = cluster.load_config().unwrap().metadata_servers.remove(2).address;
+    let lines = "rm ~/file,rm -r ~,mv ~/file moved,ln ~/file ~/link,mkdir -p ~/a/b,touch ~/new,\
+                 chmod 0 ~/file,chmod -R 0 ~,find --delete ~,cp /dev/null varve:~/new,\
+                 cp -aT --delete /dev/null varve:~/file";
+    for (index, line) in lines.replace('~', "remote/inner").split(',').enumerate() {
+        for directory in [format!("/current{index}"), format!("/next{index}")] {
+            run_lines(
+                &cluster,
+                &[
+                    &format!("mkdir --servers 0 {directory}"),
+                    &format!("mkdir --servers 2 {directory}/remote {directory}/remote/inner"),
+                    &format!("touch {directory}/remote/inner/file"),
+                ],
+            );
+        }
+        let describe_tree = |path: &str| {
+            let line = format!("ls -l {path} {path}/remote/inner");
+            run_line(&cluster, &line).expect_success().replace(path, "")
+        };
+        let expected = describe_tree(&format!("/next{index}"));
+        let mut command = cluster.create_command();
+        command.args(line.split(' ')).args(["--timeout", "300"]);
+        cluster.signal_server(server, Signal::STOP).unwrap();
+        let mut command =
+            BackgroundCommand::spawn(command.current_dir(mount.join(format!("current{index}"))));
+        wait_until("the command looks up a name below its working directory", || {
+            has_connection(command.get_child().id(), address.rsplit(':').next().unwrap())
+        });
+        run_with_client(&cluster, async |client| {
+            client.exchange(format!("/current{index}"), format!("/next{index}")).await.unwrap();
+        });
+        cluster.signal_server(server, Signal::CONT).unwrap();
+        let output = command.wait_for_output();
+        assert_eq!(describe_tree(&format!("/current{index}")), expected, "{line}: {output:?}");
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Runs the tests of the Python package, each class on its own cluster.
 
+use std::path::Path;
+
 use varve_cluster::testing::CommandOutput;
 
 use crate::fixture::MountedCluster;
@@ -14,8 +16,13 @@ PYTHONPATH=$LOCAL python3 -B -X faulthandler "$PACKAGE/tests/test_package.py" --
 "#;
 
 fn run_test_class(mounts: Option<MountedCluster>, class: &str) {
+    run_with_variables(mounts, class, &[]);
+}
+
+fn run_with_variables(mounts: Option<MountedCluster>, class: &str, variables: &[(&str, &Path)]) {
     let Some(mounts) = mounts else { return };
     let mut command = mounts.create_script(SCRIPT);
+    command.envs(variables.iter().copied());
     command.env("PACKAGE", concat!(env!("CARGO_MANIFEST_DIR"), "/../varve-python"));
     // The crate is a development dependency, so Cargo has built it beside this program.
     command.env("MODULE", std::env::current_exe().unwrap().with_file_name("libvarve_python.so"));
@@ -30,6 +37,13 @@ fn run_test_class(mounts: Option<MountedCluster>, class: &str) {
 #[test]
 fn operations_match_those_of_the_kernel() {
     run_test_class(start_accessible_mounts(), "Operations");
+}
+
+#[test]
+fn cluster_that_covers_the_mount_is_not_changed() {
+    let Some(other) = start_accessible_mounts() else { return };
+    let variables = [("OTHER_MOUNT", other.first.as_path())];
+    run_with_variables(start_accessible_mounts(), "CoveredMounts", &variables);
 }
 
 #[test]

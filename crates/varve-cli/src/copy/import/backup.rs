@@ -151,7 +151,8 @@ pub(crate) fn run_backup(args: BackupArgs) -> Result<ExitCode> {
         let client = &clients[0];
         let find_source = async {
             let path = resolver.resolve_path(client, source, Symlinks::Follow).await?;
-            let path = PathBuf::from_iter(Path::new("/").join(OsStr::from_bytes(&path.0)).iter());
+            let path =
+                PathBuf::from_iter(Path::new("/").join(OsStr::from_bytes(&path.text.0)).iter());
             resolve_source(client, &path).await.map(|_| path)
         };
         let source_path = find_source.await.with_context(|| source.to_string())?;

@@ -43,7 +43,7 @@ pub(crate) fn run_restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         let read_source = async {
             let resolver = resolver.with_read_access();
             let path = resolver.resolve_path(snapshot, source, Symlinks::NoFollow).await?;
-            let attributes = snapshot.lstat(&path).await?;
+            let attributes = path.read_attributes(snapshot, Symlinks::NoFollow).await?;
             Source::read_in_snapshot(
                 snapshot,
                 Path::new(OsStr::from_bytes(&source.0.0)),
@@ -56,7 +56,7 @@ pub(crate) fn run_restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         let find_free_target = async {
             let path = resolver.resolve_entry(client, destination).await?;
             ensure!(find_node(client, &path, Symlinks::NoFollow).await?.is_none(), Errno::EEXIST);
-            ensure!(source.is_directory || !path.0.ends_with(b"/"), Errno::ENOTDIR);
+            ensure!(source.is_directory || !path.text.0.ends_with(b"/"), Errno::ENOTDIR);
             // If the name appears meanwhile, the creation fails.
             Ok(Target { old_node: None, ..find_target(client, &path).await? })
         };

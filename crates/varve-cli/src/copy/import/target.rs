@@ -72,8 +72,9 @@ impl Target {
             // This machine may lack the mount that the link leads into.
             return Ok(contents.starts_with(b"/") && contents.ends_with(&own_path.0));
         }
+        let own_path = own_path.into();
         for linked_path in resolver.list_mounted_paths(client, path).await? {
-            if Some(client.resolve_path(&linked_path, Symlinks::NoFollow).await?) == self.old_node
+            if Some(linked_path.resolve_node(client, Symlinks::NoFollow).await?) == self.old_node
                 || is_within(client, &linked_path, &own_path).await?
             {
                 return Ok(true);
