@@ -25,9 +25,11 @@ const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Flushes batches of `file` until none is due.
 pub(super) async fn flush_batches(file: Arc<OpenFile>) {
     while let Some(mut batch) = Batch::take_next(&file).await {
-        while let Err(error) = batch.flush_writes().await {
+        loop {
+            file.state.lock().flush_queue.start_attempt();
+            let Err(error) = batch.flush_writes().await else { break };
             let delay = if is_transient(&error) { RETRY_DELAY } else { REFUSAL_RETRY_DELAY };
-            file.state.lock().flush_queue.stalls.record_error(error);
+            file.state.lock().flush_queue.record_stall(error);
             file.progress.notify_waiters();
             file.service.engine.sleep(delay).await;
         }
@@ -109,6 +111,10 @@ impl<'a> Batch<'a> {
         let _ = keep_transient(self.fence_abandoned_writes().await)?;
         self.abandonment = Abandonment::default();
         if let Err(error) = keep_transient(self.commit_exclusive().await)? {
+            if error.is_eviction() {
+                // The task that handles the eviction may run later.
+                file.mark_stale();
+            }
             // A retryable error that is not transient means that the client is closed.
             let may_succeed = !self.has_failed_stripe && !error.is_retryable();
             if may_succeed && !self.is_write_through && self.get_buffer().is_some() {

@@ -130,12 +130,18 @@ impl OpenFile {
         client: &Client,
         condition: impl Fn(&mut State) -> bool,
     ) -> Result<(), Error> {
-        let stall_count = {
+        let (stall_count, earlier_attempt) = {
             let mut state = self.state.lock();
             if condition(&mut state) {
                 return Ok(());
             }
-            state.flush_queue.stalls.get_count()
+            (state.flush_queue.stalls.get_count(), state.flush_queue.get_last_attempt())
+        };
+        // A refusal such as `ENOSPC` may have ended before this call, unless its attempt began later.
+        let find_stall = |state: &State| {
+            let is_later_attempt = state.flush_queue.get_stalled_attempt() > earlier_attempt;
+            let stall = state.flush_queue.stalls.check_since(stall_count).err();
+            stall.filter(|error| is_later_attempt || is_transient(error))
         };
         let engine = &self.service.engine;
         let mut timer = pin!(engine.sleep_until(client.compute_deadline()));
@@ -148,29 +154,30 @@ impl OpenFile {
                 }
                 // The flush has no timeout, so it stalls when `unreachable_timeout` has passed.
                 let has_timeout = engine.get_config().options.unreachable_timeout.is_some();
-                match state.flush_queue.stalls.check_since(stall_count) {
-                    Err(error) if has_timeout || !is_transient(&error) => return Err(error),
+                match find_stall(&state) {
+                    Some(error) if has_timeout || !is_transient(&error) => return Err(error),
                     _ => {}
                 }
             }
             tokio::select! {
                 biased;
                 () = progress => {}
-                () = &mut timer => return Err(self.describe_timeout(stall_count)),
+                () = &mut timer => {
+                    let state = self.state.lock();
+                    return Err(find_stall(&state).unwrap_or_else(|| self.describe_timeout(&state)));
+                }
             }
         }
     }
 
     /// Names the server that a flush most likely waits for.
-    fn describe_timeout(&self, stall_count: u64) -> Error {
-        let state = self.state.lock();
-        let stall = state.flush_queue.stalls.check_since(stall_count).err();
+    fn describe_timeout(&self, state: &State) -> Error {
         let timeout = self
             .client
             .get_engine()
             .create_error(self.inode.get_owner_shard(), Cause::Timeout)
             .into_outcome_unknown();
-        stall.or_else(|| self.find_unreachable_server(state.get_data())).unwrap_or(timeout)
+        self.find_unreachable_server(state.get_data()).unwrap_or(timeout)
     }
 
     /// Starts flushing all writes so far, and returns the number of the last.

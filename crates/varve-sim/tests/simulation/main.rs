@@ -47,6 +47,7 @@ mod seeds;
 mod shared_files;
 mod snapshot_contents;
 mod snapshots;
+mod stale_refusals;
 mod storage;
 mod store_repair;
 mod subscribed_caches;

@@ -56,6 +56,10 @@ pub(crate) struct FlushQueue {
     is_task_running: bool,
     /// Errors after which the flush tries again.
     pub(crate) stalls: ErrorSequence,
+    /// Attempts to flush a batch are numbered from 1.
+    last_attempt: u64,
+    /// The attempt that ended in the latest stall.
+    stalled_attempt: u64,
 }
 
 impl FlushQueue {
@@ -73,6 +77,23 @@ impl FlushQueue {
 
     pub(crate) fn get_dirty_time(&self) -> MonotonicTime {
         self.dirty_time
+    }
+
+    pub(crate) fn get_last_attempt(&self) -> u64 {
+        self.last_attempt
+    }
+
+    pub(crate) fn get_stalled_attempt(&self) -> u64 {
+        self.stalled_attempt
+    }
+
+    pub(crate) fn start_attempt(&mut self) {
+        self.last_attempt += 1;
+    }
+
+    pub(crate) fn record_stall(&mut self, error: Error) {
+        self.stalled_attempt = self.last_attempt;
+        self.stalls.record_error(error);
     }
 
     pub(super) fn is_idle(&self) -> bool {
