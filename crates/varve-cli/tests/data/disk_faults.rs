@@ -101,18 +101,18 @@ async fn failed_fsync_stops_the_server_and_acknowledges_nothing() {
         return;
     }
     let (cluster, server) = (create_cluster(1), get_data_server(0));
-    // Once the tmpfs under the image is full, the device fails writes to new blocks.
+    // The device fails writes to the holes of its image, once the tmpfs under it is full.
     let backing = cluster.get_scratch_path("tmpfs");
-    let _tmpfs = Mount::create_tmpfs(&backing, 64 * MIB);
+    let _tmpfs = Mount::create_tmpfs(&backing, 520 * MIB);
     let directory = cluster.get_server_directory(server);
-    let _disk = LoopDisk::replace_directory(&directory, backing.join("img"), 512 * MIB);
+    let disk = LoopDisk::replace_directory(&directory, backing.join("img"), 512 * MIB);
     cluster.start_all().unwrap();
     let client = connect_client(&cluster).await;
     write_file(&client, "/file", b"before").await.unwrap();
+    // Only the object's blocks are holes, so no write of the journal can fail first.
+    let [object_path] = &list_object_paths(&cluster)[..] else { panic!("expected one object") };
+    disk.allocate_image_except(object_path, MIB / 2..MIB);
     assert!(fs::write(backing.join("filler"), vec![1; 64 * MIB]).is_err());
-    // The journal may need new blocks before the object does.
-    let filler = fs::File::options().write(true).open(backing.join("filler")).unwrap();
-    filler.set_len(filler.metadata().unwrap().len() - MIB as u64 / 2).unwrap();
 
     let file =
         client.with_timeout(5 * SHORT_TIMEOUT).open("/file", OpenOptions::WRITE).await.unwrap();

@@ -1,10 +1,12 @@
 //! A real ext4 file system on a loop device, for power loss, a full disk and write errors.
 
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::fs::{FallocateFlags, fallocate};
 use varve_cluster::testing::{CommandOutput, TestCluster, report_skip};
 
 use crate::support::get_data_server;
@@ -98,6 +100,29 @@ impl LoopDisk {
     pub(crate) fn cut_power(&self) {
         self.detach_image();
         self.mount_image();
+    }
+
+    /// Allocates the whole image, except for the blocks that will hold `range` of the file at `path`.
+    /// That range must be a hole.
+    pub(crate) fn allocate_image_except(&self, path: &Path, range: Range<usize>) {
+        let open_file = |path| fs::File::options().write(true).open(path).unwrap();
+        let (offset, length) = (range.start as u64, range.len() as u64);
+        fallocate(open_file(path), FallocateFlags::KEEP_SIZE, offset, length).unwrap();
+        let image = open_file(&self.image);
+        fallocate(&image, FallocateFlags::empty(), 0, image.metadata().unwrap().len()).unwrap();
+        let extents =
+            CommandOutput::capture(Command::new("filefrag").args(["-e", "-b1"]).arg(path));
+        let mut hole_bytes = 0;
+        for line in extents.expect_success().lines().filter(|line| line.contains("unwritten")) {
+            let numbers = line.split([':', '.']).filter_map(|it| it.trim().parse().ok());
+            let [_, _, _, device_offset, _, length, ..] = Vec::<u64>::from_iter(numbers)[..] else {
+                panic!("filefrag printed {line:?}")
+            };
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            fallocate(&image, flags, device_offset, length).unwrap();
+            hole_bytes += length;
+        }
+        assert_eq!(hole_bytes, length);
     }
 
     /// Zeroes each occurrence of `text` on the device, and leaves it in the page cache.
