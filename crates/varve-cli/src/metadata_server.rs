@@ -19,13 +19,15 @@ use varve_proto::{
 };
 
 use varve_host::HostError;
-use varve_mds::{MdsArgs, ShardHandle};
+use varve_mds::{MdsArgs, ShardHandle, restart_after_panics};
 use varve_net::{ClusterConfig, Role};
 
 /// `EX_CONFIG`: a restart would not help.
 const OLD_DISK_EXIT_CODE: u8 = 78;
 /// After this time, a dead data server no longer delays the files that avoid it.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause after the panic of a worker.
+const RESTART_DELAY: Duration = Duration::from_secs(10);
 
 pub(crate) fn run_metadata_server(args: MdsArgs) -> Result<ExitCode> {
     match varve_mds::run_server(args, |config| {
@@ -72,15 +74,18 @@ impl Workers {
         WorkerTask(
             Some(stop_sender),
             self.pool.spawn_pinned(move || async move {
+                let run_repair = || run_repair_worker(&client, &shard, rebuild_delay);
+                let run_reclaim = || run_reclaim_worker(&client, &shard);
+                let run_seal = || run_seal_worker(&client, &shard);
                 tokio::select! {
                     _ = stop_receiver => {}
-                    Err(error) = run_repair_worker(&client, &shard, rebuild_delay) => {
+                    Err(error) = restart_after_panics("repair", RESTART_DELAY, run_repair) => {
                         tracing::error!(%error, "the repair worker stopped");
                     }
-                    Err(error) = run_reclaim_worker(&client, &shard) => {
+                    Err(error) = restart_after_panics("reclaim", RESTART_DELAY, run_reclaim) => {
                         tracing::error!(%error, "the reclaim worker stopped");
                     }
-                    Err(error) = run_seal_worker(&client, &shard) => {
+                    Err(error) = restart_after_panics("seal", RESTART_DELAY, run_seal) => {
                         tracing::error!(%error, "the seal worker stopped");
                     }
                 }

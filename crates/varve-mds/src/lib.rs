@@ -39,5 +39,5 @@ mod system;
 pub use command::{MdsArgs, run_server};
 pub use control::ShardHandle;
 pub use directory::{format_replacement, format_server, get_log_directory, read_server_id};
-pub use panics::abort_on_uncontained_panic;
+pub use panics::{abort_on_uncontained_panic, restart_after_panics};
 pub use server::{ServerHandle, ServerOptions, ShardTask};

@@ -84,7 +84,6 @@ impl Report {
         self.status.counters.add_counts(&counters);
         self.status.data_repair.repaired_file_count += data_repair.repaired_file_count;
         self.status.data_repair.copied_bytes += data_repair.copied_bytes;
-        self.status.data_repair.snapshot_bytes += data_repair.snapshot_bytes;
         self.add_latencies(server);
     }
 

@@ -22,7 +22,7 @@ pub struct DataRepairStatus {
     pub scanned_server_digest: u32,
     /// The highest copy count that a file had of its own in that scan, with one such file.
     pub max_copy_count: Option<(u8, InodeId)>,
-    /// The sizes of the clones and the removed files that only snapshots use.
+    /// The sizes of the clones and the removed files that only snapshots use, up to `u64::MAX`.
     pub snapshot_bytes: u64,
 }
 
@@ -32,7 +32,7 @@ impl DataRepairStatus {
         self.moving_file_count += other.moving_file_count;
         self.repaired_file_count += other.repaired_file_count;
         self.copied_bytes += other.copied_bytes;
-        self.snapshot_bytes += other.snapshot_bytes;
+        self.snapshot_bytes = self.snapshot_bytes.saturating_add(other.snapshot_bytes);
     }
 }
 

@@ -28,6 +28,25 @@ pub(super) struct QueueCounts {
 }
 
 impl QueueCounts {
+    fn add_entry(&mut self, reason: QueueReason) {
+        match reason {
+            QueueReason::MissingCopy | QueueReason::UnlinkedMissingCopy => {
+                self.degraded_file_count += 1
+            }
+            QueueReason::ExtraCopy => self.moving_file_count += 1,
+            QueueReason::Comparison | QueueReason::RemovedCopy => self.other_file_count += 1,
+            QueueReason::Retained { byte_count, may_differ, has_removed_copy, .. } => {
+                // Sizes include holes, so no disk bounds their sum.
+                self.snapshot_bytes = self.snapshot_bytes.saturating_add(byte_count);
+                self.other_file_count += u64::from(may_differ || has_removed_copy);
+            }
+            QueueReason::Unlinked
+            | QueueReason::Truncation
+            | QueueReason::WriteShared
+            | QueueReason::Linkable => {}
+        }
+    }
+
     pub(super) fn has_transfers(&self) -> bool {
         self.degraded_file_count + self.moving_file_count > 0
     }
@@ -59,23 +78,7 @@ pub(super) async fn count_queue(
     shard: &impl ShardAccess,
 ) -> io::Result<QueueCounts> {
     let count_page = async |mut counts: QueueCounts, entries: Vec<_>| {
-        for (_, reason) in entries {
-            match reason {
-                QueueReason::MissingCopy | QueueReason::UnlinkedMissingCopy => {
-                    counts.degraded_file_count += 1
-                }
-                QueueReason::ExtraCopy => counts.moving_file_count += 1,
-                QueueReason::Comparison | QueueReason::RemovedCopy => counts.other_file_count += 1,
-                QueueReason::Retained { byte_count, may_differ, has_removed_copy, .. } => {
-                    counts.snapshot_bytes += byte_count;
-                    counts.other_file_count += u64::from(may_differ || has_removed_copy);
-                }
-                QueueReason::Unlinked
-                | QueueReason::Truncation
-                | QueueReason::WriteShared
-                | QueueReason::Linkable => {}
-            }
-        }
+        entries.into_iter().for_each(|(_, reason)| counts.add_entry(reason));
         Ok(counts)
     };
     let pages = read_queue(worker, shard, shard.list_queue_changes().await?);
@@ -155,4 +158,30 @@ async fn run_pass(worker: &Worker<'_>, shard: &impl ShardAccess) -> io::Result<(
     let pages = read_queue(worker, shard, shard.list_queue_changes().await?);
     let files = pages.map_ok(select_files).try_flatten();
     files.try_for_each_concurrent(CONCURRENT_FILE_COUNT, repair_file).await
+}
+
+#[cfg(test)]
+mod tests {
+    use varve_proto::{DataRepairStatus, SnapshotEpoch};
+
+    use super::*;
+
+    #[test]
+    fn sizes_of_retained_sparse_files_saturate_on_one_shard_and_over_shards() {
+        let mut counts = QueueCounts::default();
+        for _ in 0..1_200_000 {
+            counts.add_entry(QueueReason::Retained {
+                first_epoch: SnapshotEpoch(0),
+                end_epoch: SnapshotEpoch(1),
+                byte_count: 15 << 40,
+                may_differ: false,
+                has_removed_copy: false,
+            });
+        }
+        let shard =
+            DataRepairStatus { snapshot_bytes: counts.snapshot_bytes, ..Default::default() };
+        let mut sum = shard;
+        sum.add_counts(&shard);
+        assert_eq!([shard.snapshot_bytes, sum.snapshot_bytes], [u64::MAX; 2]);
+    }
 }
