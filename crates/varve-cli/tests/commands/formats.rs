@@ -122,7 +122,7 @@ fn an_unknown_wire_version_is_refused_with_both_versions() {
     }
 }
 
-fn create_file_contents(size: usize) -> Vec<u8> {
+pub(crate) fn create_file_contents(size: usize) -> Vec<u8> {
     (0..size).map(|index| (index % 251) as u8).collect()
 }
 
@@ -175,6 +175,11 @@ fn create_image(image_path: &Path, specification: ClusterSpecification) {
         servers.iter().map(count_records).sum::<usize>() >= record_count
     });
     drop(rename);
+    pack_image(&cluster, image_path);
+}
+
+/// Kills all servers, and writes their image.
+pub(crate) fn pack_image(cluster: &TestCluster, image_path: &Path) {
     cluster.kill_servers(&cluster.list_servers().unwrap()).unwrap();
 
     let mut tar = Command::new("tar");
@@ -258,7 +263,7 @@ fn check_replicated_image(image_path: &Path) {
 }
 
 /// With `VARVE_SAVE_FIXTURE=1`, the image becomes a fixture of the current disk version.
-fn save_fixture(image_path: &Path, suffix: &str) {
+pub(crate) fn save_fixture(image_path: &Path, suffix: &str) {
     if std::env::var_os("VARVE_SAVE_FIXTURE").is_some() {
         fs::copy(image_path, get_fixture_path(DISK_VERSION, suffix)).unwrap();
     }
@@ -295,7 +300,7 @@ fn an_image_of_this_version_opens_with_replicas() {
     save_fixture(&image_path, "-replicated");
 }
 
-const LAST_RELEASED_DISK_VERSION: u32 = 4;
+pub(crate) const LAST_RELEASED_DISK_VERSION: u32 = 5;
 
 pub(crate) fn get_fixture_path(disk_version: u32, suffix: &str) -> PathBuf {
     format!("{FIXTURE_DIRECTORY}/disk-version-{disk_version}{suffix}.tar.gz").into()
@@ -309,7 +314,8 @@ fn the_image_of_every_released_version_opens() {
 
 #[test]
 fn purge_refuses_an_age_that_starts_before_the_upgrade() {
-    let cluster = unpack_image(&get_fixture_path(LAST_RELEASED_DISK_VERSION, ""), 3);
+    // Later versions record reads.
+    let cluster = unpack_image(&get_fixture_path(4, ""), 3);
     let mut messages = Vec::new();
     for _ in 0..2 {
         cluster.start_all().unwrap();

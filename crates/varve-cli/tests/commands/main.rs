@@ -4,6 +4,7 @@ mod administration;
 mod bad_input;
 mod cluster_control;
 mod credentials;
+mod feature_images;
 mod file_commands;
 mod format4_requests;
 mod formats;
