@@ -163,3 +163,7 @@ The change is right, and the check loses no promise.
 `overwrite_without_space_for_its_clone_*` expected `ENOSPC` from its first overwrite, which now clones only one unit. It now overwrites unit after unit until one is refused, and fails if none is.
 A model that had not written the change found it as strict in its answers: the refused byte must be absent, each accepted one present, and the snapshot unchanged. The last wait uses the refused offset, which still needs a clone.
 One case is narrower: the append that must find space now follows only the refused truncation, and no refused overwrite.
+
+### A refused allocation no longer fills the disks
+
+`allocation_takes_space_until_it_is_punched` filled the disks with a `fallocate` that gave `ENOSPC`. That now frees its space, so the test then writes until `ENOSPC`, and also checks the size. All its assertions remain.

@@ -9,7 +9,7 @@
 | `DataRequest::Allocate` | Neither the grants of space nor repair know of allocated ranges. It needs durable reservations on the data servers, which is the next step |
 
 During a FALLOCATE that extends the file, the kernel discards new attributes, so the mount may be unable to confirm another node's change. Two such calls could wait for each other.
-So the mount refuses mode 0 while another node has the file open.
+So 0.3.0 refused mode 0 while another node had the file open, which [lost data](bug-fallocate-emulation.md).
 
 ## Punching
 

@@ -71,7 +71,13 @@ def get_used_bytes():
     return sum(os.stat(path).st_blocks * 512 for path in glob.glob(pattern))
 descriptor, filler = create_file("allocated"), create_file("filler")
 assert fallocate(descriptor, 0, 0, 16 * MIB) == "ok" and get_allocated_bytes(descriptor) == 16 * MIB
+os.write(filler, b"record")
 assert fallocate(filler, 0, 0, 1 << 30) == "ENOSPC"
+os.write(os.open("filler", os.O_WRONLY | os.O_APPEND), b"s")
+assert read_file(f"{SECOND}/filler") == b"records" and os.lseek(filler, 0, os.SEEK_END) == 7
+while (result := get_errno_name(os.write, filler, bytes(MIB))) == "ok":
+    pass
+assert result == "ENOSPC", result
 contents = os.urandom(16 * MIB)
 assert os.pwrite(descriptor, contents, 0) == len(contents)
 os.fsync(descriptor)
@@ -96,6 +102,84 @@ assert punch_hole(os.open("file", os.O_WRONLY), 0, 1 << 30) == "ok"
 assert read_file(f"{SECOND}/file") == bytes(3 * MIB)
 assert read_file(".snapshots/first/file") == read_file(f"{LOCAL}/file")
 assert list_extents(os.open(".snapshots/first/file", os.O_RDONLY)) == [(0, 3 * MIB)]
+"#;
+    mounts.run_contents_script(&prepend_helpers(script));
+    mounts.check_consistency();
+}
+
+#[test]
+fn refused_allocation_changes_nothing() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.cluster.run_successfully(["quota", "set", "--user", "0", "--bytes", "40M"]);
+    let script = r#"
+write_file("file", b"record")
+old_status, descriptor = os.stat("file"), create_file("file")
+assert fallocate(descriptor, 0, 0, 41 * MIB) == "EDQUOT"
+status = os.stat(f"{SECOND}/file")
+assert (status.st_size, status.st_mtime_ns) == (6, old_status.st_mtime_ns), status
+assert fallocate(create_file("other"), 0, 0, 40 * MIB - 6) == "ok"
+"#;
+    mounts.run_contents_script(&prepend_helpers(script));
+}
+
+test_both_write_modes!(allocation_succeeds_while_another_node_uses_the_file);
+fn allocation_succeeds_while_another_node_uses_the_file(write_mode: WriteMode) {
+    let Some(mounts) = MountedCluster::start_with_options(&write_mode.extend_options(&[])) else {
+        return;
+    };
+    let script = r#"
+for flags in [os.O_RDONLY, os.O_RDWR]:
+    write_file(name := f"file-{flags}", b"record")
+    other = os.open(f"{SECOND}/{name}", flags)
+    mapping = mmap.mmap(other, 0, prot=mmap.PROT_READ, flags=mmap.MAP_PRIVATE)
+    assert mapping[:] == b"record"
+    expected = bytearray(b"record".ljust(3 * MIB, b"\0"))
+    if flags == os.O_RDWR:
+        os.pwrite(other, b"x" * 5000, MIB)
+        expected[MIB : MIB + 5000] = b"x" * 5000
+    assert fallocate(os.open(name, os.O_WRONLY | os.O_APPEND), 0, 0, 3 * MIB) == "ok"
+    assert os.lseek(other, 0, os.SEEK_END) == get_allocated_bytes(other) == 3 * MIB
+    assert os.pread(other, 4 * MIB, 0) == expected
+"#;
+    mounts.run_contents_script(&prepend_helpers(script));
+    mounts.check_consistency();
+}
+
+#[test]
+fn allocation_waits_through_a_metadata_outage() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"
+import glob
+OUTAGE_SECONDS = 12
+write_file("file", b"")
+descriptor = os.open("file", os.O_WRONLY)
+names = [os.path.basename(path).removesuffix(".pid") for path in glob.glob(f"{os.environ['CLUSTER']}/mds-*.pid")]
+def allocate_range():
+    assert (result := fallocate(descriptor, 0, 0, MIB)) == "ok", result
+with pause_servers(*names):
+    call = start_process(allocate_range)
+    time.sleep(OUTAGE_SECONDS)
+join_process(call)
+assert read_file(f"{SECOND}/file") == bytes(MIB)
+"#;
+    mounts.run_contents_script(&prepend_helpers(script));
+}
+
+/// Each allocation waits for a kernel that accepts no attributes during its own allocation.
+#[test]
+fn allocations_of_two_nodes_end_beside_truncations_and_changes_of_the_owner() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"
+descriptors = [create_file(f"{mount}/file") for mount in [FIRST, SECOND]]
+def change_file(descriptor):
+    for index in range(30):
+        assert fallocate(descriptor, 0, 0, 100_000) == "ok"
+        os.ftruncate(descriptor, 50_000)
+        assert fallocate(descriptor, 0, 0, 70_000) == "ok"
+        os.fchown(descriptor, index, index)
+for call in [start_process(change_file, descriptor) for descriptor in descriptors * 2]:
+    join_process(call)
+assert [os.lseek(descriptor, 0, os.SEEK_END) for descriptor in descriptors] == [70_000] * 2
 "#;
     mounts.run_contents_script(&prepend_helpers(script));
     mounts.check_consistency();

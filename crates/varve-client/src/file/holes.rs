@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -12,15 +13,20 @@ use varve_proto::{
     Sharing,
 };
 
+use super::PageLease;
 use super::open_file::OpenFile;
 use super::protocol::stripe::StripeIo;
 use super::state::State;
+use super::truncate::Rollback;
 use crate::{Client, Error};
 
 /// The units that a search first lists on each stripe. Each further request lists four times as many.
 const MIN_LISTED_UNIT_COUNT: u32 = 4;
 const MAX_LISTED_UNIT_COUNT: u32 = 1024;
+/// A multiple of the stripe unit, so that no unit is divided between two batches.
 const MAX_ZERO_WRITE_BYTES: u64 = 16 << 20;
+/// The delay while a write or truncation of this client is running.
+const RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// What a range of a file is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,16 +54,21 @@ impl ContentVersion {
     }
 }
 
-/// A write of zeros, which is made only if the file still has `version`.
+/// One batch of zeros, which is written only if the file still has `version`.
 #[derive(Clone, Copy)]
-pub(super) struct ZeroWrite {
+pub(super) struct ZeroWrite<'a> {
+    /// The file offsets that get zeros.
+    pub(super) extents: &'a [Range<u64>],
     pub(super) version: ContentVersion,
     pub(super) new_kind: ExtentKind,
 }
 
 enum Search {
-    /// The extent may continue after the range.
-    Found(Range<u64>),
+    /// All of them up to `listed_end`, and at least one. The last may continue after that offset.
+    Found {
+        extents: Vec<Range<u64>>,
+        listed_end: u64,
+    },
     Absent,
     /// The data state has changed.
     Outdated,
@@ -69,17 +80,17 @@ pub(crate) fn find_dense_extent(offset: u64, kind: ExtentKind, size: u64) -> Opt
 }
 
 /// `data_extents` are sorted, merged and within `range`.
-fn select_extent(
+fn select_extents(
     kind: ExtentKind,
     range: Range<u64>,
-    data_extents: &[Range<u64>],
-) -> Option<Range<u64>> {
+    data_extents: Vec<Range<u64>>,
+) -> Vec<Range<u64>> {
     if kind == ExtentKind::Data {
-        return data_extents.first().cloned();
+        return data_extents;
     }
     let starts = [range.start].into_iter().chain(data_extents.iter().map(|extent| extent.end));
     let ends = data_extents.iter().map(|extent| extent.start).chain([range.end]);
-    starts.zip(ends).map(|(start, end)| start..end).find(|hole| !hole.is_empty())
+    starts.zip(ends).map(|(start, end)| start..end).filter(|hole| !hole.is_empty()).collect()
 }
 
 fn merge_extents(mut extents: Vec<Range<u64>>, limit: Range<u64>) -> Vec<Range<u64>> {
@@ -128,7 +139,7 @@ impl OpenFile {
                 .search_extent(client, (&data, size), offset..size, kind, deadline)
                 .await?
             {
-                Search::Found(extent) => Some(extent.start),
+                Search::Found { extents, .. } => Some(extents[0].start),
                 Search::Absent => (kind == ExtentKind::Hole && offset < size).then_some(size),
                 Search::Outdated => {
                     self.get_owner_shard(client).check_deadline(deadline)?;
@@ -141,7 +152,7 @@ impl OpenFile {
         }
     }
 
-    /// Finds the first extent of `kind` in `range`, in a file with the committed `size`.
+    /// Finds the first extents of `kind` in `range`, in a file with the committed `size`.
     async fn search_extent(
         &self,
         client: &Client,
@@ -168,56 +179,124 @@ impl OpenFile {
                 end = end.min(listed_end.max(range.start));
             }
             let extents = merge_extents(extents, range.start..end.min(size));
-            if let Some(extent) = select_extent(kind, range.start..end, &extents) {
-                return Ok(Search::Found(extent));
+            let extents = select_extents(kind, range.start..end, extents);
+            if !extents.is_empty() {
+                return Ok(Search::Found { extents, listed_end: end });
             }
             (range.start, unit_count) = (end, MAX_LISTED_UNIT_COUNT.min(4 * unit_count));
         }
         Ok(Search::Absent)
     }
 
-    /// Makes all of `range` an extent of `new_kind`. Only data extends the file.
+    /// Makes all of `range` an extent of `new_kind`. Only data extends the file, and a refusal restores its size.
     pub(super) async fn convert_range(
         self: &Arc<Self>,
         client: &Client,
-        mut range: Range<u64>,
+        range: Range<u64>,
         new_kind: ExtentKind,
     ) -> Result<(), Error> {
-        let mut deadline = client.compute_deadline();
-        while !range.is_empty() {
-            self.get_owner_shard(client).check_deadline(deadline)?;
-            let _lease = self.acquire_page_lease(client).await?;
-            self.wait_for_flush(client).await?;
+        let mut conversion = Conversion {
+            file: self,
+            client,
+            range,
+            new_kind,
+            deadline: client.compute_deadline(),
+            lease: None,
+            rollback: None,
+        };
+        let result = conversion.write_batches().await;
+        if let (Err(Error::Errno(_)), Some(rollback)) = (&result, conversion.rollback)
+            && rollback.old_size < rollback.size
+            && let Err(error) = self.restore_size(client, rollback).await
+        {
+            tracing::warn!(inode = %self.inode, %error, "cannot undo a refused allocation");
+        }
+        result
+    }
+}
+
+/// One punch or allocation.
+struct Conversion<'a> {
+    file: &'a Arc<OpenFile>,
+    client: &'a Client,
+    /// The offsets that remain.
+    range: Range<u64>,
+    new_kind: ExtentKind,
+    deadline: MonotonicTime,
+    /// An allocation keeps it to its end, because its quota and its rollback last only as long.
+    lease: Option<PageLease>,
+    rollback: Option<Rollback>,
+}
+
+impl Conversion<'_> {
+    async fn write_batches(&mut self) -> Result<(), Error> {
+        let (file, client) = (self.file, self.client);
+        while !self.range.is_empty() {
+            file.get_owner_shard(client).check_deadline(self.deadline)?;
+            self.lease.take_if(|lease| self.new_kind == ExtentKind::Hole || !lease.is_valid());
+            if self.lease.is_none() {
+                self.rollback = None;
+                self.lease = Some(file.acquire_page_lease(client).await?);
+            } else {
+                file.gain_write_access(client, self.deadline).await?;
+            }
+            file.wait_for_flush(client).await?;
             let read_state = |state: &State| {
-                let is_flushed = state.get_buffered_bytes() == 0;
+                let is_flushed = state.get_buffered_bytes() == 0 && state.is_page_hold_valid();
                 is_flushed.then(|| (state.get_data().clone(), ContentVersion::new(state)))
             };
-            let Some((data, version)) = self.lock_if_exclusive().and_then(|it| read_state(&it))
+            let Some((data, version)) = file.lock_if_exclusive().and_then(|it| read_state(&it))
             else {
+                file.service.engine.sleep(RETRY_DELAY).await;
                 continue;
             };
-            let old_kind =
-                if new_kind == ExtentKind::Data { ExtentKind::Hole } else { ExtentKind::Data };
-            let file = (&*data, version.size);
-            let extent =
-                match self.search_extent(client, file, range.clone(), old_kind, deadline).await? {
-                    Search::Found(extent) => extent,
-                    Search::Absent => return Ok(()),
-                    Search::Outdated => {
-                        self.refresh_state(client).await?;
-                        continue;
-                    }
-                };
-            // Each later write then starts with a whole block.
-            let end = extent.end.min((extent.start + 1).next_multiple_of(MAX_ZERO_WRITE_BYTES));
-            let (offset, length) = (Some(extent.start), (end - extent.start) as usize);
-            let (zeros, write) = (Bytes::from(vec![0; length]), ZeroWrite { version, new_kind });
-            if self.request_allowance(client, offset, length).await?
-                && self.write_through(client, offset, zeros, Some(write)).await?.is_some()
+            if self.new_kind == ExtentKind::Hole
+                || file.request_allowance(client, Some(self.range.end - 1), 1).await?
             {
-                (range.start, deadline) = (end, client.compute_deadline());
+                self.write_batch(&data, version).await?;
             }
         }
         Ok(())
+    }
+
+    /// Converts the next units that need it, unless the file no longer has `version`.
+    async fn write_batch(
+        &mut self,
+        data: &DataState,
+        version: ContentVersion,
+    ) -> Result<(), Error> {
+        let Self { file, client, new_kind, deadline, .. } = *self;
+        let ContentVersion { last_write, size, .. } = version;
+        let old_kind =
+            if new_kind == ExtentKind::Data { ExtentKind::Hole } else { ExtentKind::Data };
+        let search =
+            file.search_extent(client, (data, size), self.range.clone(), old_kind, deadline);
+        let (extents, listed_end) = match search.await? {
+            Search::Found { extents, listed_end } => (extents, listed_end),
+            Search::Absent => {
+                self.range.start = self.range.end;
+                return Ok(());
+            }
+            Search::Outdated => return file.refresh_state(client).await.map(drop),
+        };
+        let start = extents[0].start;
+        let batch_end = listed_end.min((start + 1).next_multiple_of(MAX_ZERO_WRITE_BYTES));
+        let extents = merge_extents(extents, start..batch_end);
+        let end = extents[extents.len() - 1].end;
+        let zeros = Bytes::from(vec![0; (end - start) as usize]);
+        let write = ZeroWrite { extents: &extents, version, new_kind };
+        let result = file.write_through(client, Some(start), zeros, Some(write)).await;
+        if result == Ok(None) {
+            return Ok(());
+        }
+        // The size stays after another write or truncation of this client.
+        let previous = self.rollback.filter(|it| (it.last_write, it.size) == (last_write, size));
+        self.rollback = Some(Rollback {
+            old_size: previous.map_or(size, |it| it.old_size),
+            size: if result.is_ok() { size.max(end) } else { size },
+            last_write: last_write + extents.len() as u64,
+        });
+        (self.range.start, self.deadline) = (batch_end, client.compute_deadline());
+        result.map(drop)
     }
 }

@@ -14,13 +14,31 @@ use super::protocol::owner_shard::OwnerShard;
 use super::protocol::placement::is_connected;
 use super::protocol::sharing::{complete_barrier, confirm_epoch};
 use super::protocol::starvation::StarvationGuard;
-use super::state::Abandonment;
+use super::state::{Abandonment, State};
 use crate::{Client, Error};
 
 /// The delay after the owner shard has deferred a truncation.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Any write or change of the lease invalidates a linked clone. After this many, the objects are copied.
 const MAX_LINK_ATTEMPT_COUNT: u32 = 4;
+
+/// Undoes an extension from `old_size` to `size`, under the page lease that has made it.
+#[derive(Clone, Copy)]
+pub(super) struct Rollback {
+    pub(super) old_size: u64,
+    pub(super) size: u64,
+    /// The number of the extension's last write.
+    pub(super) last_write: u64,
+}
+
+impl Rollback {
+    /// Returns whether no client has changed the file since the extension.
+    fn is_applicable(self, state: &State) -> bool {
+        state.is_page_hold_valid()
+            && (state.flush_queue.get_last_write(), state.get_size())
+                == (self.last_write, self.size)
+    }
+}
 
 /// Orders this client's later writes behind a truncation of unknown outcome.
 struct TruncationFence<'a> {
@@ -59,6 +77,24 @@ impl OpenFile {
         client: &Client,
         size: u64,
     ) -> Result<(), Error> {
+        self.set_size(client, size, None).await
+    }
+
+    /// Applies `rollback`, unless the file has changed since its extension.
+    pub(super) async fn restore_size(
+        self: &Arc<Self>,
+        client: &Client,
+        rollback: Rollback,
+    ) -> Result<(), Error> {
+        self.set_size(client, rollback.old_size, Some(rollback)).await
+    }
+
+    async fn set_size(
+        self: &Arc<Self>,
+        client: &Client,
+        size: u64,
+        rollback: Option<Rollback>,
+    ) -> Result<(), Error> {
         check_range(size, 0)?;
         let deadline = client.compute_deadline();
         let owner_shard = self.get_owner_shard(client);
@@ -71,7 +107,7 @@ impl OpenFile {
         let mut starvation_guard = StarvationGuard::for_truncation();
         let mut link_attempts = 0..if size == 0 { MAX_LINK_ATTEMPT_COUNT } else { 0 };
         let output = loop {
-            match self.attempt_truncation(client, size, write_tolerance).await {
+            match self.attempt_truncation(client, size, rollback, write_tolerance).await {
                 Ok(ChangeOutput::ContentsFrozen) => {
                     let method =
                         link_attempts.next().map_or(CloneMethod::Copy, |_| CloneMethod::Link);
@@ -101,7 +137,7 @@ impl OpenFile {
             }
             owner_shard.check_deadline(deadline)?;
         };
-        if size == 0 {
+        if size == 0 && rollback.is_none() {
             self.state.lock().losses.dismiss_crash_loss();
             self.forget_crash_loss();
         }
@@ -156,17 +192,20 @@ impl OpenFile {
         self: &Arc<Self>,
         client: &Client,
         size: u64,
+        rollback: Option<Rollback>,
         write_tolerance: Duration,
     ) -> Result<ChangeOutput, Error> {
         if !self.state.lock().is_page_hold_valid() {
-            return self.send_truncation(client, size, write_tolerance, |_| {}).await;
+            return self.send_truncation(client, size, rollback, write_tolerance, |_| {}).await;
         }
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
         let (file, client) = (self.clone(), client.clone());
         self.service.engine.spawn_task(async move {
             let report_timeout = |error| _ = sender.send(Err(error));
-            _ = sender
-                .send(file.send_truncation(&client, size, write_tolerance, report_timeout).await);
+            _ = sender.send(
+                file.send_truncation(&client, size, rollback, write_tolerance, report_timeout)
+                    .await,
+            );
         });
         receiver.recv().await.unwrap_or(Err(Errno::EIO.into()))
     }
@@ -202,6 +241,7 @@ impl OpenFile {
         self: &Arc<Self>,
         client: &Client,
         size: u64,
+        rollback: Option<Rollback>,
         write_tolerance: Duration,
         report_timeout: impl FnOnce(Error),
     ) -> Result<ChangeOutput, Error> {
@@ -213,6 +253,8 @@ impl OpenFile {
             let mut state = self.state.lock();
             if state.is_lease_ending() {
                 continue;
+            } else if rollback.is_some_and(|it| !it.is_applicable(&state)) {
+                return Ok(ChangeOutput::Done);
             }
             let (holder, generation) = (self.service.holder, state.get_data().lease.generation);
             if state.get_lease().is_none()

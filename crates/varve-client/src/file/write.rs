@@ -111,13 +111,14 @@ impl OpenFile {
         self.write_through(client, offset, Bytes::copy_from_slice(bytes), None).await
     }
 
-    /// Returns `None` without the exclusive lease, or if other writes are buffered.
+    /// Returns `None` without the exclusive lease, or if other writes are buffered. With `zero_write`,
+    /// it writes only those parts of `data` that are in its extents.
     pub(super) async fn write_through(
         self: &Arc<Self>,
         client: &Client,
         offset: Option<u64>,
         data: Bytes,
-        zero_write: Option<ZeroWrite>,
+        zero_write: Option<ZeroWrite<'_>>,
     ) -> Result<Option<u64>, Error> {
         let (offset, number, error) = {
             let Ok(_order) = self.lease_order.try_read() else { return Ok(None) };
@@ -135,7 +136,11 @@ impl OpenFile {
             if zero_write.is_some_and(|it| it.new_kind == ExtentKind::Hole) {
                 lease.mark_punch();
             }
-            self.buffer_write(&mut state, client, offset, data);
+            let whole_range = offset..offset + data.len() as u64;
+            for extent in zero_write.map_or(std::slice::from_ref(&whole_range), |it| it.extents) {
+                let indexes = (extent.start - offset) as usize..(extent.end - offset) as usize;
+                self.buffer_write(&mut state, client, extent.start, data.slice(indexes));
+            }
             (offset, self.request_flush(&mut state), error)
         };
         self.wait_for_write(client, number).await.map_err(Error::into_outcome_unknown)?;

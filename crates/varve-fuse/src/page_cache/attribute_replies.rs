@@ -295,11 +295,11 @@ impl CachedFile {
         if let Some(call) = refresh.map(|id| self.wrap_call(id)) {
             let mut refresh = std::pin::pin!(call.finish());
             let duration = if is_status { STATUS_TIMEOUT } else { PERMISSION_TIMEOUT };
-            // During a truncation, the kernel may limit the result of a `stat` to its size.
+            // During a truncation or allocation, the kernel may limit the result of a `stat` to its size.
             while futures::poll!(&mut refresh).is_pending()
                 && timeout(duration, &mut refresh).await.is_err()
                 && is_status
-                && self.state.lock().inode.is_truncating()
+                && self.state.lock().inode.is_discarding_attributes()
             {}
         }
         self.choose_attributes(*reply, request.start_time, is_status, is_status).await

@@ -281,8 +281,8 @@ impl InodeState {
         self.handles.all > 0
     }
 
-    pub(super) fn is_truncating(&self) -> bool {
-        self.lock.is_truncating()
+    pub(super) fn is_discarding_attributes(&self) -> bool {
+        self.lock.is_discarding_attributes()
     }
 
     pub(super) fn has_permissions(&self, permissions: Permissions) -> bool {

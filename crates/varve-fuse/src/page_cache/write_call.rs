@@ -36,6 +36,13 @@ pub(crate) struct WriteRequest {
     pub(crate) is_direct: bool,
 }
 
+impl WriteRequest {
+    /// It has one byte, because the exclusion of an empty range never ends.
+    fn for_holes(thread_id: u32, offset: u64) -> Self {
+        Self { thread_id, offset, byte_count: 1, has_append_flag: false, is_direct: false }
+    }
+}
+
 /// What a request's system call may do after it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Sequel {
@@ -89,11 +96,28 @@ impl CachedFile {
     }
 
     pub(crate) fn begin_write(self: &Arc<Self>, request: WriteRequest) -> WriteCall {
-        let WriteRequest { thread_id, offset, byte_count, .. } = request;
+        let WriteRequest { thread_id, offset, .. } = request;
+        self.begin_write_call(request, LockedRequest::Write { thread_id, offset })
+    }
+
+    /// To the kernel's size, an allocation is a write that ends at `end`.
+    pub(crate) fn begin_allocation(self: &Arc<Self>, thread_id: u32, end: u64) -> WriteCall {
+        self.begin_write_call(WriteRequest::for_holes(thread_id, end), LockedRequest::Allocation)
+    }
+
+    pub(crate) fn begin_punch(self: &Arc<Self>, thread_id: u32) -> WriteCall {
+        self.begin_write(WriteRequest::for_holes(thread_id, 0))
+    }
+
+    fn begin_write_call(
+        self: &Arc<Self>,
+        request: WriteRequest,
+        locked_request: LockedRequest,
+    ) -> WriteCall {
+        let WriteRequest { offset, byte_count, .. } = request;
         let (change, (sequence, continuation, may_append, is_first_write, exclusion_id)) = self
             .begin_request(true, |state| {
-                let (sequence, continuation) =
-                    state.inode.begin_locked_request(LockedRequest::Write { thread_id, offset });
+                let (sequence, continuation) = state.inode.begin_locked_request(locked_request);
                 let may_append = continuation.is_some() || state.inode.may_be_kernel_size(offset);
                 let end = if may_append || request.has_append_flag {
                     u64::MAX
@@ -253,6 +277,19 @@ impl WriteCall {
         let cached_file = &self.change.file;
         cached_file.update(|state| state.inode.set_continuation(None, false));
         cached_file.context.client.publish_change(InodeId(cached_file.number.0)).await?;
+        result
+    }
+
+    /// Like [`Self::change_contents`], for an `allocation`. The kernel may have got a size that its failure undoes.
+    pub(crate) async fn extend_contents(
+        &mut self,
+        allocation: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        self.change.file.begin_call(Call::Truncation).finish().await?;
+        let result = self.change_contents(allocation).await;
+        if matches!(result, Err(Error::Errno(_))) {
+            self.change.file.apply_foreign_change(true).await?;
+        }
         result
     }
 

@@ -55,6 +55,32 @@ fn punch_and_allocation_survive_a_power_loss_and_keep_a_concurrent_write() {
 }
 
 #[test]
+fn punch_of_many_extents_is_atomic_within_a_unit() {
+    const UNIT_BYTES: usize = STRIPE_UNIT_BYTES as usize;
+    for seed in 0..20 {
+        let mut cluster = Cluster::start_cluster(create_config(seed, 3, 2));
+        cluster.run_task(0, async |client| {
+            let file = client.create_and_open("/file", 0o666).await.unwrap();
+            for offset in (0..FILE_BYTES).step_by(8192) {
+                file.write_at(offset, &[1; 4096]).await.unwrap();
+            }
+            file.close().await.unwrap();
+        });
+        let [file, other_file] = open_on_both_clients(&mut cluster);
+        let punch = cluster.spawn_task(0, async move |_| file.punch_hole(0..FILE_BYTES).await);
+        cluster.run_for(Duration::from_millis(2 * seed));
+        let writer = other_file.clone();
+        cluster.run_task(1, async move |_| writer.write_at(0, &vec![2; UNIT_BYTES]).await).unwrap();
+        cluster.finish_task(&punch).unwrap();
+        let bytes =
+            cluster.run_task(1, async move |_| other_file.read_at(0, 1 << 30).await).unwrap();
+        let (first_unit, other_units) = bytes.split_at(UNIT_BYTES);
+        assert!([0, 2].iter().any(|value| first_unit.iter().all(|it| it == value)), "seed {seed}");
+        assert!(other_units.iter().all(|it| *it == 0), "seed {seed}");
+    }
+}
+
+#[test]
 fn seeds_with_punches_pass() {
     for first_seed in [FIRST_FILE_SEED, FIRST_MIRROR_SEED, FIRST_INLINE_SEED, FIRST_SNAPSHOT_SEED] {
         check_seeds(first_seed + PUNCH_SEED_OFFSETS.start, 40, &[]);

@@ -48,7 +48,7 @@ pub(in crate::page_cache) enum Call {
     },
     /// The reply to a write whose range in the kernel ends at `end`.
     Write { end: u64, thread_id: u32, may_continue: bool },
-    /// Precedes a truncation. Gives `EINTR` if the kernel must first accept a lower size.
+    /// Precedes a truncation or allocation. Gives `EINTR` if the kernel must first accept a lower size.
     Truncation,
     /// Ends with the exclusive lease, which stays until the holder of the file's lock releases that.
     Lease,

@@ -21,7 +21,7 @@ impl InodeState {
         let is_changing = self.size.operation.is_some()
             || self.size.has_unapplied_change()
             || self.size.get_zeroing_start() < u64::MAX
-            || self.lock.is_truncating();
+            || self.lock.is_discarding_attributes();
         if is_changing
             || (self.refresh.has_recent_target && self.size.min < size)
             || self.has_contents()

@@ -19,9 +19,14 @@ const TRUNCATION_TIMEOUT: Milliseconds = 250;
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(in crate::page_cache) enum LockedRequest {
-    Write { thread_id: u32, offset: u64 },
+    Write {
+        thread_id: u32,
+        offset: u64,
+    },
     Truncation,
     Other,
+    /// A FALLOCATE without flags. Its reply raises the size like that of a write.
+    Allocation,
 }
 
 /// The request that may follow in the same append.
@@ -65,6 +70,21 @@ pub(super) struct KernelLock {
 impl KernelLock {
     pub(super) fn is_truncating(&self) -> bool {
         self.request == Some(LockedRequest::Truncation)
+    }
+
+    pub(super) fn is_allocating(&self) -> bool {
+        self.request == Some(LockedRequest::Allocation)
+    }
+
+    /// Returns whether the kernel accepts no attributes until the running request has been answered.
+    pub(super) fn is_discarding_attributes(&self) -> bool {
+        self.is_truncating() || self.is_allocating()
+    }
+
+    /// Returns whether the mount has the lock, or precedes all later calls in its queue.
+    #[cfg(test)]
+    pub(super) fn is_hold_queued(&self) -> bool {
+        self.is_hold_queued
     }
 
     pub(super) fn has_request(&self) -> bool {
@@ -194,10 +214,12 @@ impl InodeState {
         sequence: Sequence,
         start_time: Milliseconds,
     ) -> bool {
-        if self.handles.writable == 0 || self.lock.has_request() {
+        let is_allocating = self.lock.is_allocating();
+        if self.handles.writable == 0 || (self.lock.has_request() && !is_allocating) {
             return false;
         }
-        let has_earlier_size = self.size.earlier.iter().any(|(_, time)| *time < sequence);
+        let has_earlier_size =
+            !is_allocating && self.size.earlier.iter().any(|(_, time)| *time < sequence);
         let awaits_hold =
             (self.lock.needs_hold || self.lock.is_holding) && !self.lock.is_hold_queued;
         let timeout =
@@ -213,11 +235,16 @@ impl InodeState {
     /// and the mount takes the lock before its repetition.
     pub(super) fn admit_truncation(&mut self, start_time: Milliseconds) -> Option<Outcome> {
         let zeroing_start = self.size.get_zeroing_start();
-        if self.size.get_upper_bound() <= zeroing_start || self.size.is_unreachable {
+        let may_be_raised = self.size.get_upper_bound() > zeroing_start;
+        // The reply to an allocation has a fixed size, so it cannot avoid a running lowering later.
+        let awaits_lowering = self.lock.is_allocating() && zeroing_start < u64::MAX;
+        let has_blocked_read =
+            if may_be_raised { !self.reads.is_empty() } else { self.has_unsized_read(0) };
+        if !(may_be_raised || awaits_lowering) || self.size.is_unreachable {
             return Some(Outcome::Proceed);
-        } else if self.size.min <= zeroing_start {
+        } else if may_be_raised && self.size.min <= zeroing_start {
             self.poll_status(None);
-        } else if !self.reads.is_empty() && self.timer.has_elapsed(start_time, TRUNCATION_TIMEOUT) {
+        } else if has_blocked_read && self.timer.has_elapsed(start_time, TRUNCATION_TIMEOUT) {
             self.refresh.has_excess_size = true;
             if self.lock.is_hold_queued || self.lock.has_failed_hold {
                 return Some(Outcome::Fail(Errno::EINTR));

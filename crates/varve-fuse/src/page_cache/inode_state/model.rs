@@ -33,6 +33,8 @@ struct Options {
     has_unordered_raises: bool,
     /// A thread may stay runnable for seconds after its write has returned.
     has_busy_writers: bool,
+    /// Some of this node's changes are `fallocate` calls.
+    has_allocations: bool,
 }
 
 struct World {
@@ -107,6 +109,7 @@ const DEFAULT_OPTIONS: Options = Options {
     is_reachable: true,
     has_unordered_raises: false,
     has_busy_writers: false,
+    has_allocations: false,
 };
 
 #[test]
@@ -127,6 +130,21 @@ fn expired_timers_change_no_byte() {
 #[test]
 fn expired_timers_lose_no_store() {
     run_seeds(Options { has_long_stalls: true, is_mapped: true, ..DEFAULT_OPTIONS });
+}
+
+#[test]
+fn allocations_end_beside_other_nodes_changes() {
+    let options = Options { has_allocations: true, ..DEFAULT_OPTIONS };
+    run_seeds(options);
+    run_seeds(Options { is_mapped: true, ..options });
+}
+
+#[test]
+fn allocations_change_no_byte_after_timeouts() {
+    let options = Options { has_allocations: true, ..DEFAULT_OPTIONS };
+    run_seeds(Options { has_long_stalls: true, ..options });
+    run_seeds(Options { has_long_stalls: true, is_mapped: true, ..options });
+    run_seeds(Options { is_reachable: false, ..options });
 }
 
 #[test]

@@ -64,7 +64,7 @@ pub(super) struct Refresh {
     pub(super) planned_lowering: Option<u64>,
     pub(super) needs_lease: bool,
     pub(super) needs_lock: bool,
-    /// Another node's truncation has returned although the kernel's size is larger.
+    /// Another node's change has returned although the kernel has a larger size, or has discarded the owner.
     pub(super) has_excess_size: bool,
     /// That, or an overtaken write, may have occurred since the first open.
     pub(super) has_had_excess_size: bool,
@@ -239,6 +239,8 @@ impl InodeState {
             // It may be waiting for the other node. Appends wait for it, and so do short READs.
             self.mark_sized(target, |it| it.purpose == Purpose::Notice);
             return self.wait_for_truncation();
+        } else if self.lock.is_allocating() {
+            return self.wait_for_allocation(target);
         } else if self.size.is_unreachable {
             self.mark_sized(target, |_| true);
             self.fail_unsized_reads(Errno::EIO);
@@ -296,6 +298,19 @@ impl InodeState {
         Progress::Blocked
     }
 
+    /// The allocation may be waiting for the node of a notice, which therefore ends without `target`. Unlike
+    /// the reply to a truncation, its reply corrects nothing, so the mount takes the lock next.
+    fn wait_for_allocation(&mut self, target: Target) -> Progress {
+        if self.size.get_exact().is_none() && !self.size.is_unreachable {
+            self.poll_status(None);
+        }
+        if self.has_unsized_call(|purpose| purpose == Purpose::Notice) {
+            self.mark_sized(target, |it| it.purpose == Purpose::Notice);
+            (self.refresh.has_excess_size, self.lock.needs_hold) = (true, true);
+        }
+        Progress::Blocked
+    }
+
     /// Seeks proof that the pending reply has been applied. The lock may be held by an `lseek` that waits.
     fn wait_for_reply(&mut self, target: Target) -> Progress {
         let kind = self.size.pending.map(|reply| reply.kind);
@@ -318,7 +333,7 @@ impl InodeState {
         let size = target.status.size.min(zeroing_start);
         let upper_bound = self.size.get_upper_bound();
         if self.size.min >= size {
-            if self.lock.is_truncating() {
+            if self.lock.is_discarding_attributes() {
                 return self.wait_for_truncation();
             } else if upper_bound > size {
                 return self.lower_size(target, size);
@@ -341,7 +356,7 @@ impl InodeState {
             && can_reach
             && !is_outdated
             && self.size.pending.is_none()
-            && !self.lock.is_truncating()
+            && !self.lock.is_discarding_attributes()
         {
             return self.lower_size(target, size);
         }

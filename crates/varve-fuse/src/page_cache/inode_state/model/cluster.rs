@@ -29,6 +29,8 @@ pub(super) enum Change {
         length: u64,
     },
     Truncate(u64),
+    /// Extends the file to this size.
+    Allocate(u64),
     SetOwner,
 }
 
@@ -52,6 +54,7 @@ impl Change {
                 file.bytes[start..end].fill(value);
             }
             Self::Truncate(size) => file.bytes.resize(size as usize, 0),
+            Self::Allocate(end) => file.bytes.resize(file.bytes.len().max(end as usize), 0),
             Self::SetOwner => file.uid = value.into(),
         }
         assert!(file.bytes.len() <= MAX_FILE_BYTES as usize);
@@ -111,7 +114,7 @@ impl Cluster {
         let (index, mut file) = (self.history.len(), self.history[self.history.len() - 1].clone());
         change.apply_to(&mut file, index as u8 + 1);
         self.history.push(file);
-        if !matches!(change, Change::Write { .. }) {
+        if !matches!(change, Change::Write { .. } | Change::Allocate(_)) {
             self.refresh_index = index;
         }
         index

@@ -5,10 +5,10 @@ use std::ops::Range;
 use varve_proto::{ContentState, Errno};
 
 use super::super::{
-    Action, Call, ClosedState, Continuation, FileStatus, HandleKind, InodeState, KernelStatus,
-    LockedRequest, Milliseconds, NewAttributes, Outcome, Purpose, Sequence,
+    ALL_PAGES, Action, Call, ClosedState, Continuation, FileStatus, HandleKind, InodeState,
+    KernelStatus, LockedRequest, Milliseconds, NewAttributes, Outcome, Purpose, Sequence,
 };
-use super::cluster::{Change, INITIAL_BYTES, create_permissions, publish_change};
+use super::cluster::{Change, FileVersion, INITIAL_BYTES, create_permissions, publish_change};
 use super::kernel::{self, Attributes, PAGE_BYTES};
 use super::scheduler::{choose_number, pause, take_step, wait_for, wait_until};
 use super::{Options, World, with_world};
@@ -309,6 +309,34 @@ pub(super) async fn write_bytes(
     update(InodeState::end_locked_request).await;
     take_step(|world| world.mount.sent_write_sequence = sequence).await;
     result.ok().map(|_| index)
+}
+
+/// Returns the index of the change, unless it is refused.
+pub(super) async fn allocate_range(end: u64) -> Option<usize> {
+    let thread_id = take_step(|world| world.scheduler.get_task_id()).await;
+    let (sequence, exclusion_id) = update(|state| {
+        let (sequence, _) = state.begin_locked_request(LockedRequest::Allocation);
+        (sequence, state.begin_call(Call::Exclusion { range: ALL_PAGES, is_outside_kernel: false }))
+    })
+    .await;
+    if run_call(Call::Truncation).await.is_err() {
+        let is_shortened = |files: &[FileVersion]| files[1].bytes.len() < files[0].bytes.len();
+        let has_truncation = with_world(|world| world.cluster.history.windows(2).any(is_shortened));
+        assert!(has_truncation, "an allocation was refused");
+        update(|state| state.drop_call(exclusion_id)).await;
+        update(InodeState::end_locked_request).await;
+        return None;
+    }
+    wait_for_outcome(exclusion_id).await.expect("an exclusion cannot fail");
+    wait_until(World::try_access_file).await;
+    let index = with_world(|world| world.apply_change(Change::Allocate(end)));
+    update(|state| state.drop_call(exclusion_id)).await;
+    publish_change().await;
+    let result = run_call(Call::Write { end, thread_id, may_continue: false }).await;
+    update(InodeState::end_locked_request).await;
+    take_step(|world| world.mount.sent_write_sequence = sequence).await;
+    result.expect("the reply to a write cannot fail");
+    Some(index)
 }
 
 /// Returns the reply to the SETATTR that makes `change`, and the index of that unless it is refused.

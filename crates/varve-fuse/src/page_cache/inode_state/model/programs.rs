@@ -131,12 +131,40 @@ async fn check_owner() {
         if world.options.is_reachable
             && world.mount.state.size.pending.is_none()
             && !world.mount.state.lock.has_request()
+            && !(world.options.has_allocations && world.mount.state.lock.is_hold_queued())
         {
             world.check_observation(start_index, format_args!("the owner is {uid}"), |it| {
                 it.uid == uid
             });
         }
     })
+}
+
+/// Applies the reply to the change `index`, which has extended the file to at least `end`.
+async fn raise_size(index: usize, end: u64) {
+    pause().await;
+    wait_until(|world| {
+        world.options.has_unordered_raises
+            || !world.is_overtaken(index, end)
+            || world.kernel.found_pages.is_empty()
+    })
+    .await;
+    with_world(|world| {
+        world.has_late_write |= end > world.mount.state.size.get_zeroing_start();
+        world.kernel.raise_size(end)
+    });
+}
+
+async fn allocate_range(end: u64) {
+    kernel::lock_inode().await;
+    take_step(|world| world.kernel.is_truncating = true).await;
+    let index = mount::allocate_range(end).await;
+    if let Some(index) = index {
+        raise_size(index, end).await;
+    }
+    take_step(|world| world.kernel.is_truncating = false).await;
+    kernel::unlock_inode().await;
+    index.inspect(|index| with_world(|world| world.cluster.record_return(*index)));
 }
 
 async fn write_bytes(offset: Option<u64>, length: u64) {
@@ -159,17 +187,7 @@ async fn write_bytes(offset: Option<u64>, length: u64) {
         if with_world(|world| world.kernel.invalidates_after_write) {
             kernel::invalidate_pages(start..end).await;
         }
-        pause().await;
-        wait_until(|world| {
-            world.options.has_unordered_raises
-                || !world.is_overtaken(last_index, end)
-                || world.kernel.found_pages.is_empty()
-        })
-        .await;
-        with_world(|world| {
-            world.has_late_write |= end > world.mount.state.size.get_zeroing_start();
-            world.kernel.raise_size(end)
-        });
+        raise_size(last_index, end).await;
     }
     kernel::unlock_inode().await;
     with_world(|world| {
@@ -228,6 +246,9 @@ async fn run_reader() {
 
 async fn run_writer() {
     for _ in 0..=choose_number(MAX_CALL_COUNT) {
+        if with_world(|world| world.options.has_allocations) && choose_number(2) == 0 {
+            allocate_range(1 + choose_number(6)).await;
+        }
         match Change::choose_randomly() {
             Change::Write { offset, length } => {
                 write_bytes(offset, length).await;

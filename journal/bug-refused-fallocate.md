@@ -1,0 +1,16 @@
+# A refused `fallocate` extended the file
+
+**Found** by two model testers of 0.3.0. `fallocate -l 1G` under a limit of 100 MiB gave `EDQUOT`, and left a file of 96 MiB. Later appends followed those zeros.
+
+**Cause.** The client requested the allowance for each batch of 16 MiB, and committed each.
+
+**Fix.** An allocation keeps the exclusive lease to its end, and first requests the allowance for the whole range. `ENOSPC` had the same effect, and cannot be known in advance, since data servers reserve only what a client buffers.
+So after any errno the client truncates the file to its old size under the same lease, unless another write or truncation of that client has intervened. The mount then lowers its kernel's size before the next append.
+
+A `stat` during the call can see the larger size. After `ENOSPC`, the modification time has changed and holes below the old size may be filled. A timeout, a signal or a crash still leaves a part of the range allocated.
+
+**Also checked.** A write of several batches returns a short count, which is no refusal. A truncation is one change.
+
+**Tests.** `holes::refused_allocation_changes_nothing`, and `holes::allocation_takes_space_until_it_is_punched`. That one relied on the bug to fill the disks, and now fills them with writes.
+
+**Cost.** One request for the allowance instead of one for each 64 MiB.
