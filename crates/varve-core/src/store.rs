@@ -128,6 +128,11 @@ impl PageRead {
         )
     }
 
+    /// Returns whether it reads a snapshot of the file system. Its time then depends on the changes since.
+    pub fn reads_history(&self) -> bool {
+        matches!(*self.scan, Scan::Query { query: StoreQuery::Snapshot(_), .. })
+    }
+
     /// Returns whether the scan reads each block once. It may then read a later state than its snapshot.
     pub fn is_sequential(&self) -> bool {
         matches!(*self.scan, Scan::Query { query: StoreQuery::Usage(_), .. })

@@ -78,6 +78,8 @@ pub(crate) struct StoreWorkers {
     pending_reads: Option<(Leadership, StoreId, Vec<KeyRead>)>,
     reads: ThreadPool,
     pages: ThreadPool,
+    /// Live listings must not wait behind the readers of snapshots.
+    history_reads: ThreadPool,
     scans: ThreadPool,
     starts: ThreadPool,
     checkpoints: ThreadPool,
@@ -115,6 +117,7 @@ impl StoreWorkers {
             pending_reads: None,
             reads: start_pool("read", READ_THREAD_COUNT, request_short_time_slice)?,
             pages: start_pool("page", PAGE_THREAD_COUNT, || ())?,
+            history_reads: start_pool("history", PAGE_THREAD_COUNT, || ())?,
             scans: ThreadPool::start(
                 &worker,
                 pending_jobs,
@@ -247,7 +250,11 @@ impl StoreWorkers {
                     true => Snapshot::new(self.open_store(store)).without_caching().into(),
                     false => self.snapshots[&(leadership, page.get_snapshot())].clone(),
                 };
-                let pool = if page.is_background_work() { &self.scans } else { &self.pages };
+                let pool = match page.is_background_work() {
+                    true => &self.scans,
+                    false if page.reads_history() => &self.history_reads,
+                    false => &self.pages,
+                };
                 pool.submit_task(move |worker| worker.read_page(leadership, page, &snapshot));
             }
             StoreRequest::CloseSnapshot(id) => {
