@@ -7,7 +7,7 @@
 //! | `socket` | Reads and writes of clients' sockets, while many are ready |
 //! | `log` | Group commit of the update log; `log-prepare` pre-writes its segments |
 //! | `checkpoint`, `follow` | Checkpoints of the shards that the server leads, and follows |
-//! | `read`, `page` | Point reads and directory scans |
+//! | `read`, `page`, `history` | Point reads, directory scans, and reads of snapshots |
 //! | `start` | Log replay, at a start or a takeover |
 //! | `copy-read`, `copy-write`, `delete` | Full copies of stores, and their removal |
 //! | `scrub`, `compact` | The search for damage, and compactions that free space on a full disk |

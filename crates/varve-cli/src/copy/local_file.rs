@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use varve_proto::{COPY_COUNT_XATTR, NewFile, STRIPE_COUNT_XATTR, STRIPE_UNIT_BYTES};
 
 /// Linux's limit on a value, and on the list of names.
-pub(super) const MAX_XATTR_BYTES: usize = 64 << 10;
+const MAX_XATTR_BYTES: usize = 64 << 10;
 /// Attributes that describe the source file system's own placement of a file, or an import.
 const PLACEMENT_XATTR_NAMES: [&[u8]; 9] = [
     b"trusted.link",

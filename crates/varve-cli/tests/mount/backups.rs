@@ -4,7 +4,7 @@ use crate::fixture::MountedCluster;
 use crate::permissions::start_shared_mounts;
 
 const HELPERS: &str = r#"
-import hashlib, random, shutil, stat, subprocess
+import atexit, glob, hashlib, json, random, shutil, stat, subprocess
 BACKUP = os.environ["LOCAL"] + "/backup"
 def run_varve(*arguments, status=0):
     result = subprocess.run([PROGRAM, *arguments], capture_output=True, text=True)
@@ -32,6 +32,18 @@ def run_backup(*options):
 def write_file(path, contents):
     with open(path, "wb") as file:
         file.write(contents)
+def mount_target(*arguments: str) -> None:
+    """Puts the backup on a file system of its own."""
+    os.mkdir(BACKUP)
+    subprocess.run(["mount", *arguments, BACKUP], check=True)
+    atexit.register(subprocess.run, ["umount", "--lazy", BACKUP])
+def read_versions(path: str) -> list[bytes]:
+    """Returns the contents that `removed` has for `path`, oldest first."""
+    return [open(it, "rb").read() for it in sorted(glob.glob(f"{BACKUP}/removed/*/{path}"))]
+def convert_to_previous_release() -> None:
+    with open(f"{BACKUP}/varve-backup.json") as file:
+        state = {key: value for key, value in json.load(file).items() if key not in ("base_id", "birth_time")}
+    write_file(f"{BACKUP}/varve-backup.json", json.dumps(state).encode())
 os.mkdir("source")
 "#;
 
@@ -163,6 +175,166 @@ check_backup()
 # The run then compares all names.
 run_varve("snapshot", "delete", *os.listdir(f"{FIRST}/.snapshots")), os.unlink("link")
 check_backup()
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn full_target_keeps_renamed_files_and_takes_the_files_that_fit() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+mount_target("-t", "tmpfs", "-o", "size=4m", "tmpfs")
+write_file("source/old", b"result")
+run_backup()
+os.mkdir("source/z"), os.rename("source/old", "source/z/new")
+for index in range(70):
+    write_file(f"source/{index}", b"x" * (5 << 20 if index < 3 else 1000))
+for _ in range(2):
+    assert "the target is full" in run_varve("backup", "source", BACKUP, status=1)
+    assert open(f"{BACKUP}/current/z/new").read() == "result"
+    assert set(os.listdir("source")) - set(os.listdir(f"{BACKUP}/current")) == {"0", "1", "2"}
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn backup_frees_a_full_target_of_old_versions_and_of_removed_files() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+mount_target("-t", "tmpfs", "-o", "size=8m", "tmpfs")
+os.makedirs("source/a/b")
+for status in [0, 0, 1]:
+    write_file("source/a/b/checkpoint", os.urandom(3 << 20))
+    run_varve("backup", "source", BACKUP, status=status)
+run_backup("--keep-days", "0")
+
+# The walk meets the new files before the removed one.
+run_varve("snapshot", "delete", *os.listdir(".snapshots")), os.unlink("source/a/b/checkpoint")
+for index in range(6):
+    write_file(f"source/{index}", os.urandom(1 << 20))
+run_varve("backup", "source", BACKUP, status=1)
+run_backup("--keep-days", "0")
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn backup_names_what_its_target_cannot_store_and_keeps_one_copy_of_it() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+write_file(image := os.environ["LOCAL"] + "/image", b""), os.truncate(image, 32 << 20)
+subprocess.run(["mkfs.ext4", "-q", "-I", "256", image], check=True)
+mount_target("-o", "loop", image), os.rmdir(f"{BACKUP}/lost+found")
+os.mkdir("source/directory"), os.setxattr("source/directory", "security.label", b"1")
+run_backup()
+os.removexattr("source/directory", "security.label")
+run_backup()
+
+write_file("source/ancient", b"1850"), os.utime("source/ancient", (0, -3786825600))
+write_file("source/tagged", b"tag"), os.setxattr("source/tagged", "user.large", bytes(8192))
+for index, options in enumerate([[], [], ["--keep-days", "0"]]):
+    write_file("source/other", b"%d" % index)
+    output = run_varve("backup", "source", BACKUP, *options, status=1)
+    assert "modification time" in output and "user.large of 8192 bytes" in output, output
+    assert open(f"{BACKUP}/current/other").read() == str(index) and open(f"{BACKUP}/current/tagged").read() == "tag"
+    assert read_versions("*") == [[], [b"0"], []][index]
+os.utime("source/ancient"), os.removexattr("source/tagged", "user.large")
+run_backup()
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn copied_backup_directory_takes_snapshots_of_its_own() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+write_file("source/thesis", b"first")
+run_backup()
+subprocess.run(["cp", "-a", BACKUP, f"{BACKUP}-2"], check=True)
+run_backup()
+for index, path in enumerate([f"{BACKUP}-2", BACKUP] * 2):
+    write_file(f"source/{index}", b"new")
+    output = run_varve("backup", "source", path)
+    assert describe_tree("source") == describe_tree(f"{path}/current")
+    assert ("all files are compared" in output) == (index == 0), output
+assert len(os.listdir(".snapshots")) == 2
+
+# A snapshot that only has the name of the base is no base.
+write_file("source/thesis", b"second")
+for name in os.listdir(".snapshots"):
+    run_varve("snapshot", "delete", name), run_varve("snapshot", "create", name)
+run_varve("backup", "source", BACKUP)
+assert describe_tree("source") == describe_tree(f"{BACKUP}/current")
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn backup_corrects_a_directory_of_the_previous_release_and_copies_only_what_differs() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+for name in ["equal", "stale", "unnamed", "missing"]:
+    write_file(f"source/{name}", name.encode() * 100_000)
+os.symlink("equal", "source/link")
+run_backup()
+convert_to_previous_release()
+status = os.stat(path := f"{BACKUP}/current/stale")
+write_file(path, b"STALE" * 100_000), os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+os.unlink(f"{BACKUP}/current/missing"), os.unlink(f"{BACKUP}/current/unnamed"), write_file("source/unnamed", b"")
+assert run_backup().startswith("2 files")
+assert b"unnamed" * 100_000 in read_versions("*")
+assert run_backup() == "0 files and 0 B copied\n"
+"#;
+    run_backup_script(&mounts, script);
+}
+
+/// An entry that the run does not know stands for one whose name the target takes for equal.
+#[test]
+fn new_name_never_replaces_another_entry_of_the_target() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+run_backup()
+write_file(f"{BACKUP}/current/makefile", b"Makefile"), write_file("source/makefile", b"makefile")
+assert "case-insensitive" in run_varve("backup", "source", BACKUP, status=1)
+assert open(f"{BACKUP}/current/makefile").read() == "Makefile"
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn removed_trees_keep_their_directories_and_attributes() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+os.makedirs("source/home/run/empty"), write_file("source/home/run/result", b"1"), write_file("source/home/run/moved", b"2")
+subprocess.run("chown -R 7:8 source/home && setfacl -m u:9:rx source/home", shell=True, check=True)
+run_backup()
+os.rename("source/home/run/moved", "source/moved")
+omit_times = lambda rows: {row[:1] + row[2:5] + row[6:] for row in rows}
+expected_rows = omit_times(describe_tree("source/home"))
+shutil.rmtree("source/home/run")
+assert run_backup().startswith("0 files")
+[path] = glob.glob(f"{BACKUP}/removed/*/home")
+assert omit_times(describe_tree(path)) == expected_rows
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn backup_restore_and_repeated_import_read_no_holes() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+mount_target("-t", "tmpfs", "-o", "size=16m", "tmpfs")
+OFFSETS, SIZE = [0, 7 << 40], 15 << 40
+with open("source/sparse", "wb") as file:
+    [os.pwrite(file.fileno(), b"data", offset) for offset in OFFSETS], file.truncate(SIZE)
+run_varve("backup", "source", BACKUP)
+run_varve("restore", "--snapshot", *os.listdir(".snapshots"), "source", "restored")
+for _ in range(2):
+    run_varve("cp", "-aT", f"{BACKUP}/current", "varve:/imported")
+for directory in [f"{BACKUP}/current", "restored", "imported"]:
+    with open(f"{directory}/sparse", "rb") as file:
+        assert [os.pread(file.fileno(), 4, offset) for offset in OFFSETS] == [b"data"] * 2
+        assert os.fstat(file.fileno()).st_size == SIZE
 "#;
     run_backup_script(&mounts, script);
 }

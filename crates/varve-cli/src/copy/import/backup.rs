@@ -1,31 +1,45 @@
 //! `varve backup`: keeps a local directory equal to a tree, as of a new snapshot in each run.
 
+mod changes;
 mod directory;
+mod displaced_tree;
+mod index;
 mod local_inode;
 mod short_path;
 mod transfer;
+mod walk;
 
+use std::cell::OnceCell;
 use std::ffi::OsStr;
+use std::fs::DirBuilder;
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use indicatif::BinaryBytes;
 use serde::{Deserialize, Serialize};
-use varve_client::{Client, DiffPaths, SnapshotChange, Symlinks};
+use varve_client::{Client, SnapshotChange, Symlinks};
 use varve_net::ClusterConfig;
-use varve_proto::{DirectoryHandle, Errno, InodeId, Name, Node, SnapshotCut, SnapshotName};
+use varve_proto::{
+    DirectoryHandle, Errno, InodeId, Name, Node, Snapshot, SnapshotCut, SnapshotName,
+};
 
 use self::directory::BackupDirectory;
-use self::transfer::Transfer;
+use self::transfer::{CopiedCounts, Transfer};
+use self::walk::WalkMode;
 use super::raise_descriptor_limit;
 use crate::client::ClientArgs;
 use crate::operand::{Access, Operand, OperandResolver};
 use crate::snapshot::{create_snapshot, delete_snapshot, extend_timeout};
-use crate::text::print_diagnostic;
+use crate::text::{print_diagnostic, write_stdout};
+
+/// A run whose changes would take more memory compares all names instead.
+const MAX_CHANGE_BYTES: usize = 300 << 20;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: varve backup /varve/home /mnt/backup/home")]
@@ -43,17 +57,56 @@ pub(crate) struct BackupArgs {
 }
 
 /// What a backup directory records between runs.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct State {
     /// The cluster and the path.
     source: String,
     /// Starts the names of this backup's snapshots, which end with their run's number.
     snapshot_prefix: String,
     run_count: u64,
-    /// Each file in the index is as this snapshot has it.
+    /// Each verified file in the index is as this snapshot has it.
     base: Option<SnapshotName>,
+    /// That of `base`, whose name another snapshot can get. Version 0.3.0 records none, so what it
+    /// has copied is verified.
+    base_id: Option<u64>,
+    /// That of the directory which this state describes. A copy of it may be incomplete.
+    birth_time: Option<SystemTime>,
     /// Is set if `current` equals this directory of `base`. Otherwise it may hold anything.
     copied_directory: Option<InodeId>,
+}
+
+impl State {
+    /// Returns the number of the run that has taken `snapshot`, if it has this backup's prefix.
+    fn parse_run_number(&self, snapshot: &Snapshot) -> Option<u64> {
+        snapshot.name.as_str().strip_prefix(&self.snapshot_prefix)?.parse().ok()
+    }
+
+    /// Returns whether a copy of this directory has taken `snapshot`.
+    fn is_foreign_snapshot(&self, snapshot: &Snapshot) -> bool {
+        self.parse_run_number(snapshot).is_some_and(|number| number > self.run_count)
+            || self.base.as_ref() == Some(&snapshot.name)
+                && self.base_id.is_some_and(|id| id != snapshot.id)
+    }
+}
+
+fn create_snapshot_prefix() -> String {
+    format!("backup-{:08x}-", fastrand::u32(..))
+}
+
+/// Returns `None` for the error `kind`.
+fn permit_error<T>(kind: ErrorKind, result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if error.kind() == kind { Ok(None) } else { Err(error) })
+}
+
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    permit_error(ErrorKind::AlreadyExists, DirBuilder::new().mode(0o700).create(path)).map(drop)
+}
+
+/// Returns whether the target lacks space. A refused attribute does not count, because it has the same
+/// errno on an empty file system.
+fn is_space_error(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
 /// Comparisons of snapshots give paths without symbolic links, so `path` must be one.
@@ -69,77 +122,140 @@ async fn resolve_source(client: &Client, path: &Path) -> Result<DirectoryHandle>
     Ok(directory)
 }
 
-/// Deletes the snapshots of earlier runs other than the base, and returns that if it exists.
-async fn delete_obsolete_snapshots(client: &Client, state: &State) -> Result<Option<SnapshotCut>> {
-    let mut base = None;
-    for snapshot in client.list_snapshots().await.context("cannot list the snapshots")? {
-        if state.base.as_ref() == Some(&snapshot.name) {
-            base = snapshot.cut;
-        } else if snapshot.name.as_str().starts_with(&state.snapshot_prefix) {
-            delete_snapshot(client, &snapshot.name).await?;
-        }
-    }
-    Ok(base)
-}
-
-/// Returns `None` if `base` is missing or damaged.
-async fn list_changes(
-    client: &Client,
-    base: Option<SnapshotCut>,
-    cut: SnapshotCut,
-) -> Result<Option<Vec<SnapshotChange>>> {
-    let Some(base) = base else { return Ok(None) };
-    match client.diff_snapshots(base, cut, DiffPaths::All).await {
-        Err(error) if error == Errno::EIO => Ok(None),
-        result => result.map(Some).context("cannot compare the snapshots"),
-    }
-}
-
-/// Returns whether `current` is complete.
-async fn update_backup(
-    clients: &[Client],
+struct BackupRun<'a> {
+    clients: &'a [Client],
     source_path: PathBuf,
-    directory: &Arc<BackupDirectory>,
-    mut state: State,
-) -> Result<bool> {
-    let client = &clients[0];
-    let base = delete_obsolete_snapshots(client, &state).await?;
-    state.run_count += 1;
-    directory.write_state(&state)?;
-    let name = format!("{}{}", state.snapshot_prefix, state.run_count).parse()?;
-    let cut = create_snapshot(client, &name).await?.cut.context("the snapshot is pending")?;
-    let snapshots = clients.iter().map(|client| client.at_snapshot(cut.epoch));
-    let snapshots = snapshots.collect::<Result<Vec<_>, _>>()?;
-    let top = resolve_source(&snapshots[0], &source_path).await?;
-    let changes = list_changes(client, base, cut).await?;
-    let is_incremental = state.copied_directory.take() == Some(top.inode);
-    directory.write_state(&state)?;
+    directory: Arc<BackupDirectory>,
+    state: State,
+    counts: CopiedCounts,
+}
 
-    match (&changes, &state.base) {
-        (Some(changes), _) => directory.invalidate_modified_files(changes)?,
-        (None, old_name) => {
-            if let Some(name) = old_name {
-                print_diagnostic(format_args!(
-                    "varve: snapshot \"{name}\" is missing or damaged, so all files are copied"
-                ));
-            }
-            directory.clear_index()?;
+impl BackupRun<'_> {
+    /// Deletes the snapshots of earlier runs other than the base, and returns that if it exists.
+    async fn delete_obsolete_snapshots(&mut self) -> Result<Option<SnapshotCut>> {
+        let (client, state) = (&self.clients[0], &mut self.state);
+        let snapshots = client.list_snapshots().await.context("cannot list the snapshots")?;
+        if let Some(snapshot) = snapshots.iter().find(|it| state.is_foreign_snapshot(it)) {
+            print_diagnostic(format_args!(
+                "varve: snapshot \"{}\" stays, because a copy of this directory has taken it",
+                snapshot.name
+            ));
+            state.snapshot_prefix = create_snapshot_prefix();
         }
+        let mut base = None;
+        for snapshot in snapshots {
+            if state.base.as_ref() == Some(&snapshot.name) {
+                base = snapshot.cut.filter(|_| state.base_id == Some(snapshot.id));
+            } else if state.parse_run_number(&snapshot).is_some() {
+                delete_snapshot(client, &snapshot.name).await?;
+            }
+        }
+        Ok(base)
     }
-    state.base = Some(name);
-    directory.sync_changes()?;
-    directory.write_state(&state)?;
 
-    let transfer = Transfer::new(snapshots, source_path, directory.clone());
-    match changes.filter(|_| is_incremental) {
-        Some(changes) => transfer.apply_changes(&changes).await?,
-        None => transfer.copy_trees(vec![(PathBuf::new(), top)]).await?,
+    /// Makes the copies of all files that may differ in `cut` unverified. Returns the changes of the tree
+    /// `top` since `base`, if they are known and few enough.
+    async fn invalidate_copies(
+        &self,
+        base: Option<SnapshotCut>,
+        cut: SnapshotCut,
+        top: InodeId,
+    ) -> Result<Option<Vec<SnapshotChange>>> {
+        let index_error = OnceCell::new();
+        let invalidate_copy = |inode| {
+            let result = self.directory.index.invalidate_copy(inode);
+            result.map_err(|error| index_error.set(error)).unwrap_or(false)
+        };
+        let max_bytes = if self.state.copied_directory == Some(top) { MAX_CHANGE_BYTES } else { 0 };
+        if let Some(base) = base {
+            let diff = self.clients[0].diff_subtree((base, cut), top, max_bytes, invalidate_copy);
+            match (diff.await, index_error.into_inner()) {
+                (_, Some(error)) => return Err(error).context("cannot update the index"),
+                (Ok(changes), None) => return Ok(changes.filter(|_| max_bytes > 0)),
+                (Err(error), None) if error.is_retryable() => {
+                    return Err(error).context("cannot compare the snapshots");
+                }
+                (Err(_), None) => {}
+            }
+        }
+        match (&self.state.base, self.state.base_id) {
+            (Some(name), Some(_)) => print_diagnostic(format_args!(
+                "varve: snapshot \"{name}\" is missing or damaged, so all files are compared"
+            )),
+            (Some(_), None) => print_diagnostic(format_args!(
+                "varve: the directory is a copy, or from an earlier version, so all files are compared"
+            )),
+            (None, _) => {}
+        }
+        self.directory.invalidate_all_copies().context("cannot update the index")?;
+        Ok(None)
     }
-    state.copied_directory = transfer.report_results()?.then_some(top.inode);
-    directory.sync_changes()?;
-    directory.write_state(&state)?;
-    delete_obsolete_snapshots(client, &state).await?;
-    Ok(state.copied_directory.is_some())
+
+    /// Returns whether `current` is complete. If the target is full, it fails only after it has made all
+    /// changes for which there is space.
+    async fn update_backup(&mut self) -> Result<bool> {
+        let directory = &self.directory.clone();
+        directory.clear_staging()?;
+        let base = self.delete_obsolete_snapshots().await?;
+        self.state.run_count += 1;
+        directory.write_state(&self.state)?;
+        let name = format!("{}{}", self.state.snapshot_prefix, self.state.run_count).parse()?;
+        let snapshot = create_snapshot(&self.clients[0], &name).await?;
+        let cut = snapshot.cut.context("the snapshot is pending")?;
+        let readers = self.clients.iter().map(|client| client.at_snapshot(cut.epoch));
+        let readers = readers.collect::<Result<Vec<_>, _>>()?;
+        let top = resolve_source(&readers[0], &self.source_path).await?;
+        let changes = self.invalidate_copies(base, cut, top.inode).await?;
+        (self.state.base, self.state.base_id) = (Some(name), Some(snapshot.id));
+        self.state.copied_directory = None;
+        directory.sync_changes()?;
+        directory.write_state(&self.state)?;
+
+        let transfer = Transfer::new(readers, &self.source_path, directory, &self.counts);
+        let walk_tree = |mode| transfer.walk_trees(vec![(PathBuf::new(), top)], mode);
+        directory.create_reserve()?;
+        let is_applied = match changes {
+            Some(changes) => transfer.apply_changes(&changes).await?,
+            None => false,
+        };
+        if !is_applied {
+            walk_tree(WalkMode::Copy).await?;
+        }
+        directory.clear_staging()?;
+        if transfer.is_target_full() && !is_applied {
+            walk_tree(WalkMode::Discard).await?;
+        }
+        let failures = transfer.finish_transfer();
+        directory.sync_changes()?;
+        if failures.reported_count == 0 && failures.space_error.is_none() {
+            self.state.copied_directory = Some(top.inode);
+            directory.write_state(&self.state)?;
+        }
+        self.delete_obsolete_snapshots().await?;
+        failures.space_error.map_or(Ok(self.state.copied_directory.is_some()), Err)
+    }
+
+    /// Returns whether `current` is complete.
+    async fn update_and_expire(&mut self, keep_days: u16) -> Result<bool> {
+        let directory = self.directory.clone();
+        let expire_files =
+            || directory.expire_removed_files(Duration::from_hours(24) * u32::from(keep_days));
+        // After an incomplete run, `removed` may have the only names of renamed files.
+        if self.state.copied_directory.is_some() {
+            expire_files()?;
+        }
+        let mut result = self.update_backup().await;
+        if result.as_ref().is_err_and(is_space_error) && expire_files()? {
+            result = self.update_backup().await;
+        }
+        let is_complete = result.map_err(|error| match is_space_error(&error) {
+            true => error.context(format!(
+                "the target is full, and keeps old versions for {keep_days} days (--keep-days)"
+            )),
+            false => error,
+        })?;
+        expire_files().map(|_| is_complete)
+    }
 }
 
 pub(crate) fn run_backup(args: BackupArgs) -> Result<ExitCode> {
@@ -164,24 +280,31 @@ pub(crate) fn run_backup(args: BackupArgs) -> Result<ExitCode> {
             ensure!(!is_in_cluster, "it is in the cluster that it would back up");
             let directory = BackupDirectory::open(path)?;
             let source = format!("{source_path:?} of cluster {cluster_id}");
-            let state = directory.read_state()?.unwrap_or_else(|| State {
+            let (old_state, birth_time) = (directory.read_state()?, directory.read_birth_time()?);
+            let is_new = old_state.is_none();
+            let mut state = old_state.unwrap_or_else(|| State {
                 source: source.clone(),
-                snapshot_prefix: format!("backup-{:08x}-", fastrand::u32(..)),
-                run_count: 0,
-                base: None,
-                copied_directory: None,
+                snapshot_prefix: create_snapshot_prefix(),
+                ..State::default()
             });
             ensure!(state.source == source, "it is the backup of {}", state.source);
-            directory.write_state(&state)?;
+            if std::mem::replace(&mut state.birth_time, birth_time) != birth_time {
+                (state.base_id, state.copied_directory) = (None, None);
+            }
+            if is_new {
+                directory.write_state(&state)?;
+            }
             directory.create_subdirectories()?;
-            Ok((Arc::new(directory), state))
+            anyhow::Ok((Arc::new(directory), state))
         };
         let (directory, state) =
             open_directory.await.with_context(|| format!("cannot use {path:?}"))?;
-        if !update_backup(clients, source_path, &directory, state).await? {
-            return Ok(ExitCode::FAILURE);
-        }
-        directory.expire_removed_files(Duration::from_hours(24) * u32::from(*keep_days))?;
-        Ok(ExitCode::SUCCESS)
+        let mut run =
+            BackupRun { clients, source_path, directory, state, counts: Default::default() };
+        let is_complete = run.update_and_expire(*keep_days).await?;
+        let CopiedCounts { file_count, byte_count } = run.counts;
+        let (file_count, bytes) = (file_count.into_inner(), BinaryBytes(byte_count.into_inner()));
+        write_stdout(format!("{file_count} files and {bytes} copied\n"))?;
+        Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
 }

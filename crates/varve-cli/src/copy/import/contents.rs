@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use anyhow::{bail, ensure};
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
-use varve_client::{Client, Error, File, OpenOptions};
+use varve_client::{Client, Error, ExtentKind, File, OpenOptions};
 use varve_proto::{
     Attributes, DirectoryHandle, Errno, FileHandle, FileKind, Name, NewFile, Node,
     STRIPE_UNIT_BYTES,
@@ -18,7 +18,7 @@ use crate::copy::local_file::{Chunk, ChunkReader};
 pub(super) enum Chunks {
     /// The next one.
     Local(Option<Chunk>),
-    /// The file, and the offset of the next one.
+    /// A file of a snapshot or a live copy, and the offset of the next one.
     Snapshot(File, u64),
 }
 
@@ -56,6 +56,8 @@ impl Chunks {
                     if bytes.iter().any(|byte| *byte != 0) {
                         return Ok(Some((offset, bytes)));
                     }
+                    let data_offset = file.find_extent(*next_offset, ExtentKind::Data).await?;
+                    *next_offset = data_offset.map_or(u64::MAX, |it| it - it % STRIPE_UNIT_BYTES);
                 }
                 Ok(None)
             }
@@ -134,9 +136,11 @@ pub(super) async fn is_equal_copy(
         return Ok(true);
     }
     let compare_file = async {
-        let file = client.open_file(handle, OpenOptions::READ).await?;
-        let is_equal = has_equal_bytes(&file, source).await?;
-        file.close().await?;
+        let mut chunks = Chunks::Snapshot(client.open_file(handle, OpenOptions::READ).await?, 0);
+        let is_equal = has_equal_bytes(&mut chunks, source).await?;
+        if let Chunks::Snapshot(file, _) = chunks {
+            file.close().await?;
+        }
         anyhow::Ok(is_equal)
     };
     match compare_file.await {
@@ -148,22 +152,35 @@ pub(super) async fn is_equal_copy(
     }
 }
 
-async fn has_equal_bytes(file: &File, source: &Source) -> anyhow::Result<bool> {
-    let (mut chunks, size) = (Chunks::open(source).await?, source.size);
-    let mut offset = 0;
-    while offset < size {
-        let (chunk_offset, bytes) = chunks.read_next().await?.unwrap_or((size, Bytes::new()));
-        while offset < chunk_offset {
-            let length = (chunk_offset - offset).min(STRIPE_UNIT_BYTES) as usize;
-            if file.read_at(offset, length).await? != vec![0; length] {
-                return Ok(false);
+/// Compares `chunks` with the contents of `source`, which have the same size. It reads no hole.
+pub(super) async fn has_equal_bytes(chunks: &mut Chunks, source: &Source) -> anyhow::Result<bool> {
+    let mut readers = [chunks, &mut Chunks::open(source).await?];
+    // The rest of each reader's chunk. The offset is `u64::MAX` at the end.
+    let mut pieces = [(0, Bytes::new()), (0, Bytes::new())];
+    loop {
+        for (reader, piece) in readers.iter_mut().zip(&mut pieces) {
+            if piece.1.is_empty() {
+                *piece = reader.read_next().await?.unwrap_or((u64::MAX, Bytes::new()));
             }
-            offset += length as u64;
         }
-        if file.read_at(offset, bytes.len()).await? != bytes {
+        let [first, second] = &mut pieces;
+        let (first, second) = if first.0 <= second.0 { (first, second) } else { (second, first) };
+        let is_equal = if first.0 == u64::MAX {
+            return Ok(true);
+        } else if first.0 == second.0 {
+            let length = first.1.len().min(second.1.len());
+            take_bytes(first, length) == take_bytes(second, length)
+        } else {
+            let length = (second.0 - first.0).min(first.1.len() as u64);
+            take_bytes(first, length as usize).iter().all(|byte| *byte == 0)
+        };
+        if !is_equal {
             return Ok(false);
         }
-        offset += bytes.len() as u64;
     }
-    Ok(true)
+}
+
+fn take_bytes((offset, bytes): &mut (u64, Bytes), length: usize) -> Bytes {
+    *offset += length as u64;
+    bytes.split_to(length)
 }

@@ -88,16 +88,19 @@ impl Source {
         parent: Option<(PathBuf, InodeIdentity)>,
     ) -> anyhow::Result<Arc<Self>> {
         let path = path.to_owned();
-        let read_source = move || {
-            let parent = parent.as_ref().map(|(path, identity)| (path.as_path(), *identity));
-            let file = open_entry(&path, parent)?;
-            let (metadata, (xattrs, omissions)) = (file.metadata()?, read_xattrs(&file)?);
-            let is_special = !metadata.is_file() && !metadata.is_dir();
-            let special_file =
-                is_special.then(|| read_special_file(&file, &metadata)).transpose()?;
-            Ok(Arc::new(Self::new(path, metadata, special_file, xattrs, omissions)))
-        };
-        spawn_blocking(read_source).await?
+        spawn_blocking(move || Self::read_local_blocking(path, parent)).await?
+    }
+
+    pub(super) fn read_local_blocking(
+        path: PathBuf,
+        parent: Option<(PathBuf, InodeIdentity)>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let parent = parent.as_ref().map(|(path, identity)| (path.as_path(), *identity));
+        let file = open_entry(&path, parent)?;
+        let (metadata, (xattrs, omissions)) = (file.metadata()?, read_xattrs(&file)?);
+        let is_special = !metadata.is_file() && !metadata.is_dir();
+        let special_file = is_special.then(|| read_special_file(&file, &metadata)).transpose()?;
+        Ok(Arc::new(Self::new(path, metadata, special_file, xattrs, omissions)))
     }
 
     fn new(

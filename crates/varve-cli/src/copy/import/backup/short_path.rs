@@ -1,5 +1,6 @@
 //! Local paths of any length, for system calls that take at most `PATH_MAX` bytes.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::ops::Deref;
@@ -20,15 +21,17 @@ pub(super) struct ShortPath {
 impl ShortPath {
     pub(super) fn open_path(path: &Path) -> io::Result<Self> {
         let mut result = Self::default();
-        for name in path {
-            if result.path.as_os_str().len() + 1 + name.len() > MAX_PATH_BYTES {
-                let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-                let ancestor = rustix::fs::open(&result.path, flags, Mode::empty())?.into();
-                result = Self { path: get_descriptor_path(&ancestor), _ancestor: Some(ancestor) };
-            }
-            result.path.push(name);
+        path.iter().try_for_each(|name| result.push_name(name)).map(|()| result)
+    }
+
+    pub(super) fn push_name(&mut self, name: &OsStr) -> io::Result<()> {
+        if self.path.as_os_str().len() + 1 + name.len() > MAX_PATH_BYTES {
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let ancestor = rustix::fs::open(&self.path, flags, Mode::empty())?.into();
+            *self = Self { path: get_descriptor_path(&ancestor), _ancestor: Some(ancestor) };
         }
-        Ok(result)
+        self.path.push(name);
+        Ok(())
     }
 }
 

@@ -1,0 +1,24 @@
+# A backup's cost followed other trees and holes
+
+**Found by** model testers.
+
+## Memory
+
+A backup held the diff of the whole file system, with a path for each change: 1,087 MiB beside a million new files elsewhere, and 869 MiB beside one deep tree.
+
+`diff_subtree` reads the changes page by page. It keeps a modified file only if the index has it, and a directory only if one of the two snapshots has it below the source.
+An inode's stored positions cannot decide that, because a repair does not update them. An added directory that the earlier snapshot has elsewhere has entered the tree, and is walked.
+Changes and paths count toward a budget of 300 MiB, beyond which the run walks the tree. The walk streams each listing, holds 17 bytes for each of its entries, and goes depth first.
+
+Replacing the changes by a walk of only the changed directories would be less code, but each renamed directory would be linked again, file by file.
+
+**Cost.** With over about 200,000 changes in the tree, a run compares all names. A walk lists a directory twice if its copy has entries.
+
+## Holes
+
+`backup`, `restore` and a repeated `cp -a` read every MiB of a sparse file: over 30 s for 8 TiB in `sparse_file_stalls_backup.py`, by extrapolation hours. The script now takes 2 s.
+
+After a unit of zeros, the reader asks for the next data. A snapshot's file answers from the extents of the objects that have each range, the file's or a clone's.
+While copies may differ, a range is a hole only if it is one in all. A dense file sends no new request.
+
+**Tests.** `backup_restore_and_repeated_import_read_no_holes` and `search_for_data_skips_the_holes_of_a_file_and_of_its_clones`.
