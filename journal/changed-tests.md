@@ -167,3 +167,8 @@ One case is narrower: the append that must find space now follows only the refus
 ### A refused allocation no longer fills the disks
 
 `allocation_takes_space_until_it_is_punched` filled the disks with a `fallocate` that gave `ENOSPC`. That now frees its space, so the test then writes until `ENOSPC`, and also checks the size. All its assertions remain.
+
+### A failed write replaces no later one
+
+`failed_write_may_be_applied_late` asserted that the byte model *accepts* a failed write that replaces a later one, which is [a bug](bug-delayed-shared-write.md). It now expects a violation there,
+and still accepts the late write if the two calls overlap. The model only became stricter.

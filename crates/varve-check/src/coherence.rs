@@ -4,9 +4,9 @@
 //! in each register an update that is concurrent with the call, or one that no later update had
 //! replaced before the call started. Calls are not atomic across offsets.
 //!
-//! There are two exceptions. A change that failed may be applied at any later time, or never. A
-//! write that no sync confirmed may be missed or lost once its node has been unresponsive for the open
-//! lease term, and for no other reason.
+//! There are two exceptions. A change that failed may be applied at any later time, or never, but the
+//! bytes of a failed write replace no change that started after its end. A write that no sync confirmed
+//! may be missed or lost once its node has been unresponsive for the open lease term, and for no other reason.
 //! Neither may be applied after another node has taken a lock from its node.
 
 mod locks;
@@ -24,7 +24,7 @@ pub struct FileCall {
     /// Identifies an open file within `node`. Each open has a new number.
     pub handle: u64,
     pub start_time: u64,
-    /// `u64::MAX` if the call never returned.
+    /// `u64::MAX` if the call never returned. A write may instead end with the death of its node.
     pub end_time: u64,
     pub operation: FileOperation,
     /// False if the call returned an error or never returned.

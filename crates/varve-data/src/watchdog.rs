@@ -91,7 +91,9 @@ impl RunningRequest {
 fn get_probe_limit(request: &DataRequest) -> Option<u32> {
     match request {
         DataRequest::Read { .. } | DataRequest::ReadUnit { .. } => Some(MAX_READ_PROBE_COUNT),
-        DataRequest::Write { header, .. } | DataRequest::MirrorWrite { header, .. } => {
+        DataRequest::Write { header, .. }
+        | DataRequest::FencedWrite { header, .. }
+        | DataRequest::MirrorWrite { header, .. } => {
             let byte_count: usize = header.ranges.iter().map(|range| range.length as usize).sum();
             // The `fdatasync` of a large write can outlast many probes on a busy disk.
             let is_large = byte_count > StoreSettings::default().max_journaled_write_bytes;

@@ -28,6 +28,7 @@ use crate::stamp_waiters::StampWaiters;
 use crate::store::StoreSettings;
 use crate::sync_group::SyncGroups;
 use crate::write_ids::WriteIdUpdate;
+use crate::write_order::WriteOrder;
 
 /// With less space that no client was granted, the journal reuses its segments instead of growing.
 const MIN_JOURNAL_GROWTH_BYTES: u64 = 64 << 20;
@@ -74,6 +75,7 @@ pub(crate) struct Database<D: Disk> {
     pub range_locks: RangeLocks,
     pub sync_groups: SyncGroups,
     pub stamp_waiters: StampWaiters,
+    pub write_order: WriteOrder,
     pub settings: StoreSettings,
     /// Locked before `deferred_operations`. The free space is measured under this lock, so that no
     /// write ends in between.
@@ -105,6 +107,7 @@ impl<D: Disk> Database<D> {
             range_locks: RangeLocks::default(),
             sync_groups: SyncGroups::default(),
             stamp_waiters: StampWaiters::default(),
+            write_order: WriteOrder::new(settings.max_reorder_delay),
             settings,
             grants: Mutex::new(grants),
             scrub: Mutex::default(),

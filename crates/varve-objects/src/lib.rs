@@ -56,6 +56,7 @@ mod sync_group;
 mod validation;
 mod write;
 mod write_ids;
+mod write_order;
 
 pub use disk::{Disk, DiskSpace, FileUsage, IndexRow, IndexWrite, get_bucket_index};
 pub use record::FileOperation;

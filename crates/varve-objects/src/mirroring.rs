@@ -34,12 +34,13 @@
 //! 10. A move is rule 9, a verification of the remaining copies, and then a removal. The deletion of
 //!     the old object is subject to rule 2, and removes the file only after its record is durable.
 //! 11. A file that lacks a copy or has `may_differ` is in its shard's durable queue.
+//! 12. The primary refuses a shared write that an overlapping one has [overtaken](crate::write_order).
 
 use bytes::Bytes;
 use varve_proto::{
     ClientId, DataOutput, ObjectId, ObjectRange, ObjectReference, ObjectStatus, STRIPE_UNIT_BYTES,
     Space, SpaceGrant, StampChange, Timestamp, UnitImage, UnitStamp, WriteHeader, WriteId,
-    compute_payload_checksum, list_unit_indexes,
+    WriteTicket, compute_payload_checksum, list_unit_indexes,
 };
 
 use crate::checksum::{BLOCK_BYTES, Checksum, UNIT_BLOCK_COUNT, get_block_range, get_unit_range};
@@ -52,6 +53,7 @@ use crate::read::{get_checksums, read_uncached_unit, read_unit};
 use crate::row::{UnitRow, UnitRows};
 use crate::write::{Payload, Write, discard_holes, finalize_holes};
 use crate::write_ids::WriteIdUpdate;
+use crate::write_order::{UnitRange, WriteProof};
 
 /// What a `Write` and a `MirrorWrite` have in common. It has passed `validate_request`.
 pub(crate) struct WriteRequest<'a, D: Disk> {
@@ -67,11 +69,23 @@ pub(crate) struct WriteRequest<'a, D: Disk> {
 
 impl<'a, D: Disk> WriteRequest<'a, D> {
     /// Applies the write with new stamps, unless it is a duplicate. A shared write has a `time`.
-    pub(crate) fn apply_as_primary(&self, time: Option<Timestamp>) -> Result<DataOutput, Failure> {
+    pub(crate) fn apply_as_primary(
+        &self,
+        time: Option<Timestamp>,
+        proof: Option<WriteProof>,
+    ) -> Result<DataOutput, Failure> {
+        let (order, range) = (&self.database.write_order, self.get_written_range());
+        proof.inspect(|proof| order.wait_for_earlier_tickets(&range, *proof));
         let (object, old_units) = self.lock_units()?;
-        let first_unit = (object.id, self.get_first_unit_index());
+        let first_unit = range.unit;
         if self.id.is_some_and(|id| self.database.index.is_duplicate(first_unit, self.holder, id)) {
             return Ok(create_unchanged_output(object.row.status, &old_units));
+        }
+        if let Some(proof) = proof {
+            let (unit_index, known_version) = (first_unit.1, self.reference.version);
+            let may_be_overwritten = object.row.status.version != known_version
+                && range.offsets.start < old_units[&unit_index].get_end(unit_index);
+            order.admit_write(&range, proof, known_version, may_be_overwritten)?;
         }
         // No counter is reused, even after a failed write, which another copy may have applied.
         let counter = self.database.incarnations.create_unique_stamp(0).counter;
@@ -85,9 +99,14 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
                     UnitStamp { epoch, counter, length: unit.stamp.length.max(end as u32) };
             }
         }
-        self.write_units(object, old_units, new_units, |old_time| {
-            time.map_or(old_time, |time| time.max(Timestamp(old_time.0.saturating_add(1))))
-        })
+        self.write_units(
+            object,
+            (old_units, new_units),
+            proof.and_then(|it| it.ticket),
+            |old_time| {
+                time.map_or(old_time, |time| time.max(Timestamp(old_time.0.saturating_add(1))))
+            },
+        )
     }
 
     /// Applies the write to the units that have their previous stamp in `stamps`.
@@ -118,7 +137,7 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
         if new_units.is_empty() {
             return Ok(create_unchanged_output(object.row.status, &old_units));
         }
-        self.write_units(object, old_units, new_units, |old_time| old_time.max(modify_time))
+        self.write_units(object, (old_units, new_units), None, |old_time| old_time.max(modify_time))
     }
 
     /// See [`varve_proto::DataRequest::CheckSpace`].
@@ -139,6 +158,13 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
         self.header.ranges[0].offset / STRIPE_UNIT_BYTES
     }
 
+    /// Meaningful only for a shared write, which lies in one unit.
+    fn get_written_range(&self) -> UnitRange {
+        let ranges = &self.header.ranges;
+        let offsets = ranges[0].offset..ranges[ranges.len() - 1].get_end();
+        UnitRange { unit: (self.reference.id, self.get_first_unit_index()), offsets }
+    }
+
     fn lock_units(&self) -> Result<(LockedObject<'a, D>, UnitRows), Failure> {
         let indexes = list_unit_indexes(&self.header.ranges);
         let span = indexes[0]..indexes[indexes.len() - 1] + 1;
@@ -152,8 +178,8 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
     fn write_units(
         &self,
         mut object: LockedObject<D>,
-        mut old_units: UnitRows,
-        new_units: UnitRows,
+        (mut old_units, new_units): (UnitRows, UnitRows),
+        ticket: Option<WriteTicket>,
         update_time: impl Fn(Timestamp) -> Timestamp,
     ) -> Result<DataOutput, Failure> {
         let get_change = |(index, old): (&u64, &UnitRow)| StampChange {
@@ -198,6 +224,13 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
                 status.modify_time = update_time(status.modify_time);
                 status.version = Some(version);
             })?;
+        if self.id.is_some() {
+            self.database.write_order.record_write(
+                &self.get_written_range(),
+                ticket,
+                status.version,
+            );
+        }
         self.database.stamp_waiters.wake_waiters((object.id, unit_index), stamps[0].current);
         Ok(DataOutput::Written { status, stamps, grant })
     }
@@ -323,6 +356,10 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
                 status.version = Some(version);
             },
         )?;
+        if !image.write_ids.is_empty() {
+            let range = UnitRange { unit: (id, index), offsets: start..end };
+            database.write_order.record_write(&range, None, status.version);
+        }
         if previous.length > 0 {
             finalize_holes(&object)?;
         }

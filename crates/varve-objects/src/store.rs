@@ -26,6 +26,7 @@ use crate::row::{LOSS_KEY, UnitRow};
 use crate::session::{Session, Sessions};
 use crate::stall::StallDetector;
 use crate::validation::validate_request;
+use crate::write_order::WriteProof;
 
 /// Stored units in one reply.
 const MAX_LISTED_UNIT_COUNT: usize = 1024;
@@ -40,7 +41,7 @@ pub struct StoreSettings {
     pub checkpoint_bytes: u64,
     /// How long a client may rely on a grant.
     pub open_lease_term: Duration,
-    /// How long a mirrored shared write waits for the write before it.
+    /// How long a shared write waits for the write before it, which another client sends.
     pub max_reorder_delay: Duration,
 }
 
@@ -129,8 +130,11 @@ impl<D: Disk> Store<D> {
             Err(failure) => (Err(self.report_failure(failure)?), Bytes::new()),
         };
         let position = match request {
+            // This reveals nothing of the object, and other writes wait for its repetition.
+            _ if matches!(reply, Err(DataError::Overtaken { .. })) => 0,
             DataRequest::Read { object, .. }
             | DataRequest::Write { object, .. }
+            | DataRequest::FencedWrite { object, .. }
             | DataRequest::MirrorWrite { object, .. }
             | DataRequest::CheckSpace { object, .. }
             | DataRequest::ReadUnit { object, .. }
@@ -285,6 +289,14 @@ impl<D: Disk> Store<D> {
             LockedUnit::lock_at_epoch(database, reference, index, access)
         };
         let lock_object = |id| LockedObject::lock_units(database, id, ALL_UNITS, Access::Exclusive);
+        let write_as_primary =
+            |reference, header, shared: Option<_>, stamps_tag: Option<_>, proof| {
+                let send_stamps = stamps_tag.map(|tag| move |output| send_output(tag, output));
+                let send_stamps = send_stamps.as_ref().map(|send| send as &dyn Fn(_));
+                let (id, time) = shared.unzip();
+                WriteRequest { database, holder, reference, header, payload, id, send_stamps }
+                    .apply_as_primary(time, proof)
+            };
         let mut read_payload = Bytes::new();
         let output = match *request {
             DataRequest::Attach { .. } | DataRequest::GetStatus => {
@@ -320,12 +332,12 @@ impl<D: Disk> Store<D> {
                 lock_unit(object, unit_index, Access::Shared)?.verify_blocks()?;
                 DataOutput::Done
             }
-            DataRequest::Write { object: ref reference, ref header, shared, stamps_tag } => {
-                let send_stamps = stamps_tag.map(|tag| move |output| send_output(tag, output));
-                let send_stamps = send_stamps.as_ref().map(|send| send as &dyn Fn(_));
-                let (id, time) = shared.unzip();
-                WriteRequest { database, holder, reference, header, payload, id, send_stamps }
-                    .apply_as_primary(time)?
+            DataRequest::Write { ref object, ref header, shared, stamps_tag } => {
+                write_as_primary(object, header, shared, stamps_tag, None)?
+            }
+            DataRequest::FencedWrite { ref object, ref header, id, time, stamps_tag, ticket } => {
+                let proof = WriteProof { ticket, uptime };
+                write_as_primary(object, header, Some((id, time)), stamps_tag, Some(proof))?
             }
             DataRequest::MirrorWrite {
                 object: ref reference,

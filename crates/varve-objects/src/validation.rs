@@ -27,6 +27,7 @@ pub(crate) fn validate_request(
         DataRequest::Write { header, shared, .. } => {
             check_write(&header.ranges, payload_bytes, shared.is_some())
         }
+        DataRequest::FencedWrite { header, .. } => check_write(&header.ranges, payload_bytes, true),
         DataRequest::MirrorWrite { payload_tag: Some(_), .. } if payload_bytes == 0 => {
             Err(DataError::PayloadNotStaged)
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClientId, DataEpoch, DataSettings, DiskId, DiskVersion, InodeId, STRIPE_UNIT_BYTES, Space,
-    SpaceGrant, StampChange, Timestamp, UnitImage, UnitStamp, UnitSummary, WriteId,
+    SpaceGrant, StampChange, Timestamp, UnitImage, UnitStamp, UnitSummary, WriteId, WriteTicket,
 };
 
 /// Bytes in the payload of one read or write.
@@ -212,6 +212,16 @@ pub enum DataRequest {
     },
     /// Returns `Extents`, for up to `unit_count` units that have been written.
     ListExtents { object: ObjectReference, first_unit_index: u64, unit_count: u32 },
+    /// Since version 6. Like a shared `Write`, but gives [`DataError::Overtaken`] instead of replacing
+    /// a write that may have begun after the sender's call had ended. `ticket` is from that refusal.
+    FencedWrite {
+        object: ObjectReference,
+        header: WriteHeader,
+        id: WriteId,
+        time: Timestamp,
+        stamps_tag: Option<u64>,
+        ticket: Option<WriteTicket>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -290,6 +300,9 @@ pub enum DataError {
     PayloadNotStaged,
     #[error("{0}")]
     Failed(String),
+    /// A client whose call is still running sends its `FencedWrite` again, with `ticket`.
+    #[error("an overlapping write has arrived first")]
+    Overtaken { ticket: WriteTicket },
 }
 
 impl DataError {

@@ -39,6 +39,14 @@ pub struct WriteId {
     pub sequence: u64,
 }
 
+/// The position of a refused shared write among the overlapping ones, on one incarnation of a primary.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteTicket {
+    pub number: u64,
+    /// How often the time has doubled for which later writes wait for this one.
+    pub doubling_count: u8,
+}
+
 /// One unit of one copy. Its bytes are the message's payload.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnitImage {

@@ -1,8 +1,12 @@
 //! The mount's end of the socket.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::abortable;
@@ -10,10 +14,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use varve_client::proxy::{
-    ClusterDescription, ConnectionRequest, MAX_REQUEST_BYTES, ProxyReply, ProxyRequest,
+    ClusterDescription, ConnectionRequest, MAX_REQUEST_BYTES, ProxyCall, ProxyReply, ProxyRequest,
     RequestAuthority, append_message,
 };
 use varve_client::{Client, Connector, Error};
@@ -164,12 +169,32 @@ async fn read_bytes(
     Ok(())
 }
 
+/// Runs `call`, but never after the peer has closed `socket`. A dead process's write could otherwise
+/// replace a later one, if this process has been paused or is slow to read the end of the stream.
+async fn run_while_connected<T>(
+    socket: Option<BorrowedFd<'_>>,
+    call: impl Future<Output = T>,
+) -> T {
+    let mut call = pin!(call);
+    let is_closed = |socket| {
+        let mut sockets = [PollFd::from_borrowed_fd(socket, PollFlags::HUP)];
+        poll(&mut sockets, Some(&Timespec::default())) == Ok(1)
+    };
+    poll_fn(|context| match socket.is_some_and(is_closed) {
+        true => Poll::Pending,
+        false => call.as_mut().poll(context),
+    })
+    .await
+}
+
 async fn serve_calls(
     mut stream: UnixStream,
     executor: &Executor<'_>,
     limits: &UserLimits,
 ) -> io::Result<()> {
     let mut decoder = FrameDecoder::default();
+    // SAFETY: `stream` is a parameter, so it outlives the local variables that use `socket`.
+    let socket = unsafe { BorrowedFd::borrow_raw(stream.as_raw_fd()) };
     let (mut reader, mut writer) = stream.split();
     let mut output = Vec::new();
     let mut calls = FuturesUnordered::new();
@@ -194,8 +219,11 @@ async fn serve_calls(
                         );
                         continue;
                     };
-                    let (reply, abort_handle) =
-                        abortable(executor.answer_call(tag, call, timeout, umask));
+                    let changes_contents = call.is_change()
+                        && matches!(call, ProxyCall::File { .. } | ProxyCall::Open { .. });
+                    let socket = changes_contents.then_some(socket);
+                    let reply = executor.answer_call(tag, call, timeout, umask);
+                    let (reply, abort_handle) = abortable(run_while_connected(socket, reply));
                     abort_handles.insert(tag, abort_handle);
                     calls.push(reply.map(move |result| (result, permit)));
                 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use varve_objects::{Response, Scrubber, Session, SimulatedDisk, Store, StoreSettings};
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{
-    DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, DataSettings,
+    DataError, DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, DataSettings,
     HEARTBEAT_TAG, Space,
 };
 use varve_txn::coverage::record_mark;
@@ -392,6 +392,9 @@ impl DataServerMachine {
                     return self.crash_process(true, RESTART_DELAY, environment);
                 }
                 if let Some(mut response) = response {
+                    if let Err(DataError::Overtaken { .. }) = response.reply {
+                        record_mark("shared_write_overtaken");
+                    }
                     if let Ok(DataOutput::Status(status)) = &mut response.reply {
                         self.settings.update_status(self.index, status);
                     }

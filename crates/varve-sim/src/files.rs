@@ -68,6 +68,10 @@ pub const EVICTION_SEED_OFFSETS: std::ops::Range<u64> = 90_000_000_000..QUOTA_SE
 /// In the runs at these offsets, callers also punch holes.
 pub const PUNCH_SEED_OFFSETS: std::ops::Range<u64> = 80_000_000_000..EVICTION_SEED_OFFSETS.start;
 
+/// In the runs at these offsets, the writes of dead and cancelled callers arrive late.
+pub const DELAYED_WRITE_SEED_OFFSETS: std::ops::Range<u64> =
+    70_000_000_000..PUNCH_SEED_OFFSETS.start;
+
 const MAX_SHARD_COUNT: usize = 4;
 const OPEN_LEASE_TERM: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -163,6 +167,10 @@ impl FileRun {
         if PUNCH_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED)) {
             workload.add_punches(&mut random);
         }
+        let delays_writes = DELAYED_WRITE_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED));
+        if delays_writes {
+            workload.add_shared_overwrites();
+        }
         let workload = Rc::new(workload);
         if is_tracing {
             println!("{config:#?}\n{workload:?}");
@@ -188,6 +196,9 @@ impl FileRun {
         let history =
             Rc::new(History::new(cluster.get_config(), client_count, workload.has_sole_writer));
         let mut injector = FileInjector::new(random.fork(), client_count, history.clone());
+        if delays_writes {
+            injector.add_delayed_writes();
+        }
         let mirroring = is_mirrored.then(|| {
             Mirroring::start_workers(random.fork(), shards.clone(), &mut cluster, &mut injector)
         });

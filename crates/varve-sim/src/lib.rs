@@ -44,8 +44,8 @@ pub use description::decode_all;
 pub use disk::{Disk, DiskSpace, MemoryStore};
 pub use fault::Fault;
 pub use files::{
-    EVICTION_SEED_OFFSETS, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED,
-    FIRST_SNAPSHOT_SEED, PUNCH_SEED_OFFSETS, SimulatedShardAccess,
+    DELAYED_WRITE_SEED_OFFSETS, EVICTION_SEED_OFFSETS, FIRST_FILE_SEED, FIRST_INLINE_SEED,
+    FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED, PUNCH_SEED_OFFSETS, SimulatedShardAccess,
 };
 pub use overload::{LoadShape, Scenario, Window};
 pub use probe::Probe;

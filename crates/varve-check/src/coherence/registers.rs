@@ -119,6 +119,8 @@ struct Version<'a> {
     /// `None` precedes all times.
     start_time: Option<u64>,
     end_time: Option<u64>,
+    /// Each update that starts after this time replaces this one.
+    order_time: Option<u64>,
     loss_time: Option<u64>,
     confirmation_time: Option<u64>,
     /// The end of a call that proved that a concurrent update replaced this one.
@@ -141,6 +143,7 @@ impl<'a> LiveVersions<'a> {
             value,
             start_time: None,
             end_time: None,
+            order_time: None,
             loss_time: None,
             confirmation_time: None,
             replacement_time: u64::MAX,
@@ -148,11 +151,16 @@ impl<'a> LiveVersions<'a> {
     }
 
     fn add_version(&mut self, update: &Update, value: Value<'a>) {
+        let order_time = match value {
+            Value::Bytes(_) | Value::AnyByteOf(_) => update.end_time.min(update.call.end_time),
+            Value::Zeros | Value::IsBelowSize(_) => update.end_time,
+        };
         self.0.push(Version {
             call_index: Some(update.call_index),
             value,
             start_time: Some(update.call.start_time),
             end_time: Some(update.end_time),
+            order_time: Some(order_time),
             loss_time: update.loss_time,
             confirmation_time: update.confirmation_time,
             replacement_time: u64::MAX,
@@ -175,11 +183,11 @@ impl<'a> LiveVersions<'a> {
         }
         let permanent_start = self.find_latest_start(call, u64::MAX);
         self.0.retain(|version| {
-            version.end_time >= permanent_start && version.replacement_time >= call.start_time
+            version.order_time >= permanent_start && version.replacement_time >= call.start_time
         });
         let visible_start = self.find_latest_start(call, call.end_time);
         let candidates = self.0.iter_mut().filter(|version| {
-            version.end_time >= visible_start && version.start_time <= Some(call.end_time)
+            version.order_time >= visible_start && version.start_time <= Some(call.end_time)
         });
         candidates.collect()
     }

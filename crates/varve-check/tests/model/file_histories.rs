@@ -94,7 +94,7 @@ fn concurrent_appends_must_be_disjoint() {
 }
 
 #[test]
-fn failed_write_may_be_applied_late() {
+fn failed_write_may_be_applied_late_but_replaces_no_later_one() {
     let mut calls = create_history(&[
         (0, create_write(0, "a")),
         (1, create_write(0, "b")),
@@ -103,6 +103,8 @@ fn failed_write_may_be_applied_late() {
     ]);
     assert_eq!(find_violation(&calls), Some(3));
     calls[0].is_successful = false;
+    assert_eq!(find_violation(&calls), Some(3));
+    calls[0].end_time = calls[1].start_time;
     assert_eq!(find_violation(&calls), None);
 }
 

@@ -1,5 +1,6 @@
 //! A mount that is paused for longer than the open lease term loses its locks, and cannot write any more.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::fd::IntoRawFd;
 use std::os::unix::fs::FileExt;
@@ -7,10 +8,12 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
+use varve_client::OpenOptions;
 use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{TestCluster, require_fuse, wait_until};
 
 use crate::fixture::get_errno;
+use crate::local_access::run_with_client;
 use crate::locks::run_with_private_descriptors;
 use crate::raw_io::SharedMapping;
 
@@ -29,6 +32,25 @@ impl MountProcess {
     fn send_signal(&self, signal: i32) {
         // SAFETY: `kill` takes no pointer, and the child keeps its ID until it is reaped.
         assert_eq!(unsafe { libc::kill(self.0.id() as i32, signal) }, 0);
+    }
+
+    /// Returns once all threads have stopped.
+    fn pause_process(&self) {
+        self.send_signal(libc::SIGSTOP);
+        // SAFETY: `waitpid` accepts a null status.
+        let id =
+            unsafe { libc::waitpid(self.0.id() as i32, std::ptr::null_mut(), libc::WUNTRACED) };
+        assert_eq!(id, self.0.id() as i32);
+    }
+
+    /// Returns the inode numbers of the process's Unix sockets.
+    fn list_unix_sockets(&self) -> BTreeSet<String> {
+        let entries = fs::read_dir(format!("/proc/{}/fd", self.0.id())).unwrap();
+        let targets = Vec::from_iter(entries.filter_map(|it| fs::read_link(it.ok()?.path()).ok()));
+        let table = fs::read_to_string("/proc/net/unix").unwrap();
+        let numbers = table.lines().filter_map(|line| line.split_whitespace().nth(6));
+        let is_open = |number: &&str| targets.contains(&format!("socket:[{number}]").into());
+        numbers.filter(is_open).map(String::from).collect()
     }
 }
 
@@ -247,4 +269,37 @@ fn cached_reads_follow_the_changes_during_their_mounts_pause() {
         paused_mount.send_signal(libc::SIGCONT);
         assert_eq!(readers.each_ref().map(read_contents), new_contents);
     });
+}
+
+#[test]
+fn paused_mount_does_not_apply_the_write_of_a_library_process_that_has_ended() {
+    if !require_fuse() {
+        return;
+    }
+    let (_cluster, paused_mount, [paused_root, running_root]) = start_mounts(&[]);
+    fs::write(running_root.join("file"), b".").unwrap();
+    wait_until("the mount is ready", || paused_root.join("file").exists());
+    let earlier_sockets = paused_mount.list_unix_sockets();
+    run_with_client(&paused_root, async |client| {
+        let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+        for _ in 0..2 {
+            file.write_at(0, b"1").await.unwrap();
+            file.sync().await.unwrap();
+        }
+        paused_mount.pause_process();
+        // The end of the runtime closes the socket without another request, like a process's death.
+        let file = Box::leak(Box::new(file));
+        let mut write = Box::pin(file.write_at(0, b"2"));
+        for _ in 0..100 {
+            assert!(futures::poll!(&mut write).is_pending());
+            tokio::task::yield_now().await;
+        }
+        std::mem::forget(write);
+    });
+    assert!(!paused_mount.list_unix_sockets().is_subset(&earlier_sockets));
+    paused_mount.send_signal(libc::SIGCONT);
+    wait_until("the mount has closed the socket", || {
+        paused_mount.list_unix_sockets().is_subset(&earlier_sockets)
+    });
+    assert_eq!(fs::read(running_root.join("file")).unwrap(), b"1");
 }

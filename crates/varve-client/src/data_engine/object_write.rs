@@ -18,18 +18,14 @@ pub(crate) struct ObjectWrite {
     pub(crate) is_overwrite: bool,
     /// See [`WriteHeader::is_punch`].
     pub(crate) is_punch: bool,
+    /// A shared write is sent as [`varve_proto::DataRequest::FencedWrite`].
+    pub(crate) is_fenced: bool,
     byte_count: usize,
 }
 
 impl ObjectWrite {
     pub(crate) fn from_range(range: ObjectRange, data: Bytes) -> Self {
-        Self {
-            ranges: vec![range],
-            byte_count: data.len(),
-            payload: vec![data],
-            is_overwrite: false,
-            is_punch: false,
-        }
+        Self { ranges: vec![range], byte_count: data.len(), payload: vec![data], ..Self::default() }
     }
 
     pub(super) fn create_header(&self, checksum: u32, reserved: Space) -> WriteHeader {

@@ -149,8 +149,13 @@ impl<'a> StripeAccess<'a> {
         let write_primary = async |stamps_tag| {
             let (header, _own_reservation) = create_header(PRIMARY);
             let object = self.0.locate_copy(PRIMARY);
-            let request = DataRequest::Write { object, header, shared, stamps_tag };
-            let (output, _) = self.execute_on_primary(&request, &write.payload).await?;
+            let request = match shared.filter(|_| write.is_fenced) {
+                Some((id, time)) => {
+                    DataRequest::FencedWrite { object, header, id, time, stamps_tag, ticket: None }
+                }
+                None => DataRequest::Write { object, header, shared, stamps_tag },
+            };
+            let (output, _) = self.execute_on_primary(request, &write.payload).await?;
             self.decode_written(PRIMARY, output, unit_indexes.len())
         };
         // Returns the copy's stamps afterwards, unless the write has met a bad block.
@@ -245,15 +250,20 @@ impl<'a> StripeAccess<'a> {
         }
     }
 
-    /// Sends `request`, and again after rewriting the bad blocks that it has met.
+    /// Sends `request`, and again with a ticket, or after rewriting the bad blocks that it has met.
     async fn execute_on_primary(
         &self,
-        request: &DataRequest,
+        mut request: DataRequest,
         payload: &[Bytes],
     ) -> Result<(DataOutput, Bytes), CopyError> {
         let mut restored_offset = None;
         loop {
-            match self.0.send_request(PRIMARY, request, payload).await? {
+            match self.0.send_request(PRIMARY, &request, payload).await? {
+                Err(DataError::Overtaken { ticket: new_ticket })
+                    if let DataRequest::FencedWrite { ticket, .. } = &mut request =>
+                {
+                    *ticket = Some(new_ticket)
+                }
                 Err(DataError::DamagedObject { offset }) if Some(offset) > restored_offset => {
                     Box::pin(self.restore_unit(offset / STRIPE_UNIT_BYTES, PRIMARY)).await?;
                     restored_offset = Some(offset);
@@ -273,7 +283,7 @@ impl<'a> StripeAccess<'a> {
         let other_indexes = PRIMARY + 1..self.0.list_copies().len();
         let stamp_reads = Vec::from_iter(other_indexes.map(|it| self.read_stamp(it, unit_index)));
         let (reply, own_stamps) =
-            futures::join!(self.execute_on_primary(&request, &[]), join_all(stamp_reads));
+            futures::join!(self.execute_on_primary(request, &[]), join_all(stamp_reads));
         let (output, bytes) = reply?;
         let own_stamps = own_stamps.into_iter().collect::<Result<Vec<_>, _>>()?;
         let (status, stamp) = self.decode_data(PRIMARY, output)?;

@@ -414,6 +414,7 @@ impl<'a> SharedWrite<'a> {
             let mut write = ObjectWrite::from_range(range, payload);
             write.is_overwrite =
                 !self.is_append && offset < self.file.state.lock().cache.get_size();
+            write.is_fenced = self.client.get_active_version() >= 6;
             let id = self.unit_writes[position].id;
             match io.write_shared(stripe_index, &write, id, time).await? {
                 Some(unit_writes) => writes.merge_summary(&unit_writes),

@@ -94,6 +94,13 @@ impl Workload {
         workload
     }
 
+    /// Makes all nodes write one file, and cancel some calls.
+    pub(super) fn add_shared_overwrites(&mut self) {
+        self.paths.truncate(1);
+        self.kinds.extend([CallKind::Write; 12].into_iter().chain([CallKind::Read; 12]));
+        (self.cancels_calls, self.has_sole_writer) = (true, false);
+    }
+
     pub(super) fn add_punches(&mut self, random: &mut Rng) {
         self.kinds.extend(vec![CallKind::Punch; random.draw_from(&[2, 8])]);
     }

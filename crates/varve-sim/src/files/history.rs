@@ -207,6 +207,17 @@ impl History {
         }
     }
 
+    /// Ends the writes of `node`, which can send no further request.
+    pub(super) fn record_death(&self, node: usize) {
+        let time = self.advance_time();
+        for call in self.calls.borrow_mut().values_mut().flatten() {
+            use FileOperation::{Append, Write};
+            if call.node == node && matches!(call.operation, Write { .. } | Append { .. }) {
+                call.end_time = call.end_time.min(time);
+            }
+        }
+    }
+
     /// From now on `node` may lose its locks and unsynced writes. What its calls return must stay right.
     pub(super) fn record_eviction(&self, node: usize) {
         self.evicted_nodes.borrow_mut().push(node);

@@ -43,6 +43,10 @@ enum FaultKind {
     ClientDeath,
     /// The client dies at the end of a `BlockedDataLink`, so its writes reach only some copies.
     ClientDeathDuringWrite,
+    /// What the client sends is delayed, and it dies meanwhile.
+    ClientDeathWithDelayedPackets,
+    /// The same without the death. Its calls may time out or be cancelled meanwhile.
+    DelayedPackets,
 }
 
 const FAULT_KINDS: &[FaultKind] = {
@@ -84,6 +88,8 @@ impl FaultKind {
                 | BlockedDataLink
                 | ClientPartition
                 | ClientPause
+                | ClientDeathWithDelayedPackets
+                | DelayedPackets
         )
     }
 }
@@ -137,13 +143,24 @@ impl FileInjector {
         }
     }
 
+    /// Makes at least half of the faults delay packets.
+    pub(super) fn add_delayed_writes(&mut self) {
+        let kinds = [FaultKind::ClientDeathWithDelayedPackets, FaultKind::DelayedPackets];
+        self.kinds.extend(kinds.repeat(self.kinds.len() / 2 + 1));
+    }
+
     /// Returns whether a write may have been delayed past the reclamation of its file.
     pub(super) fn may_leave_orphans(&self) -> bool {
         use FaultKind::*;
         self.kinds.iter().any(|kind| {
             matches!(
                 kind,
-                SlowDataDisk | BlockedDataLink | ClientPartition | ClientDeathDuringWrite
+                SlowDataDisk
+                    | BlockedDataLink
+                    | ClientPartition
+                    | ClientDeathDuringWrite
+                    | ClientDeathWithDelayedPackets
+                    | DelayedPackets
             )
         })
     }
@@ -157,6 +174,7 @@ impl FileInjector {
                 Action::Apply(fault) => {
                     if let Fault::RestartClient(client) = fault {
                         self.outages.record_death(client, self.nodes[client], cluster.get_time());
+                        self.history.record_death(self.nodes[client]);
                         self.nodes[client] += self.nodes.len();
                         self.schedule_outage_check(cluster);
                     }
@@ -261,12 +279,17 @@ impl FileInjector {
                 self.actions.push_event(start + duration, Action::Apply(repair));
             }
         }
+        if let FaultKind::ClientDeathWithDelayedPackets = kind {
+            self.schedule_fault(start + duration.min(max_delay), Fault::RestartClient(client));
+        }
         let unresponsive_clients = match kind {
             FaultKind::MetadataServerPowerLoss | FaultKind::MetadataServerPause => {
                 0..self.nodes.len()
             }
             FaultKind::BlockedMetadataLinks
             | FaultKind::ClientPartition
+            | FaultKind::ClientDeathWithDelayedPackets
+            | FaultKind::DelayedPackets
             | FaultKind::ClientPause => client..client + 1,
             _ => 0..0,
         };
@@ -295,6 +318,11 @@ impl FileInjector {
         let data_server = self.victim.unwrap_or(data_server);
         let create_data_fault = |fault| Fault::DataServer(data_server, fault);
         let metadata_servers = cluster.get_all_servers().iter().map(Machine::Server);
+        let data_servers = (0..config.data_server_count)
+            .map(DataServerId)
+            .filter(|server| self.victim.is_none_or(|victim| victim == *server))
+            .map(Machine::DataServer);
+        let servers = cluster.get_all_servers().iter().map(Machine::Server).chain(data_servers);
         let (fault, repair) = match kind {
             FaultKind::DataServerCrash => (
                 create_data_fault(DataFault::Crash {
@@ -358,12 +386,10 @@ impl FileInjector {
             FaultKind::BlockedMetadataLinks => {
                 return block_links(client, metadata_servers, random);
             }
-            FaultKind::ClientPartition => {
-                let data_servers = (0..config.data_server_count)
-                    .map(DataServerId)
-                    .filter(|server| self.victim.is_none_or(|victim| victim == *server))
-                    .map(Machine::DataServer);
-                return block_links(client, metadata_servers.chain(data_servers), random);
+            FaultKind::ClientPartition => return block_links(client, servers, random),
+            FaultKind::ClientDeathWithDelayedPackets | FaultKind::DelayedPackets => {
+                let block_link = |it| crate::injector::block_link(Machine::Client(client), it);
+                return servers.map(block_link).collect();
             }
             FaultKind::ClientPause => {
                 (Fault::PauseClient(client), Some(Fault::ResumeClient(client)))

@@ -8,6 +8,7 @@ mod contended_names;
 mod contention;
 mod copies;
 mod crash_points;
+mod delayed_writes;
 mod direct_ack;
 mod directory_times;
 mod discarded_writes;
