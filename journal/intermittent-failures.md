@@ -50,4 +50,4 @@ A stop of the generator's only thread would give the same error, since its first
 ## A directory that a lossy recovery dropped
 
 `old_copy_with_followers_on_new_disks_is_recovered` once got `ENOENT` for the directory that it had made just before it saved a disk. The saved log had one transaction in doubt,
-presumably that mkdir, whose outcome the other shard had long forgotten. The test now makes another change first. Whether the recovery could find such an outcome has not been examined.
+presumably that mkdir, whose outcome the other shard had long forgotten. The test was changed to make another change first. It is restored, since the [recovery now finds such an outcome](bug-interrupted-recover.md).

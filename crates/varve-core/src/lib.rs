@@ -42,6 +42,7 @@ mod recall;
 mod record;
 mod repair_fence;
 mod replay;
+mod rollback;
 mod session;
 mod settings;
 mod shard;
@@ -72,6 +73,7 @@ pub use outbox::{ConnectionId, Destination};
 pub use record::{LogRecord, RequestRecord, TransactionRecord};
 pub use repair_fence::ScanId;
 pub use replay::Replay;
+pub use rollback::{Evidence, Rollback};
 pub use settings::{Config, Settings};
 pub use shard::ShardStateMachine;
 pub use snapshot::{
@@ -79,7 +81,7 @@ pub use snapshot::{
 };
 pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
 pub use varve_namespace::{
-    CacheLimits, ScanVisitor, StoreKey, StoreReader, ValueVisitor, WriteBatch, scan_files,
+    Action, CacheLimits, ScanVisitor, StoreKey, StoreReader, ValueVisitor, WriteBatch, scan_files,
     scan_queue,
 };
 pub use varve_txn::EngineSettings;

@@ -31,6 +31,7 @@ mod cluster;
 mod data;
 mod driver;
 mod file_paths;
+mod outcomes;
 mod repair;
 mod replacement;
 mod shards;
@@ -46,8 +47,9 @@ pub use cluster::Cluster;
 pub use data::{DataCheckOptions, DataCounts, ObjectAction, ObjectActionKind};
 
 pub use driver::{Finding, FsckReport, Progress};
+pub use outcomes::decide_in_doubt;
 pub use repair::{RepairReport, RepairSummary, repair_cluster};
-pub use replacement::retire_disk;
+pub use replacement::{retire_disk, settle_without_shards};
 use shards::ScanConnection;
 pub use varve_scan::{Fault, ScanCounts, SharedAttributes, StoredEntry};
 

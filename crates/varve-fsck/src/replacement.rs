@@ -12,6 +12,7 @@
 //!    expired. A server can be replaced about 240 times.
 //! 4. For server 0 or 1, the new disk gets a copy of the root from the other.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -25,6 +26,10 @@ use crate::shards::{ScanConnection, create_response_error};
 
 /// An inode number has room for 50 bits of sequence number.
 const MAX_FIRST_SEQUENCE: u64 = (1 << 50) - 16 * Replacement::SEQUENCE_GAP;
+/// The copies of other lost shards may have seen this many more sequence numbers than the survivors.
+const SEQUENCE_MARGIN: u64 = 1 << 36;
+/// Covers the recovery of the transactions that a shard's restart has left in doubt.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Cluster {
@@ -42,6 +47,59 @@ impl Cluster {
             total.sequence_bound = total.sequence_bound.max(status.sequence_bound);
         }
         Ok(total)
+    }
+
+    /// Fails if one of the `lost` shards serves.
+    async fn count_undecided(&mut self, lost: ShardSet) -> Result<u64> {
+        let mut undecided_count = 0;
+        for peer in lost.iter() {
+            let status = self.get_lost_peer_status(peer).await?;
+            ensure!(
+                !status.is_connected,
+                "the leader of shard {peer} is running, so its disk is not lost"
+            );
+            undecided_count += status.undecided_count;
+        }
+        Ok(undecided_count)
+    }
+
+    /// Returns the count of undecided transactions with the `lost` shards, once it is 0 or after `timeout`.
+    async fn wait_for_decisions(&mut self, lost: ShardSet, timeout: Duration) -> Result<u64> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let undecided_count = self.count_undecided(lost).await?;
+            if undecided_count == 0 || Instant::now() >= deadline {
+                return Ok(undecided_count);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Makes the survivors refuse all disks of the `lost` shards, and decide their transactions without them.
+    /// Returns the incarnation that a new disk must have.
+    async fn fence_shards(&mut self, lost: ShardSet, timeout: Duration) -> Result<u64> {
+        self.count_undecided(lost).await?;
+        let replacement =
+            Replacement { incarnation: ClusterId::generate_random().0, first_sequence: 0 };
+        for peer in lost.iter() {
+            self.broadcast_request(MaintenanceRequest::FencePeer { peer, replacement }).await?;
+        }
+        for peer in lost.iter() {
+            self.broadcast_request(MaintenanceRequest::SettleWithoutPeer { peer }).await?;
+        }
+        let undecided_count = self.wait_for_decisions(lost, timeout).await?;
+        ensure!(
+            undecided_count == 0,
+            "{undecided_count} transactions with the shards {lost:?} have no outcome yet: check that the other shards reach each other, and run the command again"
+        );
+        Ok(replacement.incarnation)
+    }
+
+    async fn choose_first_sequence(&mut self, shard: ShardId) -> Result<u64> {
+        let sequence_bound = self.get_lost_peer_status(shard).await?.sequence_bound;
+        let first_sequence = sequence_bound + Replacement::SEQUENCE_GAP + SEQUENCE_MARGIN;
+        ensure!(first_sequence <= MAX_FIRST_SEQUENCE, "shard {shard} has no inode numbers left");
+        Ok(first_sequence)
     }
 
     /// Reads the surviving replica of the root, which cannot change while the other is down.
@@ -101,38 +159,39 @@ async fn settle_lost_shard(
     lost: ShardSet,
     timeout: Duration,
 ) -> Result<Replacement> {
-    for peer in lost.iter() {
-        let is_connected = cluster.get_lost_peer_status(peer).await?.is_connected;
-        ensure!(!is_connected, "the leader of shard {peer} is running, so its disk is not lost");
-    }
-    let mut replacement =
-        Replacement { incarnation: ClusterId::generate_random().0, first_sequence: 0 };
-    for peer in lost.iter() {
-        cluster.broadcast_request(MaintenanceRequest::FencePeer { peer, replacement }).await?;
-    }
-    for peer in lost.iter() {
-        cluster.broadcast_request(MaintenanceRequest::SettleWithoutPeer { peer }).await?;
-    }
-    let deadline = Instant::now() + timeout;
-    loop {
-        let status = cluster.get_lost_peer_status(shard).await?;
-        if status.undecided_count == 0 {
-            replacement.first_sequence = status.sequence_bound + Replacement::SEQUENCE_GAP;
-            break;
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "{} transactions with shard {shard} have no outcome yet: check that the other shards reach each other, and run the command again",
-            status.undecided_count
-        );
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    ensure!(
-        replacement.first_sequence <= MAX_FIRST_SEQUENCE,
-        "shard {shard} has no inode numbers left"
-    );
+    let incarnation = cluster.fence_shards(lost, timeout).await?;
+    let replacement =
+        Replacement { incarnation, first_sequence: cluster.choose_first_sequence(shard).await? };
     cluster
         .broadcast_request(MaintenanceRequest::ForgetPeerTransactions { peer: shard, replacement })
         .await?;
     Ok(replacement)
+}
+
+/// Precedes the rollback of the `lost` shards, and returns the first sequence number of each. By that
+/// number, a shard knows to ignore what the survivors remember of it.
+///
+/// The survivors change only if they need a lost shard to decide a transaction. They keep all outcomes.
+pub async fn settle_without_shards(
+    config: &ClusterConfig,
+    lost: ShardSet,
+    timeout: Duration,
+) -> Result<BTreeMap<ShardId, u64>> {
+    let settle_transactions = async |cluster: &mut Cluster| {
+        if cluster.wait_for_decisions(lost, DECISION_TIMEOUT).await? > 0 {
+            cluster.fence_shards(lost, timeout).await?;
+        }
+        let mut first_sequences = BTreeMap::new();
+        for shard in lost.iter() {
+            first_sequences.insert(shard, cluster.choose_first_sequence(shard).await?);
+        }
+        anyhow::Ok(first_sequences)
+    };
+    let mut cluster = Cluster::connect_shards(config, lost, timeout).await?;
+    loop {
+        match settle_transactions(&mut cluster).await {
+            Ok(first_sequences) => return Ok(first_sequences),
+            Err(error) => cluster.reconnect_after_failover(error).await?,
+        }
+    }
 }

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use varve_core::{FatalError, ProtocolError, Replacement, ShardStateMachine};
+use varve_core::{FatalError, ProtocolError, Rollback, ShardStateMachine};
 use varve_proto::codec::decode_next;
 use varve_proto::{
     AccessList, LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, SectionKind, ShardId,
-    ShardSet, ShardStatus,
+    ShardStatus,
 };
 use varve_replica::{Effect, Replicator};
 
@@ -75,7 +75,7 @@ pub struct Host {
     /// Each shard's leader, as the led shards know it, and the sequence number of that map.
     leaders: (u64, Arc<[MetadataServerId]>),
     /// The first call for each shard, if its next takeover here is a forced recovery.
-    rollbacks: BTreeMap<ShardId, ServerCall>,
+    rollbacks: BTreeMap<ShardId, (LeaderEpoch, Rollback)>,
     access_list: AccessList,
     has_access_list_changed: bool,
     clients: ClientRouter,
@@ -273,18 +273,6 @@ impl Host {
         &self.context.logs.replicator
     }
 
-    /// Makes the next forced recovery of `shard` on this server call [`ShardStateMachine::log_rollback`].
-    pub fn prepare_rollback(
-        &mut self,
-        shard: ShardId,
-        replacement: Replacement,
-        fenced_shards: ShardSet,
-    ) {
-        let call =
-            move |server: &mut ShardStateMachine| server.log_rollback(replacement, fenced_shards);
-        self.rollbacks.insert(shard, Box::new(call));
-    }
-
     /// A driver uses it for an operator's requests and for a shutdown.
     #[inline]
     pub fn update_replicator<T>(&mut self, update: impl FnOnce(&mut Replicator) -> T) -> T {
@@ -308,12 +296,7 @@ impl Host {
                 Effect::StartLeading { group, epoch } => {
                     let leadership = Leadership { shard: to_shard(group), epoch };
                     self.start_leading(leadership);
-                    let entry = self.context.find_entry(leadership.shard);
-                    if let Some(call) = self.rollbacks.remove(&leadership.shard)
-                        && entry.is_some_and(|entry| entry.recovery_epoch == epoch)
-                    {
-                        self.call_server(leadership, call);
-                    }
+                    self.continue_recovery(leadership);
                     // The leader lease begins only when all earlier leases have ended.
                     self.call_server(leadership, Box::new(ShardStateMachine::skip_restart_wait));
                 }

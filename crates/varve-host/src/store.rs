@@ -324,6 +324,13 @@ impl Store {
         self.write_checkpoint(position, None, CheckpointSource::Replay(replay), demands, context);
     }
 
+    /// Returns the whole log, for a replay whose result is not stored.
+    pub(crate) fn create_inspection(&self, context: &Context) -> Box<LogReplay> {
+        let mut replay = self.create_replay(LogPosition(u64::MAX), u64::MAX, context);
+        replay.skipped_gaps = SkippedGaps::All;
+        replay
+    }
+
     /// Returns the log from the checkpoint to `end`, or to the first batch end after `max_bytes`.
     fn create_replay(&self, end: LogPosition, max_bytes: u64, context: &Context) -> Box<LogReplay> {
         let start = self.base.point.position;

@@ -5,6 +5,7 @@ mod access;
 mod admin;
 mod data_servers;
 mod exporter;
+mod inspection;
 mod maintenance;
 mod peers;
 mod shard;

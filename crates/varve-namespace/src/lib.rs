@@ -5,6 +5,7 @@ mod access;
 mod action;
 mod apply;
 mod cache;
+mod effect;
 mod entry_positions;
 mod file_locks;
 mod file_usage;
@@ -43,6 +44,7 @@ pub use action::{
 };
 pub use apply::ApplyError;
 pub use cache::{CacheLimits, Generation, LoadedValue};
+pub use effect::Effect;
 pub use file_locks::FileLockChange;
 pub use history::{
     HistoryKey, HistoryRow, Retention, SnapshotReader, scan_fallibly, scan_history_index,

@@ -69,9 +69,11 @@ pub enum AdminRequest {
     SelectShard(ShardId),
     /// An encoded `varve_replica::ReplicationRequest`. Answered by `Replication`.
     Replication(ByteBuf),
-    /// The encoded arguments of `varve_core::ShardStateMachine::log_rollback`, for the shard's next forced
-    /// recovery on this server.
+    /// An encoded `varve_core::Rollback`, for the shard's next forced recovery on this server.
     PrepareRollback(ShardId, ByteBuf),
+    /// From format 6: an encoded `varve_scan::InspectionRequest` for this server's replica of the shard.
+    /// Answered by `Maintenance`.
+    InspectReplica(ShardId, ByteBuf),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

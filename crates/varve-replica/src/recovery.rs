@@ -6,8 +6,8 @@
 //! counts as lacking changes, because nothing shows who the last members were. It first has each
 //! running copy read in full, at the rate of a copy.
 //!
-//! Before a shard restarts from a copy that lacks changes, the other shards decide its open
-//! transactions as for a lost disk. Its sessions expire, and it reuses no inode number. If a copy that
+//! Before a shard restarts from a copy that lacks changes, the other shards decide their open
+//! transactions with it, and it gets the outcomes of its own from them. Its sessions expire, and it reuses no inode number. If a copy that
 //! seemed complete proves to be old, the shard stops again, and a second `varve recover` treats it this
 //! way.
 

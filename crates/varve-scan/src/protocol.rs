@@ -1,7 +1,7 @@
 //! Messages between the driver of a check and the scanner on each shard.
 
 use serde::{Deserialize, Serialize};
-use varve_core::{LostPeerStatus, Replacement, RootCopy};
+use varve_core::{Evidence, LostPeerStatus, Replacement, RootCopy, TransactionRecord};
 use varve_namespace::Action;
 use varve_proto::{
     DirectoryHandle, FilePage, InodeId, Name, ShardId, Snapshot, SnapshotEpoch, TransactionId,
@@ -146,4 +146,22 @@ pub enum MaintenanceResponse {
     /// For each action, whether it was applied.
     Repaired(Vec<bool>),
     LostPeer(LostPeerStatus),
+}
+
+/// Transaction records in one message of an inspection. It keeps messages within a frame.
+pub const MAX_INSPECTED_COUNT: usize = 1024;
+
+/// The contents of `AdminRequest::InspectReplica`. It changes nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InspectionRequest {
+    /// Lists a page of the transactions without an outcome, by ID. Answered by `InDoubt`.
+    ListInDoubt { after: Option<TransactionId> },
+    /// Answered by `Evidence`, with one element for each record.
+    FindEvidence(Vec<TransactionRecord>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InspectionResponse {
+    InDoubt(Vec<TransactionRecord>),
+    Evidence(Vec<Evidence>),
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use varve_core::Rollback;
 use varve_host::Host;
-use varve_proto::{AccessList, ClientId, MetadataServerId, Timestamp};
+use varve_proto::{AccessList, ClientId, MetadataServerId, ShardId, Timestamp};
 use varve_replica::{ClusterMap, GroupId, ReplicationRequest};
 
 use crate::cluster::{Cluster, draw_clock};
@@ -81,6 +82,17 @@ impl Cluster {
         let submit = |host: &mut Host| host.update_replicator(|it| it.submit_request(request));
         let result = self.servers[server.to_index()].update_host(submit, &mut self.environment);
         result.unwrap_or_else(|| Err(format!("server {server} does not respond")))
+    }
+
+    /// Has `server` apply `rollback` in its next forced recovery of `shard`.
+    pub fn prepare_rollback(
+        &mut self,
+        server: MetadataServerId,
+        shard: ShardId,
+        rollback: Rollback,
+    ) {
+        let prepare = |host: &mut Host| host.prepare_rollback(shard, rollback);
+        self.servers[server.to_index()].update_host(prepare, &mut self.environment);
     }
 
     /// Acts like `varve recover` for a shard that has an intact member.

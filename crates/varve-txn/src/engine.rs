@@ -71,6 +71,15 @@ pub struct EngineStatus {
     pub awaited_peers: ShardSet,
 }
 
+/// What a shard's log shows of one transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TransactionState {
+    Unseen,
+    Prepared,
+    Decided(Outcome),
+    Forgotten,
+}
+
 pub(crate) enum Phase<P> {
     /// Only Paxos state: on a witness, or on a participant that has not seen the record.
     Unprepared,
@@ -354,6 +363,17 @@ impl<P> Engine<P> {
     pub fn is_prepared_or_decided(&mut self, id: TransactionId) -> bool {
         self.get_transaction(id)
             .is_some_and(|transaction| !matches!(transaction.phase, Phase::Unprepared))
+    }
+
+    pub fn get_state(&mut self, id: TransactionId) -> TransactionState {
+        let is_issued = id.coordinator != self.shard || id.sequence < self.next_sequence;
+        let is_forgotten = is_issued && self.is_forgotten(id);
+        match self.get_transaction(id).map(|transaction| &transaction.phase) {
+            Some(Phase::Prepared { .. }) => TransactionState::Prepared,
+            Some(Phase::Decided(outcome)) => TransactionState::Decided(*outcome),
+            None if is_forgotten => TransactionState::Forgotten,
+            None | Some(Phase::Unprepared) => TransactionState::Unseen,
+        }
     }
 
     /// Changes the table as `record` says. Live operation and replay both pass through here.

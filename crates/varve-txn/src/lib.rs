@@ -17,7 +17,7 @@ mod slab_map;
 mod timeout;
 mod topology;
 
-pub use engine::{Decision, Engine, EngineSettings, EngineStatus};
+pub use engine::{Decision, Engine, EngineSettings, EngineStatus, TransactionState};
 pub use lock::{Conflict, LockHolder, LockKey, LockMode, LockSet, LockTable, Waiter, WaiterId};
 pub use message::{
     Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy, SettledRange,

@@ -5,10 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use varve_cluster::Redundancy;
-use varve_core::Replacement;
-use varve_fsck::retire_disk;
-use varve_net::{AdminConnection, AdminRequest, ClusterConfig, ClusterId};
-use varve_proto::codec::encode_value;
+use varve_net::{ClusterConfig, ClusterId};
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{MetadataServerId, MetadataServerSet, ShardId, ShardSet};
 use varve_replica::{
@@ -16,6 +13,7 @@ use varve_replica::{
 };
 
 use super::operator::{MAP_CHANGE_TIMEOUT, Operator, POLL_INTERVAL, REQUEST_TIMEOUT};
+use super::rollback::roll_back_shards;
 use crate::text::{join_servers, write_stdout};
 
 /// A shard counts as lost only if it has no leader for this long, which no failover takes.
@@ -41,13 +39,20 @@ pub(crate) struct RecoveryOptions {
 }
 
 /// The recovery of one shard.
-struct Recovery {
-    shard: ShardId,
-    server: MetadataServerId,
+pub(super) struct Recovery {
+    pub(super) shard: ShardId,
+    pub(super) server: MetadataServerId,
     /// Of the shard's entry in the map.
     version: u64,
     /// `None` if the shard restarts empty.
-    source: Option<RecoverySource>,
+    pub(super) source: Option<RecoverySource>,
+}
+
+impl Recovery {
+    pub(super) fn create_request(&self) -> ReplicationRequest {
+        let (group, starts_empty) = (GroupId(self.shard.0.into()), self.source.is_none());
+        ReplicationRequest::ForceRecovery { group, version: self.version, starts_empty }
+    }
 }
 
 pub(super) async fn recover_shards(
@@ -138,22 +143,17 @@ pub(super) async fn recover_shards(
         )
     );
     let mut down_shards = lost_shards - complete.iter().map(|recovery| recovery.shard).collect();
-    let shard_count = redundancy.map.groups.len();
-    if down_shards.len() == shard_count {
+    if down_shards.len() == redundancy.map.groups.len() {
         // No shard is left to decide transactions. Those with a copy do so for the empty ones.
         let copies = Vec::from_iter(incomplete.extract_if(.., |it| it.source.is_some()));
-        let replacement = Replacement {
-            incarnation: ClusterId::generate_random().0,
-            first_sequence: Replacement::SEQUENCE_GAP,
-        };
-        for recovery in &copies {
-            send_rollback(operator, recovery, replacement, down_shards).await?;
-        }
-        force_recoveries(operator, &copies).await?;
+        roll_back_shards(operator, &redundancy.map, &copies, down_shards).await?;
         down_shards = down_shards - copies.iter().map(|recovery| recovery.shard).collect();
     }
-    prepare_rollbacks(operator, shard_count, &incomplete, down_shards).await?;
-    force_recoveries(operator, &incomplete).await?;
+    ensure!(
+        down_shards.len() < redundancy.map.groups.len(),
+        "no shard has a copy, so there is nothing to recover: create a new cluster"
+    );
+    roll_back_shards(operator, &redundancy.map, &incomplete, down_shards).await?;
     eprintln!(
         "Recovered {} shards. Run `varve fsck --repair`. Each server saves its rejected copies in \
          the subdirectory `rejected` of its directory.",
@@ -365,11 +365,16 @@ pub(crate) async fn is_refusing(config: &ClusterConfig, server: MetadataServerId
 
 /// Returns once the shards serve.
 async fn force_recoveries(operator: &Operator, recoveries: &[&Recovery]) -> anyhow::Result<()> {
-    for &&Recovery { shard, server, version, source } in recoveries {
-        let (group, starts_empty) = (GroupId(shard.0.into()), source.is_none());
-        let request = ReplicationRequest::ForceRecovery { group, version, starts_empty };
-        operator.send_request(server, &request).await??;
+    for recovery in recoveries {
+        operator.send_request(recovery.server, &recovery.create_request()).await??;
     }
+    wait_for_leaders(operator, recoveries).await
+}
+
+pub(super) async fn wait_for_leaders(
+    operator: &Operator,
+    recoveries: &[&Recovery],
+) -> anyhow::Result<()> {
     let is_recovered = |redundancy: &Redundancy| {
         let shards = redundancy.list_shards();
         recoveries.iter().all(|recovery| shards[recovery.shard.to_index()].leader.is_some())
@@ -377,44 +382,4 @@ async fn force_recoveries(operator: &Operator, recoveries: &[&Recovery]) -> anyh
     tokio::time::timeout(MAP_CHANGE_TIMEOUT, operator.wait_until(is_recovered)).await.context(
         "a recovered shard does not serve. If its copy has proved to be old, run the command again",
     )?
-}
-
-/// Has the other shards decide the transactions of `down_shards` as for lost disks. A copy that
-/// lacks a vote could otherwise abort a transaction that has committed.
-async fn prepare_rollbacks(
-    operator: &Operator,
-    shard_count: usize,
-    recoveries: &[&Recovery],
-    down_shards: ShardSet,
-) -> anyhow::Result<()> {
-    let mut config = operator.config.clone();
-    config.raise_shard_count(shard_count);
-    let mut replacements = Vec::new();
-    for recovery in recoveries {
-        replacements
-            .push(retire_disk(&config, recovery.shard, down_shards, MAP_CHANGE_TIMEOUT).await?.0);
-    }
-    // Each call has fenced all of `down_shards` with its own incarnation.
-    let Some(&Replacement { incarnation, .. }) = replacements.last() else { return Ok(()) };
-    for (recovery, replacement) in recoveries.iter().zip(replacements) {
-        let replacement = Replacement { incarnation, ..replacement };
-        send_rollback(operator, recovery, replacement, down_shards).await?;
-    }
-    Ok(())
-}
-
-async fn send_rollback(
-    operator: &Operator,
-    recovery: &Recovery,
-    replacement: Replacement,
-    fenced_shards: ShardSet,
-) -> anyhow::Result<()> {
-    let rollback = encode_value(&(replacement, fenced_shards));
-    let mut connection =
-        AdminConnection::connect_server(&operator.config, &operator.credentials, recovery.server)
-            .await?;
-    connection
-        .send_request(&AdminRequest::PrepareRollback(recovery.shard, rollback.into()))
-        .await?;
-    Ok(())
 }

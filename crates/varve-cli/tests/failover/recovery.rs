@@ -144,8 +144,6 @@ fn shard_without_a_running_copy_is_not_fenced() {
 fn old_copy_with_followers_on_new_disks_is_recovered() {
     let cluster = start_settled_cluster(6);
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
-    // The saved log must have the mkdir's outcome, which the other shards forget.
-    cluster.run_successfully(["touch", "/directory/first"]);
     let [first, second, survivor] = get_first_targets(&cluster);
     cluster.save_disk(survivor).unwrap();
     cluster.start_server(survivor).unwrap();
@@ -342,4 +340,39 @@ fn only_copy_from_a_server_that_had_not_stopped_needs_the_operators_confirmation
     std::fs::remove_file(cluster.get_server_directory(server).join("log-fingerprint")).unwrap();
     cluster.start_server(server).unwrap();
     cluster.run_successfully(["touch", "/directory/file"]);
+}
+
+/// Leaves shard 0 with one running copy, which lacks `/directory/later`. Returns its other servers.
+fn lose_quorum_of_first_shard(cluster: &TestCluster) -> MetadataServerSet {
+    let [outdated, first, second] = get_first_targets(cluster);
+    cluster.kill_server(outdated).unwrap();
+    wait_for_redundancy(cluster, "the server has left its sets", |redundancy| {
+        redundancy.is_serving() && redundancy.map.groups.iter().all(|it| !it.has_member(outdated))
+    });
+    cluster.run_successfully(["touch", "/directory/later"]);
+    let members = MetadataServerSet::from_iter([first, second]);
+    cluster.kill_running_servers(members).unwrap();
+    cluster.start_server(outdated).unwrap();
+    members
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_that_ends_before_its_change_of_the_map_refuses_no_intact_copy() {
+    let cluster = start_settled_cluster(6);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    cluster.run_successfully(["touch", "/directory/first"]);
+    wait_until("no transaction is unsettled", || {
+        let status = cluster.run_command(["status", "--json"]).expect_json();
+        status["servers"].as_array().unwrap().iter().all(|it| it["unsettled_count"] == 0)
+    });
+    let members = tokio::task::block_in_place(|| lose_quorum_of_first_shard(&cluster));
+    let report = cluster.run_command(["recover"]).stdout;
+    let numbers = report.lines().filter_map(|it| it.strip_prefix("Shard ")?.split(' ').next());
+    let lost_shards = numbers.map(|it| varve_proto::ShardId(it.parse().unwrap())).collect();
+    let (config, timeout) = (cluster.load_config().unwrap(), std::time::Duration::from_secs(120));
+    varve_fsck::settle_without_shards(&config, lost_shards, timeout).await.unwrap();
+
+    cluster.start_metadata_servers(members).unwrap();
+    let listing = cluster.run_successfully(["ls", "--timeout", "120", "/directory"]);
+    assert_eq!(listing, "first\nlater\n");
 }

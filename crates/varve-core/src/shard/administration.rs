@@ -3,8 +3,7 @@
 use varve_namespace::Action;
 use varve_proto::{
     DataRepairStatus, DataServerId, DataSettings, EpochFilter, HoldClock, InodeId, LogPosition,
-    QueueReason, ReclaimBatch, ReclaimStep, SessionId, ShardCounters, ShardId, ShardSet,
-    ShardStatus,
+    QueueReason, ReclaimBatch, ReclaimStep, SessionId, ShardCounters, ShardId, ShardStatus,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Effects, EngineRecord, Outcome, SettledRange};
@@ -14,6 +13,7 @@ use crate::context::Context;
 use crate::maintenance::{attempt_repair, get_lost_peer_status, reclaim_files};
 use crate::{
     ClusterSnapshotState, LatencyHistogram, LogRecord, LostPeerStatus, RepairStatus, Replacement,
+    Rollback,
 };
 
 impl ShardStateMachine {
@@ -256,20 +256,21 @@ impl ShardStateMachine {
         self.log_engine_record(replacement.create_settled_record(peer));
     }
 
-    /// Continues from a copy that lacks durable records, after the other shards have taken those three
-    /// steps for all of `fenced_shards`. This shard then never answers for an earlier transaction, and
-    /// reuses no sequence number or session. Call it before any peer or client connects.
-    ///
-    /// If `fenced_shards` has all shards, `first_sequence` counts from this copy's next number.
-    pub fn log_rollback(&mut self, mut replacement: Replacement, fenced_shards: ShardSet) {
+    /// Continues from a copy that lacks durable records, once no other shard has an undecided transaction
+    /// with one of the fenced shards. This shard then never answers for an earlier transaction, and reuses
+    /// no sequence number or session. Call it before any peer or client connects.
+    pub fn log_rollback(&mut self, rollback: Rollback) {
         assert!(!self.is_serving(), "shard {} is already serving", self.context.id);
-        if fenced_shards.contains_all(self.context.membership.get_all_shards()) {
-            replacement.first_sequence += self.context.database.engine.get_next_id().sequence;
-        }
+        let Rollback { mut replacement, fenced_shards, committed_ids } = rollback;
+        let next_sequence = self.context.database.engine.get_next_id().sequence;
+        replacement.first_sequence =
+            replacement.first_sequence.max(next_sequence + Replacement::SEQUENCE_GAP);
         let prepared = self.context.database.engine.iterate_prepared();
         for id in Vec::from_iter(prepared.map(|prepared| prepared.record.header.id)) {
             record_mark("prepared_transaction_rolled_back");
-            self.log_engine_record(EngineRecord::Outcome { id, outcome: Outcome::Abort });
+            let outcome =
+                if committed_ids.contains(&id) { Outcome::Commit } else { Outcome::Abort };
+            self.log_engine_record(EngineRecord::Outcome { id, outcome });
             self.run_ready_work();
             // The true outcome may differ, so this one is forgotten before a peer can ask for it.
             let announcement =

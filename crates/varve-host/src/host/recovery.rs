@@ -1,11 +1,11 @@
-//! The stores of new shards, and the copies that a forced recovery rejects.
+//! The stores of new shards, the start after a forced recovery, and the copies that it rejects.
 
-use varve_core::create_initial_writes;
+use varve_core::{Rollback, ShardStateMachine, create_initial_writes};
 use varve_proto::{LeaderEpoch, ShardId, Timestamp};
 
 use super::Host;
 use crate::shard_logs::to_group;
-use crate::{CopyWrites, Job, LogEntry, Notice, ReplicaBase, StoreId};
+use crate::{CopyWrites, Job, Leadership, LogEntry, LogReplay, Notice, ReplicaBase, StoreId};
 
 /// What a driver needs to save a replica outside the server's own log and stores.
 pub struct RejectedCopy {
@@ -19,6 +19,42 @@ pub struct RejectedCopy {
 const LOG_BATCH_BYTES: usize = 1 << 20;
 
 impl Host {
+    /// Returns the store and the whole log of this server's replica of `shard`, for a read-only replay.
+    pub fn read_replica_log(&self, shard: ShardId) -> Option<(StoreId, Box<LogReplay>)> {
+        let store = self.stores.iterate_stores().find(|store| store.get_id().shard == shard)?;
+        self.context.logs.get_end(shard)?;
+        Some((store.get_id(), store.create_inspection(&self.context)))
+    }
+
+    /// Makes a forced recovery of `shard` in its next epoch call [`ShardStateMachine::log_rollback`].
+    pub fn prepare_rollback(&mut self, shard: ShardId, rollback: Rollback) {
+        if let Some(entry) = self.context.find_entry(shard) {
+            self.rollbacks.insert(shard, (entry.epoch.get_next(), rollback));
+        }
+    }
+
+    /// Applies the prepared rollback to a shard that a forced recovery starts. A shard that may need one
+    /// which this server does not have, as after a restart, awaits another recovery.
+    pub(super) fn continue_recovery(&mut self, leadership: Leadership) {
+        let Leadership { shard, epoch } = leadership;
+        let rollback = self.rollbacks.remove(&shard);
+        let Some(recovery_epoch) = self.context.find_entry(shard).map(|it| it.recovery_epoch)
+        else {
+            return;
+        };
+        let log_end = self.get_replicator().get_log_end(to_group(shard));
+        match rollback {
+            // The first batch of the recovered shard has the rollback.
+            _ if log_end.is_none_or(|end| end.epoch >= recovery_epoch) => {}
+            None if epoch == recovery_epoch => {}
+            Some((rollback_epoch, rollback)) if [epoch, rollback_epoch] == [recovery_epoch; 2] => {
+                let call = |server: &mut ShardStateMachine| server.log_rollback(rollback);
+                self.call_server(leadership, Box::new(call));
+            }
+            _ => self.await_recovery(shard, "its recovery was interrupted".into()),
+        }
+    }
+
     pub(super) fn create_empty_store(&mut self, shard: ShardId) {
         if self.context.logs.list_unreplicated().contains(&shard) {
             // The shard has a store, whose log the replicator is about to get.

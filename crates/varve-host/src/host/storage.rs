@@ -70,14 +70,18 @@ impl Host {
         } else if is_log_old && !self.context.has_other_member(shard) {
             self.stores.invalidate_store(shard, &error.to_string(), &mut self.context);
             self.apply_effects();
+        } else if is_log_old {
+            self.await_recovery(shard, error.to_string());
         } else {
-            if is_log_old {
-                self.storage_monitor.suspensions.mark_outdated(shard, &self.context);
-                let text = format!("shard {shard} lacks changes, and awaits `varve recover`");
-                self.context.notices.push_back(Notice::Error(text));
-            }
             self.suspend_shard(shard, error.to_string());
         }
+    }
+
+    pub(super) fn await_recovery(&mut self, shard: ShardId, cause: String) {
+        self.storage_monitor.suspensions.mark_outdated(shard, &self.context);
+        let text = format!("shard {shard} lacks changes, and awaits `varve recover`");
+        self.context.notices.push_back(Notice::Error(text));
+        self.suspend_shard(shard, cause);
     }
 
     /// Stops a shard whose state machine has failed. The server and its copy are unaffected, unless

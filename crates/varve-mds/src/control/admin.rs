@@ -1,7 +1,7 @@
 //! Answers administration requests.
 
 use anyhow::{Context, Result, ensure};
-use varve_core::ShardStateMachine;
+use varve_core::{Rollback, ShardStateMachine};
 use varve_host::Host;
 use varve_net::{AdminRequest, AdminResponse, Connection};
 use varve_proto::ShardId;
@@ -147,12 +147,13 @@ impl Control {
                 Ok(AdminResponse::Replication(response.into()))
             }
             AdminRequest::PrepareRollback(shard, rollback) => {
-                let (replacement, fenced_shards) = decode_value(&rollback)?;
-                self.call_host(move |host| {
-                    host.prepare_rollback(shard, replacement, fenced_shards)
-                })
-                .await?;
+                let rollback = Rollback::decode(&rollback)?;
+                self.call_host(move |host| host.prepare_rollback(shard, rollback)).await?;
                 Ok(AdminResponse::Done)
+            }
+            AdminRequest::InspectReplica(shard, request) => {
+                let response = self.inspect_replica(shard, decode_value(&request)?).await?;
+                Ok(AdminResponse::Maintenance(encode_value(&response).into()))
             }
             AdminRequest::WriteCheckpoint => {
                 for shard in self.list_shards().await?.0 {

@@ -6,14 +6,17 @@ use fastrand::Rng;
 use varve_check::history::Recorder;
 use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
 use varve_client::Client;
-use varve_core::{Replacement, StoreReader, create_replacement_writes};
-use varve_fsck::{Fault as Damage, check_stores};
+use varve_core::{Replacement, Rollback, StoreReader, create_replacement_writes};
+use varve_fsck::{Fault as Damage, Finding, check_stores};
 use varve_proto::{DirectoryHandle, MetadataServerId, Node, ShardId, ShardSet};
 use varve_sim::{Cluster, ClusterConfig, Disk, Fault, MemoryStore, PROGRESS_TIMEOUT, Task};
 
 use crate::support::*;
 
-fn start_callers(cluster: &mut Cluster, workload: &Rc<Workload<Client>>) -> Vec<Task<()>> {
+pub(crate) fn start_callers(
+    cluster: &mut Cluster,
+    workload: &Rc<Workload<Client>>,
+) -> Vec<Task<()>> {
     let start_caller = |_| {
         let workload = workload.clone();
         cluster.spawn_task(0, async move |client| {
@@ -25,7 +28,7 @@ fn start_callers(cluster: &mut Cluster, workload: &Rc<Workload<Client>>) -> Vec<
     (0..8).map(start_caller).collect()
 }
 
-fn flush_logs(cluster: &mut Cluster, servers: ShardSet) {
+pub(crate) fn flush_logs(cluster: &mut Cluster, servers: ShardSet) {
     for id in servers.iter() {
         let position = cluster.update_state_machine(id, |shard| shard.request_log_flush()).unwrap();
         let is_durable =
@@ -100,7 +103,7 @@ fn is_explained_by_loss(damage: &Damage, lost: ShardId) -> bool {
     }
 }
 
-fn start_workload(server_count: u8, seed: u64) -> (Cluster, Rc<Workload<Client>>) {
+pub(crate) fn start_workload(server_count: u8, seed: u64) -> (Cluster, Rc<Workload<Client>>) {
     // The audit would count an outcome that only the lost disk held.
     let config =
         ClusterConfig { is_auditing: false, ..ClusterConfig::new(server_count.into(), seed) };
@@ -132,6 +135,13 @@ fn run_scenario(seed: u64) -> bool {
     assert!(cluster.run_until(PROGRESS_TIMEOUT, |_| tasks.iter().all(Task::is_finished)));
     cluster.wait_until_settled();
 
+    for finding in list_findings(&mut cluster) {
+        assert!(is_explained_by_loss(&finding.fault, lost), "seed {seed}: {finding:?}");
+    }
+    was_blocked
+}
+
+pub(crate) fn list_findings(cluster: &mut Cluster) -> Vec<Finding> {
     let servers = cluster.get_all_shards();
     for id in servers.iter().chain(servers.iter()) {
         cluster.write_checkpoint(id);
@@ -141,11 +151,7 @@ fn run_scenario(seed: u64) -> bool {
             .iter()
             .map(|id| &cluster.get_disk(id.to_unreplicated_server()).store as &dyn StoreReader),
     );
-    let report = check_stores(&stores, DirectoryHandle::create_root(server_count.into())).unwrap();
-    for finding in report.findings {
-        assert!(is_explained_by_loss(&finding.fault, lost), "seed {seed}: {finding:?}");
-    }
-    was_blocked
+    check_stores(&stores, DirectoryHandle::create_root(servers.len())).unwrap().findings
 }
 
 #[test]
@@ -169,7 +175,9 @@ fn shard_that_is_rolled_back_to_an_old_copy_settles_with_its_peers() {
         let (replacement, _) = retire_disk(&mut cluster, lost);
         cluster.replace_disk(lost.to_unreplicated_server(), copy);
         cluster.apply_fault(Fault::StartServer(lost.to_unreplicated_server()));
-        cluster.update_state_machine(lost, |shard| shard.log_rollback(replacement, lost.into()));
+        let rollback =
+            Rollback { replacement, fenced_shards: lost.into(), committed_ids: Default::default() };
+        cluster.update_state_machine(lost, |shard| shard.log_rollback(rollback));
 
         tasks.extend(start_callers(&mut cluster, &workload));
         assert!(cluster.run_until(PROGRESS_TIMEOUT, |_| tasks.iter().all(Task::is_finished)));

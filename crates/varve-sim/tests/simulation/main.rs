@@ -44,6 +44,7 @@ mod removal_batches;
 mod renewals;
 mod replication;
 mod requests;
+mod rollback;
 mod seeds;
 mod shared_files;
 mod snapshot_contents;

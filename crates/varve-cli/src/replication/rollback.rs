@@ -1,0 +1,114 @@
+//! The restart of shards from copies that lack changes, for `varve recover`.
+//!
+//! The other shards first decide their own transactions with these shards. Usually they already have, and
+//! nothing changes before the first shard's entry in the cluster map does. Otherwise, and before format 6,
+//! they first refuse all present copies, so that an interrupted command must be repeated. That loses
+//! nothing more: it then takes the longest log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+
+use anyhow::Context;
+use varve_core::{Action, Replacement, Rollback, TransactionRecord};
+use varve_fsck::{decide_in_doubt, retire_disk, settle_without_shards};
+use varve_net::{AdminConnection, AdminRequest, ClusterId};
+use varve_proto::ShardSet;
+use varve_proto::codec::encode_value;
+use varve_replica::ClusterMap;
+
+use super::operator::{MAP_CHANGE_TIMEOUT, Operator};
+use super::recovery::{Recovery, wait_for_leaders};
+use crate::text::{escape_bytes, write_stdout};
+
+/// Restarts the shards of `recoveries`, and returns once they serve. All shards but `down_shards` serve.
+pub(super) async fn roll_back_shards(
+    operator: &Operator,
+    map: &ClusterMap,
+    recoveries: &[&Recovery],
+    down_shards: ShardSet,
+) -> anyhow::Result<()> {
+    if recoveries.is_empty() {
+        return Ok(());
+    }
+    let mut config = operator.config.clone();
+    config.raise_shard_count(map.groups.len());
+    let mut incarnation = ClusterId::generate_random().0;
+    let mut first_sequences = BTreeMap::new();
+    let has_survivor = down_shards.len() < map.groups.len();
+    if has_survivor && map.active_version >= 6 {
+        first_sequences = settle_without_shards(&config, down_shards, MAP_CHANGE_TIMEOUT).await?;
+    } else if has_survivor {
+        for &&Recovery { shard, .. } in recoveries {
+            // Each call fences all of `down_shards` with its own incarnation.
+            let (replacement, _) =
+                retire_disk(&config, shard, down_shards, MAP_CHANGE_TIMEOUT).await?;
+            incarnation = replacement.incarnation;
+            first_sequences.insert(shard, replacement.first_sequence);
+        }
+    }
+    let mut decisions = Vec::new();
+    if map.active_version >= 6 {
+        let copies = recoveries.iter().filter(|it| it.source.is_some());
+        let copies = copies.map(|it| (it.shard, it.server)).collect();
+        decisions = decide_in_doubt(&config, &copies, down_shards).await?;
+    } else {
+        write_stdout(
+            "Before `varve upgrade finalize`, the copies' transactions in doubt all abort.\n",
+        )?;
+    }
+    let aborted = decisions.iter().filter(|(_, is_committed)| !is_committed);
+    write_stdout(String::from_iter(aborted.filter_map(|(record, _)| describe_abort(record))))?;
+
+    for recovery in recoveries {
+        let Recovery { shard, server, .. } = **recovery;
+        let committed_ids =
+            BTreeSet::from_iter(decisions.iter().filter_map(|(it, is_committed)| {
+                (*is_committed && it.header.participants.contains(shard)).then_some(it.header.id)
+            }));
+        let first_sequence =
+            first_sequences.get(&shard).copied().unwrap_or(Replacement::SEQUENCE_GAP);
+        let replacement = Replacement { incarnation, first_sequence };
+        let rollback = Rollback { replacement, fenced_shards: down_shards, committed_ids };
+        // On one connection, because a restart of the server forgets the rollback.
+        let send_requests = async {
+            let mut connection =
+                AdminConnection::connect_server(&config, &operator.credentials, server).await?;
+            let request = AdminRequest::PrepareRollback(shard, rollback.encode().into());
+            connection.send_request(&request).await?;
+            let request =
+                AdminRequest::Replication(encode_value(&recovery.create_request()).into());
+            anyhow::Ok(connection.send_request(&request).await?)
+        };
+        let result = tokio::time::timeout(MAP_CHANGE_TIMEOUT, send_requests).await;
+        result.unwrap_or_else(|timeout| Err(timeout.into())).with_context(|| {
+            format!("metadata server {server} has not confirmed the recovery of shard {shard}: run the command again")
+        })?;
+    }
+    wait_for_leaders(operator, recoveries).await
+}
+
+/// Returns `None` for a transaction that changes nothing that users see.
+fn describe_abort(record: &TransactionRecord) -> Option<String> {
+    record.request.as_ref()?.result.ok()?;
+    let mut changes = String::new();
+    for step in &record.steps {
+        _ = match &step.action {
+            Action::SetEntry { directory, name, old, new, .. } if old != new => write!(
+                changes,
+                ", {} \"{}\" in directory {}",
+                if new.is_some() { "adds" } else { "removes" },
+                escape_bytes(name.as_bytes()),
+                directory.inode
+            ),
+            Action::SetDirectoryAttributes { directory, .. }
+            | Action::SetDirectoryFields { directory, .. }
+            | Action::SetDirectoryAcls { directory, .. }
+            | Action::SetDirectoryXattrs { directory, .. } => {
+                write!(changes, ", changes the attributes of directory {directory}")
+            }
+            _ => Ok(()),
+        };
+    }
+    let (id, changes) = (record.header.id, changes.strip_prefix(", ")?);
+    Some(format!("Aborting transaction {id}, which {changes}.\n"))
+}

@@ -1,0 +1,125 @@
+//! The outcomes of the transactions that are in doubt in a copy which lacks durable records.
+//!
+//! Such a copy may have lost its votes and promises, so it cannot take part in their recovery. Before it
+//! restarts, `varve recover` asks the other participants, whether they serve or are copies themselves.
+//!
+//! | The first of these that holds | Outcome |
+//! |---|---|
+//! | A serving shard, or else a copy, has the outcome | That one. It always does if the copy is complete and a participant serves |
+//! | A participant has forgotten the outcome, and has a result that only this operation produces | Commit |
+//! | A participant has never seen the transaction, has no copy, or lacks one of its results | Abort |
+//! | All have the record without an outcome | Commit, which a client may have been told |
+//! | The other participants' keys agree with the transaction | Commit, unless that could remove a file's last link in a copy |
+//! | Otherwise | Abort |
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use varve_namespace::{Action, Effect, StoreReader};
+use varve_proto::codec::{DecodeError, append_encoded, decode_next, encode_value};
+use varve_proto::{ShardId, ShardSet, TransactionId};
+use varve_txn::{Outcome, TransactionState};
+
+use crate::{Replacement, Replay, TransactionRecord};
+
+/// The arguments of [`crate::ShardStateMachine::log_rollback`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Rollback {
+    pub replacement: Replacement,
+    /// The shards that restart from incomplete copies or empty. Their other copies are refused.
+    pub fenced_shards: ShardSet,
+    /// The copy's other transactions without an outcome abort. It is empty before format 6.
+    pub committed_ids: BTreeSet<TransactionId>,
+}
+
+impl Rollback {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = encode_value(&(self.replacement, self.fenced_shards));
+        self.committed_ids.iter().for_each(|id| append_encoded(id, &mut bytes));
+        bytes
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (replacement, fenced_shards) = decode_next(&mut bytes)?;
+        let mut committed_ids = BTreeSet::new();
+        while !bytes.is_empty() {
+            committed_ids.insert(decode_next(&mut bytes)?);
+        }
+        Ok(Self { replacement, fenced_shards, committed_ids })
+    }
+}
+
+/// What one participant knows of a transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    Unseen,
+    Prepared,
+    Decided(Outcome),
+    Forgotten(Effect),
+}
+
+impl Replay {
+    /// Returns the transactions without an outcome, in the order of their IDs.
+    pub fn list_in_doubt(&self) -> Vec<TransactionRecord> {
+        let prepared = self.context.database.engine.iterate_prepared();
+        let mut records = Vec::from_iter(prepared.map(|prepared| prepared.record.clone()));
+        records.sort_by_key(|record| record.header.id);
+        records
+    }
+
+    /// An unreadable key shows nothing.
+    pub fn find_evidence(
+        &mut self,
+        record: &TransactionRecord,
+        store: &dyn StoreReader,
+    ) -> Evidence {
+        let (shard, database) = (self.context.id, &mut self.context.database);
+        let find_effect = |action| loop {
+            match database.namespace.find_effect(action, record.time) {
+                Ok(effect) => return effect,
+                Err(key) if database.namespace.load_key(&key, store).is_ok() => {}
+                Err(_) => return Effect::Unknown,
+            }
+        };
+        match database.engine.get_state(record.header.id) {
+            TransactionState::Unseen => Evidence::Unseen,
+            TransactionState::Prepared => Evidence::Prepared,
+            TransactionState::Decided(outcome) => Evidence::Decided(outcome),
+            TransactionState::Forgotten => {
+                let effects = record.iterate_updates(shard).map(find_effect);
+                Evidence::Forgotten(effects.max().unwrap_or(Effect::Unknown))
+            }
+        }
+    }
+}
+
+impl TransactionRecord {
+    /// Returns whether the transaction commits. `evidence` is from each participant that serves or has a
+    /// copy, and `down_shards` do not serve.
+    pub fn is_committed(&self, evidence: &[(ShardId, Evidence)], down_shards: ShardSet) -> bool {
+        let outcomes = evidence.iter().filter_map(|(shard, evidence)| match evidence {
+            Evidence::Decided(outcome) => {
+                Some((!down_shards.contains(*shard), *outcome == Outcome::Commit))
+            }
+            _ => None,
+        });
+        if let Some((_, is_committed)) = outcomes.max() {
+            return is_committed;
+        }
+        let effects = evidence.iter().filter_map(|(_, evidence)| match evidence {
+            Evidence::Unseen => Some(Effect::Absent),
+            Evidence::Forgotten(effect) => Some(*effect),
+            Evidence::Prepared | Evidence::Decided(_) => None,
+        });
+        let drops_link = |shard| {
+            self.iterate_updates(shard).any(|action| matches!(action, Action::DropLink { .. }))
+        };
+        match effects.max() {
+            Some(Effect::Present) => true,
+            _ if evidence.len() < self.header.participants.len() => false,
+            None => true,
+            Some(Effect::Plausible) => !down_shards.iter().any(drops_link),
+            Some(Effect::Unknown | Effect::Absent) => false,
+        }
+    }
+}

@@ -1,0 +1,34 @@
+# An interrupted recovery refused intact copies, and dropped transactions
+
+**Found by** a model tester of the operator's tools. `recover --accept-data-loss` was killed between its fence and the takeover. All members then returned with intact disks, and were called old.
+A second recovery left half-applied operations in 2 of 6 runs under load. Earlier, a test had lost an acknowledged `mkdir` in the same way, and was changed to avoid that.
+
+**Causes.**
+
+1. The other shards fenced the lost one and forgot its transactions before the map changed. That also refused its intact copies.
+2. The rollback aborted every transaction that was in doubt in the copy, whatever its outcome was elsewhere.
+
+**Fix** (format 6, except the last row).
+
+| Part | How |
+|---|---|
+| No change before the map's | A shard whose sequence numbers are 2^42 above what a peer has seen already ignores that peer's memory, and its first announcement makes the peer forget. So the fence is needed only to decide a survivor's transaction without the lost shard, which a witness usually makes unnecessary |
+| Outcomes | Each source and participant replays its log in memory, and reports the outcome or, if it has forgotten that, the effects on its keys. `varve-core/src/rollback.rs` has the rules. The command prints what aborts |
+| Two runs at once | No run's incarnation has to match another's, and the entry's version decides which rollback starts |
+| A crash of the source | The fence used to refuse a shard that had restarted before logging its rollback. A leader whose log has nothing from the recovery's epoch now awaits another recovery |
+
+**What remains.**
+
+- If a survivor does need the fence, or between the rollbacks of several shards, an interruption still makes intact copies count as old. The repeated command takes the longest log and the true outcomes.
+  Deciding without the lost shard cannot be undone, and any order has a first such step. That decision commits what all survivors have prepared, even if the intact copy turns out to have refused it. fsck repairs that.
+- A change whose record the copy lacks stays applied on the other shards, as it must in a lossy recovery.
+- A forgotten outcome is inferred. An unlink whose inode is on the copy aborts, because a rename would have left the same keys, and a wrong commit would destroy the file. It reappears in `/lost+found`.
+
+**Rejected.** Leaving the transactions in doubt for the normal recovery: the copy has lost its promises, so it and a witness could choose against the outcome. Changing the map first and holding the shard: it
+needs a durable state between two recoveries, and rejects the intact copies earlier.
+
+**Also checked.** `replace-disk` must fence first, and repeats safely. A recovery from a complete copy changes only the map.
+
+**Tests.** `simulation/rollback.rs`, `recovery_that_ends_before_its_change_of_the_map_refuses_no_intact_copy`, and `old_copy_with_followers_on_new_disks_is_recovered`, which is restored to its first form.
+
+**Cost.** Only in `recover`: each participant of a transaction in doubt replays its log once for every 1,024 of them.
