@@ -136,6 +136,9 @@ impl Model {
             Change::ChangeXattr { node, name, change } => {
                 self.plan_xattr(caller, node, name, change)
             }
+            Change::UpdateInode { node, update, path } => {
+                self.plan_update(caller, node, update, path)
+            }
             // It is outside the model, so no result matches.
             Change::Data { .. } => Err(ErrnoSet::default()),
         };

@@ -2,12 +2,14 @@
 
 use std::collections::HashSet;
 use std::hash::BuildHasher;
+use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use clap::builder::Resettable;
+use itertools::Itertools;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{RwLock, RwLockReadGuard};
@@ -72,8 +74,22 @@ pub(crate) struct Worker {
     pub runtime: Handle,
 }
 
-fn create_thread_runtime() -> std::io::Result<Runtime> {
+fn create_thread_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
+}
+
+/// A mount that has crashed is replaced, and one that is busy accepts the connection later.
+fn convert_mount_error(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported => error.into(),
+        _ => RetryableError(error.to_string()).into(),
+    }
+}
+
+/// Returns whether `cause` is the error of a system call on a mount whose process has ended.
+fn is_mount_crash(cause: &(dyn std::error::Error + 'static)) -> bool {
+    let kind = cause.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted))
 }
 
 impl ClientArgs {
@@ -85,13 +101,14 @@ impl ClientArgs {
 
     fn select_route(&self) -> anyhow::Result<Route> {
         self.create_connector().map(Route::Direct).or_else(|error| {
-            self.find_mount().filter(|_| !self.admin).map(Route::Mount).ok_or(error)
+            let result = (!self.admin).then(|| self.find_mount()).flatten().ok_or(error)?;
+            result.map(Route::Mount).map_err(convert_mount_error)
         })
     }
 
     /// A connection has the subtree and the write access of one mount. So this prefers a mount that
     /// gives as much as the operands' mounts do, in their order, and then the one that gives most.
-    fn find_mount(&self) -> Option<MountConnector> {
+    fn find_mount(&self) -> Option<io::Result<MountConnector>> {
         // A container may have a mount without its cluster file.
         let config_path = self.config.canonicalize().unwrap_or_else(|_| self.config.clone());
         let mut mounts = read_visible_mounts().ok()?;
@@ -103,7 +120,9 @@ impl ClientArgs {
             let shortfalls: Vec<_> = list_operand_mounts().iter().map(is_insufficient).collect();
             (shortfalls, mount.root.components().count(), mount.is_read_only)
         });
-        mounts.iter().find_map(|mount| MountConnector::find_mount(&mount.mount_point).ok())
+        let results =
+            mounts.iter().map(|mount| MountConnector::from_mount_id(&mount.mount_point, mount.id));
+        results.find_or_first(Result::is_ok)
     }
 
     /// Runs `command` with one client, on this thread.
@@ -179,7 +198,9 @@ impl ClientArgs {
             let _context = runtime.enter();
             let client = match (&route, workers.first()) {
                 (Route::Direct(connector), _) => connector.create_client(options.clone()),
-                (Route::Mount(connector), None) => connector.create_client(options.clone())?,
+                (Route::Mount(connector), None) => {
+                    connector.create_client(options.clone()).map_err(convert_mount_error)?
+                }
                 // Workers exchange handles, which are valid on one connection.
                 (Route::Mount(_), Some(first_worker)) => first_worker.client.clone(),
             };
@@ -240,8 +261,8 @@ pub(crate) fn report_error(error: &anyhow::Error) -> u8 {
     }
     crate::text::print_diagnostic(format_args!("varve: {error:#}"));
     match find_client_error(error) {
-        Some(error) if error.is_retryable() => EXIT_RETRYABLE,
-        _ if error.is::<RetryableError>() => EXIT_RETRYABLE,
+        Some(error) if error.is_retryable() || error.is_mount_disconnection() => EXIT_RETRYABLE,
+        _ if error.is::<RetryableError>() || error.chain().any(is_mount_crash) => EXIT_RETRYABLE,
         _ => EXIT_FAILURE,
     }
 }

@@ -44,7 +44,8 @@ pub(crate) fn find_containing_mount<'a>(
 /// Returns the positional arguments that are paths.
 fn list_operands(command: clap::Command, arguments: &[OsString]) -> Vec<PathBuf> {
     let matches = command.ignore_errors(true).try_get_matches_from(arguments).unwrap_or_default();
-    let Some((_, matches)) = matches.subcommand() else { return Vec::new() };
+    let subcommands = std::iter::successors(matches.subcommand(), |(_, it)| it.subcommand());
+    let Some((_, matches)) = subcommands.last() else { return Vec::new() };
     // The sources of `ln -s` are the contents of the links.
     let is_symbolic = matches!(matches.try_get_one("symbolic"), Ok(Some(&true)));
     let ids = ["path", "paths", "source", "sources", "target", "destination"].into_iter();

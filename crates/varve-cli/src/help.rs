@@ -62,9 +62,9 @@ pub(crate) const ATTRIBUTES: &str = "\
 An octal mode of chmod sets all 12 bits, also on a directory. chown -R changes a PATH that is a
 symbolic link, and not its target.
 
--R reports each refusal and continues. It does not enter other mounts. It checks a directory's path
-before each 512 entries, in a deep tree its top and bottom 16 levels, and reports a moved directory or
-file with ESTALE.";
+-R reports each refusal and continues. It does not enter other mounts. Each change requires its file's
+path, up to the last 2,048 names. A directory or file that has been moved stays unchanged, and gives
+ESTALE.";
 
 pub(crate) const FIND: &str = "\
 A directory is printed before its contents, and the order is otherwise undefined. Refusals and other

@@ -12,7 +12,7 @@ use std::fmt;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use serde::Serialize;
 use varve_client::{Client, Error, Symlinks};
 use varve_cluster::{MountTableEntry, read_mount_table, read_visible_mounts};
@@ -336,18 +336,17 @@ impl OperandResolver {
             self.check_bare_path(client, text).await?;
             return Ok(ResolvedOperand::from_cluster_path(text));
         }
-        let mut walk = Walk::from_local_root(client, &self.mounts);
-        if !is_absolute {
-            let directory = std::env::current_dir().context("the working directory has no path")?;
-            walk.follow_path(directory.as_os_str().as_bytes(), Symlinks::Follow).await?;
-            walk.check_same_directory(Path::new("."))?;
-        }
+        let mut walk = match is_absolute {
+            true => Walk::from_local_root(client, &self.mounts),
+            false => Walk::from_working_directory(client, &self.mounts).await?,
+        };
         walk.follow_path(text, symlinks).await?;
         let Some(Level { cluster_path: Some(path), is_read_only, .. }) = walk.levels.pop() else {
             ensure!(is_absolute && !walk.has_entered_varve, OutsideCluster(walk.local_path));
             self.check_bare_path(client, text).await?;
             return Ok(ResolvedOperand::from_cluster_path(text));
         };
+        ensure!(!path.is_in_snapshot(), OutsideCluster(walk.local_path));
         ensure!(!is_read_only || self.access == Access::Read, Error::from(Errno::EROFS));
         // These endings require a directory, and `.` and `..` name no entry.
         let path = match VarvePath(text.into()).split_last().1 {

@@ -218,8 +218,9 @@ impl Visitor for ProjectChange {
 
     /// A directory changes before it is listed, so an entry that the listing lacks inherits the ID.
     async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
-        entry.check_name(client).await?;
-        client.set_project_of(entry.node, self.0).await
+        entry
+            .update_inode(client, async |client| client.set_project_of(entry.node, self.0).await)
+            .await
     }
 }
 

@@ -404,6 +404,10 @@ impl<V: Visitor> TreeWalker<V> {
             })
             .collect();
         let (is_complete, pruned_directories) = self.visit_batch(client, batch).await?;
+        if V::REPORTS_MOVES && !client.supports_expected_paths() {
+            // The changes could not require their path, so a move during them is reported at least.
+            self.is_still_walked(client, directory).await?;
+        }
         if !is_complete {
             directory.is_kept.store(true, Ordering::Relaxed);
         }
@@ -466,7 +470,7 @@ impl<V: Visitor> TreeWalker<V> {
             match result {
                 Ok(output) => outputs.push((entry, output)),
                 Err(mut error) => {
-                    if V::REPORTS_MOVES {
+                    if V::REPORTS_MOVES && !entry.is_walk_stopped() {
                         error = Box::pin(Self::classify_error(client, entry.node, error)).await;
                     }
                     let describe_call = || format!("cannot {} '{}'", V::VERB, entry.create_path());

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use futures::future::Either;
 use varve_proto::{
-    Change, ChangeOutput, ClientId, Credentials, DirectoryHandle, Errno, FileHandle, MonotonicTime,
-    Node, Permissions, Query, QueryOutput, ShardSet, Timestamp,
+    Change, ChangeOutput, ClientId, Credentials, DirectoryHandle, Errno, FileHandle, InodeUpdate,
+    MonotonicTime, Node, PathEntry, Permissions, Query, QueryOutput, ShardId, ShardSet, Timestamp,
 };
 
 use crate::backend::{Backend, CallFuture, CallHandle, InProcess};
 use crate::engine::{CallRequest, CallResponse, ClientCounters, Engine, PendingCall};
-use crate::{EntryRevocationListener, Error};
+use crate::{Cause, EntryRevocationListener, Error};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -127,6 +127,8 @@ pub struct Client {
     pub(crate) timeout: Option<Duration>,
     pub(crate) call_label: u32,
     pub(crate) protects_symlinks: bool,
+    /// See [`Self::with_expected_path`].
+    pub(crate) expected_path: Option<Arc<Vec<PathEntry>>>,
 }
 
 impl fmt::Debug for Client {
@@ -160,13 +162,37 @@ impl Client {
             timeout,
             call_label: 0,
             protects_symlinks: false,
+            expected_path: None,
         }
     }
 
     /// Returns a handle that acts as `credentials`.
     #[must_use]
     pub fn with_credentials(&self, credentials: impl Into<Arc<Credentials>>) -> Self {
-        Self { shared: self.shared.clone(), credentials: credentials.into(), ..*self }
+        let (shared, expected_path) = (self.shared.clone(), self.expected_path.clone());
+        Self { shared, credentials: credentials.into(), expected_path, ..*self }
+    }
+
+    /// Returns a handle whose changes of attributes and extended attributes give `ENOENT` unless
+    /// `path` leads to their inode. It has no effect before the active version is 6.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_expected_path(&self, path: Vec<PathEntry>) -> Self {
+        Self { expected_path: Some(path.into()), ..self.clone() }
+    }
+
+    /// Returns whether [`Self::with_expected_path`] has an effect.
+    #[doc(hidden)]
+    pub fn supports_expected_paths(&self) -> bool {
+        self.get_active_version() >= 6
+    }
+
+    #[inline]
+    pub(crate) fn add_expected_path(&self, change: Change) -> Change {
+        match &self.expected_path {
+            Some(path) if self.supports_expected_paths() => change.require_inode_path(path),
+            _ => change,
+        }
     }
 
     /// Returns a handle whose new inodes lack the mode bits of `umask`, except in a directory that has
@@ -253,7 +279,17 @@ impl Client {
             Change::SetAttributes { node, changes } => {
                 Box::pin(self.set_attributes_of(node, changes)).await
             }
-            change => self.change_until(change, self.compute_deadline()).await,
+            Change::UpdateInode { node, update: InodeUpdate::Attributes(changes), path }
+                if self.supports_expected_paths() =>
+            {
+                Box::pin(async {
+                    self.with_expected_path(path).set_attributes_of(node, *changes).await
+                })
+                .await
+            }
+            change => {
+                self.change_until(self.add_expected_path(change), self.compute_deadline()).await
+            }
         }
     }
 
@@ -305,6 +341,30 @@ impl Client {
     #[inline]
     pub(crate) fn compute_deadline_from(&self, start: MonotonicTime) -> MonotonicTime {
         self.timeout.map_or(MonotonicTime::NEVER, |timeout| start + timeout)
+    }
+
+    /// Converts any error of a step that follows a change on `shard` which may have been applied.
+    #[doc(hidden)]
+    pub fn convert_late_error(&self, shard: ShardId, error: Error) -> Error {
+        match error {
+            Error::Errno(_) | Error::Rejected(_) => {
+                self.get_engine().create_error(shard, Cause::Unreachable(error.to_string().into()))
+            }
+            error => error,
+        }
+        .into_outcome_unknown()
+    }
+
+    /// Converts the error of a write to `file` that has already applied some of its bytes.
+    pub(crate) fn convert_partial_write(&self, file: FileHandle, error: Error) -> Error {
+        let shard = file.inode.get_owner_shard();
+        let error = match error {
+            Error::Errno(errno) => {
+                self.get_engine().create_error(shard, Cause::PartlyApplied(errno))
+            }
+            error => error,
+        };
+        self.convert_late_error(shard, error)
     }
 
     /// Starts the call now. The future holds no copy of `request`, which keeps callers' futures small.

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use varve_proto::{DataServerId, Errno, MetadataServerId, ShardId};
 
+pub(crate) const MOUNT_DISCONNECTION_MESSAGE: &str = "the connection to the mount has ended";
+
 /// Why a call did not succeed. A `server` is the one that the client took for the leader of `shard`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
@@ -17,7 +19,7 @@ pub enum Error {
     NotApplied { server: MetadataServerId, shard: ShardId, cause: Cause },
     /// The change may have been applied, or may be applied later. Only a [`crate::Request`] can be
     /// submitted again without the risk of applying it twice.
-    #[error("outcome unknown: metadata server {server} {cause}")]
+    #[error("outcome unknown: {}", cause.describe_failure(*server))]
     OutcomeUnknown { server: MetadataServerId, shard: ShardId, cause: Cause },
     /// The request was acknowledged or its session expired. It may have been applied, and it is
     /// never executed again.
@@ -48,6 +50,18 @@ pub enum Cause {
     FileInUse,
     /// An administrator has evicted this client. All its calls fail from now on.
     Evicted,
+    /// A write was refused with this errno after its first bytes, which stay in the file. The error
+    /// equals that errno, and is not retryable.
+    PartlyApplied(Errno),
+}
+
+impl Cause {
+    fn describe_failure(&self, server: MetadataServerId) -> String {
+        match self {
+            Self::PartlyApplied(_) => self.to_string(),
+            _ => format!("metadata server {server} {self}"),
+        }
+    }
 }
 
 impl fmt::Display for Cause {
@@ -58,6 +72,7 @@ impl fmt::Display for Cause {
             Self::Unavailable => formatter.write_str("is down, slow or holds a contended key"),
             Self::FileInUse => formatter.write_str("waits for another client that uses the file"),
             Self::Evicted => formatter.write_str("refuses this client, because it was evicted"),
+            Self::PartlyApplied(errno) => write!(formatter, "only a part was written: {errno}"),
             Self::Closed => formatter.write_str("had not replied when the client was closed"),
         }
     }
@@ -70,6 +85,23 @@ impl Error {
             self,
             Self::NotApplied { .. } | Self::OutcomeUnknown { .. } | Self::DataUnavailable { .. }
         ) && !self.is_eviction()
+            && self.find_errno().is_none()
+    }
+
+    /// Returns the errno of a refusal, of the call or of its rest.
+    fn find_errno(&self) -> Option<Errno> {
+        match self {
+            Self::Errno(errno)
+            | Self::OutcomeUnknown { cause: Cause::PartlyApplied(errno), .. } => Some(*errno),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the call was not sent, because the connection to a mount has ended. A new
+    /// client may succeed.
+    #[doc(hidden)]
+    pub fn is_mount_disconnection(&self) -> bool {
+        matches!(self, Self::Rejected(message) if **message == *MOUNT_DISCONNECTION_MESSAGE)
     }
 
     /// Returns whether the call has failed because an administrator has evicted this client.
@@ -104,9 +136,8 @@ impl Error {
     /// Returns the number for a system call: `EAGAIN` if not applied, `EIO` if unknown.
     pub fn to_errno(&self) -> Errno {
         match self {
-            Self::Errno(errno) => *errno,
             Self::NotApplied { .. } if !self.is_eviction() => Errno::EAGAIN,
-            _ => Errno::EIO,
+            _ => self.find_errno().unwrap_or(Errno::EIO),
         }
     }
 
@@ -133,7 +164,8 @@ impl Error {
     }
 
     /// Converts the error of a step that follows another, which may have been applied.
-    pub(crate) fn into_outcome_unknown(self) -> Self {
+    #[doc(hidden)]
+    pub fn into_outcome_unknown(self) -> Self {
         match self {
             Self::NotApplied { server, shard, cause } => {
                 Self::OutcomeUnknown { server, shard, cause }
@@ -152,7 +184,7 @@ impl Error {
 
 impl PartialEq<Errno> for Error {
     fn eq(&self, errno: &Errno) -> bool {
-        matches!(self, Self::Errno(own) if own == errno)
+        self.find_errno() == Some(*errno)
     }
 }
 

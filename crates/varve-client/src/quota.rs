@@ -82,12 +82,19 @@ impl Client {
         let mut version = self
             .get_data_service()
             .map_or(1, |it| it.engine.get_driver().get_wall_time().0.max(1) as u64);
+        let mut is_repetition = false;
         loop {
             let create_limit = |value| QuotaLimit { version, value };
             let limits = [byte_limit, inode_limit].map(|value| value.map(create_limit));
             let [byte_limit, inode_limit] = limits.map(Option::unwrap_or_default);
             let query = QuotaQuery::SetLimits { id, byte_limit, inode_limit };
-            let mut answers = self.query_quotas(first_shard, query.clone()).await?;
+            let mut answers = match self.query_quotas(first_shard, query.clone()).await {
+                Err(error) if is_repetition => {
+                    return Err(self.convert_late_error(first_shard, error));
+                }
+                result => result?,
+            };
+            is_repetition = true;
             let other_shards = shards - first_shard.into();
             let queries =
                 other_shards.iter().map(|it| brief_client.query_quotas(it, query.clone()));

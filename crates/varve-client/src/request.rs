@@ -56,15 +56,16 @@ impl Client {
     /// shard had applied no submission when it refused this one.
     pub async fn submit_request(&self, request: &Request) -> Result<Changed, Error> {
         self.check_cluster(request)?;
-        if let Change::SetAttributes { node, changes } = request.change
+        if let Some((node, changes)) = request.change.get_attribute_changes()
             && let Ok(service) = self.get_data_service()
         {
+            // An earlier submission may have been applied.
+            let convert_error =
+                |error| self.convert_late_error(request.change.get_coordinator(), error);
             // A later commit of this client's writes would overwrite the time or the mode.
-            Box::pin(service.sync_file(self, node.get_inode()))
-                .await
-                .map_err(Error::into_outcome_unknown)?;
+            Box::pin(service.sync_file(self, node.get_inode())).await.map_err(convert_error)?;
             let result = end_lease_for_set_id(self, node, changes, self.compute_deadline()).await;
-            result.map_err(Error::into_outcome_unknown)?;
+            result.map_err(convert_error)?;
         }
         let call = CallRequest::Submit { change: request.change.clone(), id: request.id };
         // A mount verifies the signature and then removes it.
@@ -74,11 +75,9 @@ impl Client {
         });
         let changed =
             client.run_call(call, self.compute_deadline(), CallResponse::into_changed).await?;
-        match request.change {
-            Change::SetAttributes { node, changes } => {
-                finish_attribute_change(self, node, changes, changed).await
-            }
-            _ => Ok(changed),
+        match request.change.get_attribute_changes() {
+            Some((node, changes)) => finish_attribute_change(self, node, changes, changed).await,
+            None => Ok(changed),
         }
     }
 

@@ -10,7 +10,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use varve_proto::codec::encode_value;
 use varve_proto::{
-    CatalogRequest, Errno, Query, QueryOutput, ShardSet, Snapshot, SnapshotEpoch, SnapshotName,
+    CATALOG_SHARD, CatalogRequest, Errno, Query, QueryOutput, ShardSet, Snapshot, SnapshotEpoch,
+    SnapshotName,
 };
 
 pub(crate) use self::backend::create_snapshot_client;
@@ -37,14 +38,15 @@ impl Client {
     pub async fn create_snapshot(&self, name: &SnapshotName) -> Result<Snapshot, Error> {
         let (now, deadline) = (self.get_engine().get_time(), self.compute_deadline());
         let id = xxhash_rust::xxh3::xxh3_64(&encode_value(&(self.get_client_id(), now.0, name)));
-        let send_request = async |request| {
-            let result = self.query_until(Query::Catalog(request), deadline).await;
-            result.map_err(Error::into_outcome_unknown)
+        let send_request = |request| self.query_until(Query::Catalog(request), deadline);
+        let convert_error = |error| match error {
+            Error::Errno(Errno::ENOENT) => error,
+            error => self.convert_late_error(CATALOG_SHARD, error),
         };
         send_request(CatalogRequest::Create { id, name: name.clone() }).await?;
         let mut snapshots = tokio::select! {
             biased;
-            output = send_request(CatalogRequest::Await { id }) => extract_snapshots(output?)?,
+            output = send_request(CatalogRequest::Await { id }) => extract_snapshots(output.map_err(convert_error)?)?,
             never = self.contact_shards() => match never {},
         };
         snapshots.pop().ok_or_else(|| Error::from_unexpected_reply(snapshots))
@@ -81,7 +83,7 @@ impl Client {
     /// Deletes a complete or pending snapshot. Its space is freed in the background.
     pub async fn delete_snapshot(&self, name: &SnapshotName) -> Result<(), Error> {
         let request = CatalogRequest::Delete { id: self.find_snapshot(name).await?.id };
-        self.query(Query::Catalog(request)).await.map(drop).map_err(Error::into_outcome_unknown)
+        self.query(Query::Catalog(request)).await.map(drop)
     }
 
     /// Returns a client that reads the snapshot `name`, with this handle's credentials and the

@@ -116,9 +116,9 @@ fn get_change_directory(change: &Change) -> Option<InodeId> {
         | Change::Remove { parent, .. }
         | Change::RemoveFiles { parent, .. }
         | Change::Rename { source_parent: parent, .. } => Some(parent.inode),
-        Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
-            get_node_directory(node)
-        }
+        Change::SetAttributes { node, .. }
+        | Change::ChangeXattr { node, .. }
+        | Change::UpdateInode { node, .. } => get_node_directory(node),
         _ => None,
     }
 }

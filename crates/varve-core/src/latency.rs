@@ -58,6 +58,7 @@ impl RequestTimer {
             Change::Remove { .. } | Change::RemoveFiles { .. } => Operation::Unlink,
             Change::Rename { .. } => Operation::Rename,
             Change::SetAttributes { .. }
+            | Change::UpdateInode { update: varve_proto::InodeUpdate::Attributes(_), .. }
             | Change::Data { change: DataChange::SetAttributes { .. }, .. } => {
                 Operation::SetAttributes
             }

@@ -17,8 +17,8 @@ mod set_field;
 mod set_lock;
 
 use varve_proto::{
-    Change, ChangeOutput, DirectoryHandle, Errno, InodeId, Name, RenameMode,
-    SNAPSHOT_DIRECTORY_NAME, is_acl_xattr, is_field_xattr,
+    Change, ChangeOutput, DirectoryHandle, Errno, InodeId, InodeUpdate, Name, Node, RenameMode,
+    SNAPSHOT_DIRECTORY_NAME, XattrChange, is_acl_xattr, is_field_xattr,
 };
 
 use crate::PlanError;
@@ -77,15 +77,29 @@ impl<'a> Planner<'a> {
             Change::SetAttributes { node, changes } => {
                 self.plan_set_attributes(node, changes, None)
             }
-            Change::ChangeXattr { node, name, change } if is_field_xattr(name) => {
-                self.plan_set_field(node, name, change)
+            Change::ChangeXattr { node, name, change } => self.plan_xattr(node, name, change),
+            Change::UpdateInode { node, update, path } => {
+                let output = match update {
+                    InodeUpdate::Attributes(changes) => {
+                        self.plan_set_attributes(node, changes, None)
+                    }
+                    InodeUpdate::Xattr(name, change) => self.plan_xattr(node, name, change),
+                }?;
+                if self.has_steps() {
+                    self.require_path(node.get_inode(), path)?;
+                }
+                Ok(output)
             }
-            Change::ChangeXattr { node, name, change } if is_acl_xattr(name) => {
-                self.plan_set_acl(node, name, change)
-            }
-            Change::ChangeXattr { node, name, change } => {
-                self.plan_change_xattr(node, name, change)
-            }
+        }
+    }
+
+    fn plan_xattr(&mut self, node: &Node, name: &[u8], change: &XattrChange) -> PlanResult {
+        if is_field_xattr(name) {
+            self.plan_set_field(node, name, change)
+        } else if is_acl_xattr(name) {
+            self.plan_set_acl(node, name, change)
+        } else {
+            self.plan_change_xattr(node, name, change)
         }
     }
 }

@@ -27,7 +27,7 @@ impl Planner<'_> {
         if node.is_some() && entry.node != *node {
             return Err(Errno::ENOENT.into());
         }
-        self.require_path(parent, path)?;
+        self.require_path(parent.inode, path)?;
         match (filter, entry.node) {
             (None, _) => Ok(()),
             (Some(filter), Some(Node::File(file))) => {
@@ -38,9 +38,10 @@ impl Planner<'_> {
         }
     }
 
+    /// Requires that `path` leads to `inode`, which may be a file.
     pub(crate) fn require_path(
         &mut self,
-        parent: &DirectoryHandle,
+        inode: InodeId,
         path: &[PathEntry],
     ) -> Result<(), PlanError> {
         if path.len() > MAX_PATH_ENTRY_COUNT {
@@ -49,7 +50,7 @@ impl Planner<'_> {
             return Ok(());
         }
         let shards = self.choose_path_shards(path)?;
-        self.add_step(shards, Action::RequirePath { path: path.into(), directory: parent.inode })
+        self.add_step(shards, Action::RequirePath { path: path.into(), directory: inode })
     }
 
     /// Returns one shard for each entry. Either replica of the root serves, because a change there

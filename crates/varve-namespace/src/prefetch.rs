@@ -41,7 +41,9 @@ impl PrefetchKeys {
             }
         }
         match change {
-            Change::SetAttributes { node, .. } => self.add_node(node),
+            Change::SetAttributes { node, .. } | Change::UpdateInode { node, .. } => {
+                self.add_node(node)
+            }
             Change::Data { inode, .. } => self.add_file(*inode),
             _ => {}
         }

@@ -171,6 +171,22 @@ pub enum Change {
         /// directory of its path, and `EBUSY` unless [`crate::PurgeQuery::MarkFiles`] would allow the removal.
         unused_since: Option<Timestamp>,
     },
+    /// From version 6 on. Applies `update` to `node`, or gives `ENOENT` unless the entries of `path`
+    /// lead to `node`. An update that stores nothing requires no path.
+    UpdateInode {
+        node: Node,
+        update: InodeUpdate,
+        path: Vec<PathEntry>,
+    },
+}
+
+/// What [`Change::UpdateInode`] changes.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum InodeUpdate {
+    /// As [`Change::SetAttributes`].
+    Attributes(Box<AttributeChanges>),
+    /// As [`Change::ChangeXattr`].
+    Xattr(#[serde(with = "serde_bytes")] Vec<u8>, Box<XattrChange>),
 }
 
 /// What [`Change::Link`] links to.
@@ -234,6 +250,44 @@ impl Change {
         Self::Rename { source_parent, source_name, target_parent, target_name, mode, preconditions }
     }
 
+    /// Makes a `SetAttributes` or a `ChangeXattr` require `path`. Returns any other change as it is.
+    pub fn require_inode_path(self, path: &[PathEntry]) -> Self {
+        let (node, update) = match self {
+            Self::SetAttributes { node, changes } => {
+                (node, InodeUpdate::Attributes(changes.into()))
+            }
+            Self::ChangeXattr { node, name, change } => {
+                (node, InodeUpdate::Xattr(name, change.into()))
+            }
+            change => return change,
+        };
+        Self::UpdateInode { node, update, path: path.into() }
+    }
+
+    /// Returns the operands of a chmod, chown or utimens, with or without an expected path.
+    #[inline]
+    pub fn get_attribute_changes(&self) -> Option<(Node, AttributeChanges)> {
+        match self {
+            Self::SetAttributes { node, changes } => Some((*node, *changes)),
+            Self::UpdateInode { node, update: InodeUpdate::Attributes(changes), .. } => {
+                Some((*node, **changes))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the operands of a change of an extended attribute, with or without an expected path.
+    #[inline]
+    pub fn get_xattr_change(&self) -> Option<(&[u8], &XattrChange)> {
+        match self {
+            Self::ChangeXattr { name, change, .. } => Some((name, change)),
+            Self::UpdateInode { update: InodeUpdate::Xattr(name, change), .. } => {
+                Some((name, change))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the entries that the change names: its source, if it has one, and its target.
     #[inline]
     pub fn list_entries(&self) -> impl Iterator<Item = (&DirectoryHandle, &Name)> {
@@ -258,6 +312,7 @@ impl Change {
             Self::RemoveFiles { .. }
             | Self::SetAttributes { .. }
             | Self::ChangeXattr { .. }
+            | Self::UpdateInode { .. }
             | Self::Data { .. } => [None, None],
         };
         let batch = match self {
@@ -281,7 +336,7 @@ impl Change {
     /// Returns the path that the change requires, which is empty for most.
     pub fn get_expected_path(&self) -> &[PathEntry] {
         match self {
-            Self::RemoveFiles { path, .. } => path,
+            Self::RemoveFiles { path, .. } | Self::UpdateInode { path, .. } => path,
             _ => self.get_preconditions().map_or(&[], |preconditions| &preconditions.path),
         }
     }
@@ -298,9 +353,9 @@ impl Change {
             | Self::Rename { source_parent: parent, source_name: name, .. } => {
                 parent.get_entry_shard(name)
             }
-            Self::SetAttributes { node, .. } | Self::ChangeXattr { node, .. } => {
-                node.get_inode().get_owner_shard()
-            }
+            Self::SetAttributes { node, .. }
+            | Self::ChangeXattr { node, .. }
+            | Self::UpdateInode { node, .. } => node.get_inode().get_owner_shard(),
             Self::Data { inode, .. } => inode.get_owner_shard(),
             Self::RemoveFiles { parent, names, .. } => names
                 .first()

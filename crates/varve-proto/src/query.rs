@@ -226,6 +226,17 @@ impl Query {
         )
     }
 
+    /// Returns whether the query makes a change that users see, as opposed to one of leases or marks.
+    pub fn is_change(&self) -> bool {
+        match self {
+            Self::Quota { query, .. } => matches!(**query, crate::QuotaQuery::SetLimits { .. }),
+            Self::Catalog(request) => {
+                !matches!(request, CatalogRequest::List | CatalogRequest::Await { .. })
+            }
+            _ => false,
+        }
+    }
+
     /// Returns the shards that can answer. Any one of them is sufficient.
     pub fn get_shards(&self) -> ShardSet {
         match self {

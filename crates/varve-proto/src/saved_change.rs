@@ -12,8 +12,8 @@ use serde_bytes::Bytes;
 use crate::codec::append_encoded;
 use crate::{
     AttributeChanges, Change, Credentials, DataChange, DirectoryHandle, FileHandle, InodeId,
-    LayoutRequest, LinkSource, Name, NewFile, Node, PathEntry, Preconditions, RenameMode,
-    XattrChange,
+    InodeUpdate, LayoutRequest, LinkSource, Name, NewFile, Node, PathEntry, Preconditions,
+    RenameMode, XattrChange,
 };
 
 /// The names and the order of the variants and fields are part of the format.
@@ -77,6 +77,7 @@ enum SavedChange<'a> {
         parent: DirectoryHandle, names: Cow<'a, [Name]>, path: Cow<'a, [PathEntry]>,
         unused_since: Option<crate::Timestamp>,
     },
+    UpdateInode { node: Node, update: Cow<'a, InodeUpdate>, path: Cow<'a, [PathEntry]> },
 }
 
 type SavedPreconditions<'a> = Cow<'a, Option<Box<Preconditions>>>;
@@ -137,6 +138,9 @@ impl<'a> SavedChange<'a> {
                 name: Borrowed(Bytes::new(name)),
                 change: Borrowed(change),
             },
+            Change::UpdateInode { node, ref update, ref path } => {
+                Self::UpdateInode { node, update: Borrowed(update), path: Borrowed(path) }
+            }
             Change::Data { inode, ref change } => Self::Data { inode, change: Borrowed(change) },
         }
     }
@@ -274,6 +278,9 @@ impl<'a> SavedChange<'a> {
             Self::SetAttributes { node, changes } => Change::SetAttributes { node, changes },
             Self::ChangeXattr { node, name, change } => {
                 Change::ChangeXattr { node, name: name.to_vec(), change: change.into_owned() }
+            }
+            Self::UpdateInode { node, update, path } => {
+                Change::UpdateInode { node, update: update.into_owned(), path: path.into() }
             }
             Self::Data { inode, change } => Change::Data { inode, change: change.into_owned() },
             Self::Link { file, parent, name } => {

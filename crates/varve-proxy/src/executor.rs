@@ -6,10 +6,10 @@ use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 use varve_client::proxy::{ProxyCall, ProxyOutput, ProxyReply};
-use varve_client::{Client, Error, OpenOptions, Request};
+use varve_client::{Cause, Client, Error, OpenOptions, Request};
 use varve_proto::{
-    ACCESS_EXECUTE, Change, DataState, DirectoryHandle, Errno, ListingId, Name, Node, Query,
-    QueryOutput, ShardSet,
+    ACCESS_EXECUTE, DataState, DirectoryHandle, Errno, ListingId, Name, Node, Query, QueryOutput,
+    ShardSet,
 };
 
 use crate::ProxyServer;
@@ -74,12 +74,29 @@ impl<'a> Executor<'a> {
             }
             Ok(output)
         };
-        ProxyReply { tag, result: Some(result.await), proofs }
+        let result = result.await.map_err(|error| match error {
+            // The client may have wire version 5, which lacks this cause.
+            Error::OutcomeUnknown { server, shard, cause: cause @ Cause::PartlyApplied(_) } => {
+                Error::OutcomeUnknown {
+                    server,
+                    shard,
+                    cause: Cause::Unreachable(cause.to_string().into()),
+                }
+            }
+            error => error,
+        });
+        ProxyReply { tag, result: Some(result), proofs }
     }
 
     async fn run_call(&self, client: &Client, call: ProxyCall) -> Result<ProxyOutput, Error> {
         if call.is_change() && !self.is_writable {
-            return Err(Errno(libc::EROFS as u8).into());
+            return Err(match call {
+                // A submission through another mount may have been applied.
+                ProxyCall::Submit(_) => {
+                    client.convert_late_error(call.get_shard(), Errno::EROFS.into())
+                }
+                _ => Errno::EROFS.into(),
+            });
         }
         let ProxyServer { connector, request_authority, .. } = self.server;
         let credentials = client.get_credentials();
@@ -90,7 +107,7 @@ impl<'a> Executor<'a> {
         };
         Ok(match call {
             ProxyCall::Change(change) => {
-                if let Change::SetAttributes { node, .. } = &change {
+                if let Some((node, _)) = change.get_attribute_changes() {
                     // A later commit of the mount's writes would overwrite the time or the mode.
                     self.files.write_back_pages(node.get_inode()).await?;
                     Box::pin(client.sync_file(node.get_inode())).await?;
@@ -146,7 +163,8 @@ impl<'a> Executor<'a> {
                     client.get_file_state(file.inode, ACCESS_EXECUTE).await?;
                     options = OpenOptions { read: true, execute: false, ..options };
                 }
-                let write_guard = self.files.begin_write(file.inode, options.truncate).await?;
+                let write_guard =
+                    self.files.begin_write(client, file.inode, options.truncate).await?;
                 let open = async {
                     let file = client.open_file(file, options).await?;
                     write_guard.await.map(|()| (file, None))
@@ -158,7 +176,9 @@ impl<'a> Executor<'a> {
                 let open = open.map_ok(|(file, attributes)| (file, Some(attributes)));
                 Box::pin(self.files.insert_file(number, open)).await?
             }
-            ProxyCall::File { number, call } => Box::pin(self.files.run_call(number, call)).await?,
+            ProxyCall::File { number, call } => {
+                Box::pin(self.files.run_call(client, number, call)).await?
+            }
             ProxyCall::GetDataServerStatuses => {
                 ProxyOutput::DataServerStatuses(Box::pin(client.get_data_server_statuses()).await)
             }

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -50,6 +51,7 @@ impl<'a> FileTable<'a> {
     /// Precedes a call on `inode`, which changes the contents if `is_write`.
     pub(crate) async fn begin_write(
         &self,
+        client: &Client,
         inode: InodeId,
         is_write: bool,
     ) -> Result<WriteGuard, Error> {
@@ -61,7 +63,10 @@ impl<'a> FileTable<'a> {
         if written_inodes.len() < MAX_WRITTEN_INODE_COUNT {
             written_inodes.insert(inode);
         }
-        Ok(guard)
+        let client = client.clone();
+        Ok(Box::pin(
+            guard.map_err(move |error| client.convert_late_error(inode.get_owner_shard(), error)),
+        ))
     }
 
     /// Runs `open` if the user may have another file, and stores its result as `number`.
@@ -82,14 +87,19 @@ impl<'a> FileTable<'a> {
         self.files.lock().remove(&number);
     }
 
-    pub(crate) async fn run_call(&self, number: u64, call: FileCall) -> Result<ProxyOutput, Error> {
+    pub(crate) async fn run_call(
+        &self,
+        client: &Client,
+        number: u64,
+        call: FileCall,
+    ) -> Result<ProxyOutput, Error> {
         let file = self.files.lock().get(&number).ok_or(Errno::EBADF)?.0.clone();
         let is_write =
             matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_));
         if matches!(call, FileCall::Read { .. } | FileCall::Sync) {
             self.write_back_pages(file.get_handle().inode).await?;
         }
-        let write_guard = self.begin_write(file.get_handle().inode, is_write).await?;
+        let write_guard = self.begin_write(client, file.get_handle().inode, is_write).await?;
         let mut append_offset = 0;
         let mut read_data = Bytes::new();
         match call {

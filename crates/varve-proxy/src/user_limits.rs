@@ -16,8 +16,9 @@ const MAX_FILE_COUNT: usize = 1 << 16;
 /// Bytes of reads and writes in progress. A call counts as at least `MIN_FILE_CALL_BYTES`.
 const MAX_TRANSFER_BYTES: usize = 256 << 20;
 const MIN_FILE_CALL_BYTES: usize = 16 << 10;
-/// A call whose request or reply can exceed `SMALL_CALL_BYTES` counts as this many.
-const LARGE_CALL_WEIGHT: u32 = 32;
+/// A call whose reply can exceed `SMALL_CALL_BYTES` counts as this many.
+const LARGE_REPLY_WEIGHT: u32 = 32;
+/// A call counts once for each this many bytes of its request.
 const SMALL_CALL_BYTES: usize = 2048;
 /// Further snapshots are released at once, and their readers take new ones.
 const MAX_SNAPSHOT_COUNT: usize = 1024;
@@ -79,8 +80,8 @@ impl UserLimits {
                 GetXattr { .. } | ListXattrs { .. } | OpenListing { .. } | ReadListing { .. }
             )
         );
-        let weight =
-            if has_large_reply || request_bytes > SMALL_CALL_BYTES { LARGE_CALL_WEIGHT } else { 1 };
+        let request_weight = request_bytes.div_ceil(SMALL_CALL_BYTES) as u32;
+        let weight = request_weight.max(if has_large_reply { LARGE_REPLY_WEIGHT } else { 1 });
         self.call_permits.get(call.get_shard().to_index())?.try_acquire_many(weight).ok()
     }
 

@@ -42,6 +42,9 @@ impl From<Error> for Failure {
             Error::NotApplied { .. } | Error::DataUnavailable { .. } => "not_applied",
             Error::OutcomeUnknown { .. } => "outcome_unknown",
             Error::Expired { .. } => "expired",
+            Error::Rejected(_) if error.is_mount_disconnection() => {
+                return Self { kind: "not_applied", ..Self::new(Errno::EAGAIN, error.to_string()) };
+            }
             Error::Rejected(_) => "rejected",
         };
         Self { kind, ..Self::new(error.to_errno(), error.to_string()) }

@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use varve_client::Request;
+use varve_client::{MountConnector, Request};
 
 use crate::change::{Operation, find_conflict};
 use crate::failure::Failure;
@@ -27,6 +27,9 @@ const MAX_PENDING_OPERATION_COUNT: usize = 2048;
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs `future` without the GIL. An exception from a signal handler drops it, and its connections.
+///
+/// `future` must own no Python object. Dropping one without the GIL takes a lock of PyO3, which would stay
+/// locked in the child of a concurrent `fork`.
 fn run_future<T: Send>(python: Python<'_>, future: impl Future<Output = T> + Send) -> PyResult<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut future = Box::pin(future);
@@ -72,9 +75,9 @@ fn apply_changes(
     paths: Vec<PyBackedBytes>,
     timeout: f64,
 ) -> PyResult<Vec<Option<Failure>>> {
-    let locator = Locator::new(parse_timeout(timeout)?);
+    let (locator, paths) = (Locator::new(parse_timeout(timeout)?), &paths);
     run_future(python, async move {
-        let locations = locator.locate_paths(&paths).await;
+        let locations = locator.locate_paths(paths).await;
         if let Some(index) = find_conflict(&operation, &locations) {
             let path = String::from_utf8_lossy(&paths[index]);
             let message = format!("{path:?} is in two operations, whose order is undefined");
@@ -106,9 +109,9 @@ fn prepare_request(
     paths: Vec<PyBackedBytes>,
     timeout: f64,
 ) -> PyResult<Outcome<(PathBuf, String)>> {
-    let locator = Locator::new(parse_timeout(timeout)?);
+    let (locator, paths) = (Locator::new(parse_timeout(timeout)?), &paths);
     let prepare = async move {
-        let locations = locator.locate_paths(&paths).await;
+        let locations = locator.locate_paths(paths).await;
         let (mount, change) = operation.resolve_change(&locations).await?;
         let request = operation.get_client(mount).prepare_request(change).await?;
         Ok((mount.mount_point.clone(), serde_json::to_string(&request).expect("it has no map")))
@@ -129,8 +132,9 @@ fn send_request(
         .map_err(|error| PyValueError::new_err(format!("the request is damaged: {error}")))?;
     let send = async move {
         // An earlier submission may have been applied, so only an errno of the change is final.
-        let client =
-            connect_to_mount(&mount_point, timeout).map_err(Failure::into_outcome_unknown)?;
+        let connector = MountConnector::find_mount(&mount_point)
+            .map_err(|error| std::io::Error::other(format!("{mount_point:?}: {error}")));
+        let client = connect_to_mount(connector, timeout).map_err(Failure::into_outcome_unknown)?;
         match is_acknowledgement {
             true => Ok(client.acknowledge_request(&request).await?),
             false => Ok(client.submit_request(&request).await.map(drop)?),
@@ -146,9 +150,9 @@ fn stat_paths(
     paths: Vec<PyBackedBytes>,
     timeout: f64,
 ) -> PyResult<Vec<Outcome<Option<FileStatus>>>> {
-    let locator = Locator::new(parse_timeout(timeout)?);
+    let (locator, paths) = (Locator::new(parse_timeout(timeout)?), &paths);
     run_future(python, async move {
-        let locations = locator.locate_paths(&paths).await;
+        let locations = locator.locate_paths(paths).await;
         let results = run_all(locations.iter().map(stat_location).collect()).await;
         results.into_iter().map(Outcome::from).collect()
     })

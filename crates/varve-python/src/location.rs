@@ -5,7 +5,6 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,8 +12,8 @@ use std::time::Duration;
 
 use pyo3::pybacked::PyBackedBytes;
 use rustc_hash::FxHashMap;
-use rustix::fs::{CWD, Mode, OFlags};
-use varve_client::proxy::read_file_identity;
+use rustix::fs::{Mode, OFlags};
+use varve_client::proxy::{get_descriptor_path, read_file_identity};
 use varve_client::{Client, ClientOptions, Error, MountConnector};
 use varve_cluster::read_mount_table;
 use varve_proto::{DirectoryHandle, Errno, InodeId, Name, is_snapshot_inode_number};
@@ -70,10 +69,13 @@ pub(crate) fn convert_inode(inode: InodeId) -> u64 {
     if inode == InodeId::ROOT { 1 } else { inode.0 }
 }
 
-pub(crate) fn connect_to_mount(mount_point: &Path, timeout: Duration) -> Result<Client, Failure> {
+pub(crate) fn connect_to_mount(
+    connector: io::Result<MountConnector>,
+    timeout: Duration,
+) -> Result<Client, Failure> {
     let options = ClientOptions { timeout: Some(timeout), ..Default::default() };
-    let client = MountConnector::find_mount(mount_point).and_then(|it| it.create_client(options));
-    client.map_err(|error| Failure::new(Errno::EIO, format!("{mount_point:?}: {error}")))
+    let client = connector.and_then(|it| it.create_client(options));
+    client.map_err(|error| Failure::new(Errno::EIO, error.to_string()))
 }
 
 /// Returns the directory and the last component.
@@ -109,12 +111,11 @@ impl Locator {
             read_mount_table().map_err(|error| Failure::new(Errno::EIO, format!("{error:#}")))?;
         let entry = table.iter().find(|entry| entry.id == id && entry.config_path.is_some());
         let entry = entry.ok_or_else(|| Failure::new(Errno::EOPNOTSUPP, "Not in a Varve mount"))?;
-        let client = connect_to_mount(&entry.mount_point, timeout)?;
-        if read_file_identity(CWD, &entry.mount_point)?.stx_mnt_id != id {
-            return Err(Failure::new(Errno::ESTALE, "Another mount covers the directory's mount"));
-        }
         Ok(Arc::new(Mount {
-            client,
+            client: connect_to_mount(
+                MountConnector::from_mount_id(&entry.mount_point, id),
+                timeout,
+            )?,
             mount_point: entry.mount_point.clone(),
             device: entry.device,
             root: entry.root.clone(),
@@ -127,7 +128,7 @@ impl Locator {
         let descriptor = rustix::fs::open(OsStr::from_bytes(path), flags, Mode::empty())
             .map_err(io::Error::from)?;
         let status = read_file_identity(&descriptor, Path::new(""))?;
-        let path = std::fs::read_link(format!("/proc/thread-self/fd/{}", descriptor.as_raw_fd()))?;
+        let path = std::fs::read_link(get_descriptor_path(&descriptor))?;
         let open_mount = || Self::open_mount(self.timeout, status.stx_mnt_id);
         let mount = self.mounts.entry(status.stx_mnt_id).or_insert_with(open_mount).clone()?;
         Ok(LocalDirectory { mount, path, inode_number: status.stx_ino })

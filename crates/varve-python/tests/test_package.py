@@ -198,7 +198,7 @@ class CoveredMounts(MountTest):
         (FIRST / "file").touch()
         script = 'mount --bind "$OTHER_MOUNT" "$FIRST"; "$0" -c "import varve; varve.unlink_many([\'file\'])"'
         result = subprocess.run(["unshare", "--mount", "sh", "-ec", script, sys.executable], cwd=FIRST, capture_output=True, check=False)
-        self.assertIn(b"Another mount covers", result.stderr)
+        self.assertIn(b"another mount covers", result.stderr)
         self.assertTrue(other_file.exists())
 
 

@@ -43,9 +43,12 @@ impl CacheAudit {
         let operand = match (change, output) {
             (_, ChangeOutput::Created { node, .. }) => Some(node),
             (Change::Link { source: LinkSource::File(file), .. }, _) => Some(Node::File(*file)),
-            (Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. }, _) => {
-                Some(*node)
-            }
+            (
+                Change::SetAttributes { node, .. }
+                | Change::ChangeXattr { node, .. }
+                | Change::UpdateInode { node, .. },
+                _,
+            ) => Some(*node),
             _ => entries.first().and_then(|entry| state.nodes.get(entry)).copied(),
         };
         let mut nodes = BTreeSet::from_iter(operand);
@@ -62,7 +65,7 @@ impl CacheAudit {
         state.nodes.extend(entries.last().cloned().zip(operand));
         for node in nodes {
             state.due_queries.extend([Query::GetAttributes { node }, Query::ListXattrs { node }]);
-            if matches!(change, Change::ChangeXattr { name, .. } if is_acl_xattr(name)) {
+            if change.get_xattr_change().is_some_and(|(name, _)| is_acl_xattr(name)) {
                 let names = [ACCESS_ACL_XATTR, DEFAULT_ACL_XATTR];
                 state
                     .due_queries

@@ -52,6 +52,9 @@ pub(super) fn describe_change(change: &Change) -> String {
             let (source, target) = (source_parent.inode, target_parent.inode);
             format!("rename {source}/{source_name} {target}/{target_name} {mode:?}")
         }
+        Change::UpdateInode { node, update, .. } => {
+            format!("update {} {update:?}", node.get_inode())
+        }
         Change::Data { inode, change } => format!("data {inode} {change:?}"),
         Change::SetAttributes { node, changes } => {
             format!("setattr {} {changes:?}", node.get_inode())

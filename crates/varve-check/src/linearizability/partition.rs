@@ -40,7 +40,9 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                 | Change::RemoveFiles { .. }
                 | Change::Rename { .. } => {}
                 Change::Data { inode, .. } => inodes.push(*inode),
-                Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
+                Change::SetAttributes { node, .. }
+                | Change::ChangeXattr { node, .. }
+                | Change::UpdateInode { node, .. } => {
                     inodes.push(node.get_inode());
                 }
             }

@@ -1,8 +1,8 @@
 //! Changes that Linux lacks: those with conditions, and a link that replaces a file.
 
 use varve_proto::{
-    AttributeFilter, Change, Credentials, DirectoryHandle, Errno, InodeId, LinkSource, Name,
-    NewFile, PathEntry, Preconditions,
+    AttributeFilter, Change, Credentials, DirectoryHandle, Errno, InodeId, InodeUpdate, LinkSource,
+    Name, NewFile, Node, PathEntry, Preconditions,
 };
 
 use super::entry_rules::{Location, Plan};
@@ -55,6 +55,20 @@ impl Model {
             && self.has_path(path, location.0.inode);
         let is_match = filter.as_ref().is_none_or(|filter| self.matches_filter(location, filter));
         add_condition(add_condition(plan, is_in_place, Errno::ENOENT), is_match, Errno::ESTALE)
+    }
+
+    pub(super) fn plan_update(
+        &self,
+        caller: &Credentials,
+        node: &Node,
+        update: &InodeUpdate,
+        path: &[PathEntry],
+    ) -> Plan {
+        let plan = match update {
+            InodeUpdate::Attributes(changes) => self.plan_attributes(caller, node, changes),
+            InodeUpdate::Xattr(name, change) => self.plan_xattr(caller, node, name, change),
+        };
+        add_condition(plan, self.has_path(path, node.get_inode()), Errno::ENOENT)
     }
 
     /// `names` is a valid count of names on one shard.

@@ -93,7 +93,9 @@ impl Model {
             | Change::RemoveFiles { .. }
             | Change::Rename { .. } => {}
             Change::Data { inode, .. } => footprint.add_inode(self.get_key(*inode), access),
-            Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
+            Change::SetAttributes { node, .. }
+            | Change::ChangeXattr { node, .. }
+            | Change::UpdateInode { node, .. } => {
                 footprint.add_inode(self.get_key(node.get_inode()), access);
             }
         }

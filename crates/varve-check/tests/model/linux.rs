@@ -214,6 +214,7 @@ impl LinuxDirectory {
         match change {
             Change::Data { .. }
             | Change::RemoveFiles { .. }
+            | Change::UpdateInode { .. }
             | Change::Link { source: LinkSource::Symlink(_), .. }
             | Change::Rename { mode: RenameMode::ReplaceDirectory(_), .. } => {
                 unreachable!("the generator makes no such change")

@@ -129,8 +129,7 @@ impl Visitor for Update {
 
     async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
         if let Some(change) = self.plan_change(client, entry.node).await? {
-            entry.check_name(client).await?;
-            client.change(change).await?;
+            entry.update_inode(client, async |client| client.change(change).await).await?;
         }
         Ok(())
     }

@@ -115,7 +115,8 @@ async fn make_directory(
     };
     if (mode ^ permissions.mode) & (MODE_SETUID | MODE_SETGID) != 0 {
         let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
-        step.apply_change(async || Ok(Some(Change::SetAttributes { node, changes }))).await?;
+        let result = step.apply_change(async || Ok(Some(Change::SetAttributes { node, changes })));
+        result.await.context("it was created, but may lack the set-ID bits of its mode")?;
     }
     Ok(())
 }

@@ -3,7 +3,9 @@
 use std::fmt;
 
 use varve_client::{Client, Error, File, OpenOptions, PathChange, RelativePath, Symlinks};
-use varve_proto::{Attributes, Change, DirectoryHandle, Errno, Name, NewFile, Node};
+use varve_proto::{
+    Attributes, Change, DirectoryHandle, Errno, Name, NewFile, Node, SNAPSHOT_DIRECTORY_NAME,
+};
 
 use crate::text::VarvePath;
 
@@ -45,6 +47,14 @@ impl ClusterPath {
             Ok(Node::Directory(directory)) => self.directories.push(directory),
             result => self.last_lookup = Some(result),
         }
+    }
+
+    /// Returns whether the path is below the directory of snapshots, which only mounts show.
+    pub(super) fn is_in_snapshot(&self) -> bool {
+        let mut names = self.text.iterate_names();
+        self.directories.len() == 1
+            && names.next() == Some(SNAPSHOT_DIRECTORY_NAME.as_bytes())
+            && names.next().is_some()
     }
 
     /// Returns `None` if the parent is the root.

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use rustix::fs::{CWD, Mode, OFlags, fstat, open, readlinkat};
 use varve_client::proxy::read_file_identity;
 use varve_client::{Client, Error, Symlinks};
@@ -15,7 +15,11 @@ use varve_proto::{
 };
 
 use super::{ClusterPath, Mount};
+use crate::client::find_client_error;
 use crate::text::VarvePath;
+
+/// Each attempt to resolve the working directory fails only if it has been moved again.
+const MAX_ATTEMPT_COUNT: usize = 8;
 
 /// One component of the local path that a walk has reached.
 #[derive(Default)]
@@ -67,6 +71,32 @@ impl<'a> Walk<'a> {
             has_dangling_link: false,
             symlink_count: 0,
         }
+    }
+
+    pub(super) async fn from_working_directory(
+        client: &'a Client,
+        mounts: &'a [Mount],
+    ) -> anyhow::Result<Self> {
+        let mut attempt_count = 1;
+        loop {
+            let mut walk = Self::from_local_root(client, mounts);
+            match walk.follow_working_directory().await {
+                Err(error)
+                    if attempt_count < MAX_ATTEMPT_COUNT && find_client_error(&error).is_none() =>
+                {
+                    // This makes the mount correct the path of a directory that was moved elsewhere.
+                    _ = open(".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+                    attempt_count += 1;
+                }
+                result => return result.map(|()| walk),
+            }
+        }
+    }
+
+    async fn follow_working_directory(&mut self) -> anyhow::Result<()> {
+        let directory = std::env::current_dir().context("the working directory has no path")?;
+        self.follow_path(directory.as_os_str().as_bytes(), Symlinks::Follow).await?;
+        self.check_same_directory(Path::new("."))
     }
 
     pub(super) fn from_cluster_root(client: &'a Client) -> Self {
@@ -233,7 +263,7 @@ impl<'a> Walk<'a> {
 
     /// The kernel keeps the old path of a working directory or a bind mount that another node has
     /// moved or a mount has covered, and that path may now name another directory.
-    pub(super) fn check_same_directory(&self, local_path: &Path) -> anyhow::Result<()> {
+    fn check_same_directory(&self, local_path: &Path) -> anyhow::Result<()> {
         let Some(mount_id) = self.get_level().mount_id else { return Ok(()) };
         let status = read_file_identity(CWD, local_path)?;
         let is_same = |node: Node| {

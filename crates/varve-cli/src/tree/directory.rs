@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join_all;
 use varve_client::{Client, Error};
+use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
 use varve_proto::{DirectoryHandle, Errno, Name, Node, PathEntry};
 
 use crate::operand::{ClusterPath, Operand, list_entries_from_root};
@@ -150,6 +151,19 @@ impl Directory {
         path.extend(self.tree.path_entries.iter().rev().cloned());
         path.reverse();
         path
+    }
+
+    /// Returns a handle whose changes of attributes require the path to this directory's entry
+    /// `name`. Of a longer path than a change can have, it requires the end.
+    pub(crate) fn require_entry(&self, client: &Client, name: &Name) -> Client {
+        let entries = self.iterate_ancestors().filter_map(Self::get_entry);
+        let top_entries = self.tree.path_entries.iter().rev().map(|(parent, name)| (*parent, name));
+        let entries = [(self.handle, name)].into_iter().chain(entries).chain(top_entries);
+        let mut path = Vec::from_iter(
+            entries.take(MAX_PATH_ENTRY_COUNT).map(|(parent, name)| (parent, name.clone())),
+        );
+        path.reverse();
+        client.with_expected_path(path)
     }
 
     /// Returns the components of the path below the operand.

@@ -127,7 +127,11 @@ impl Directory {
             return Err(Errno::ENOENT.into());
         }
         let _guard = defer_interruption().await;
-        let result = removal.await;
+        self.stop_after_failure(removal.await)
+    }
+
+    /// Ends the walk if `result` has an error that is no errno.
+    pub(super) fn stop_after_failure<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
         if matches!(&result, Err(error) if !matches!(error, Error::Errno(_))) {
             self.tree.is_stopped.store(true, Ordering::Relaxed);
         }

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{AttributeFilter, Attributes, Change, Errno, Name, Node, Preconditions};
 
+use super::acquire_removal_permit;
 use super::directory::Directory;
 use crate::client::defer_interruption;
 use crate::entry_access::read_listed_attributes;
@@ -33,6 +34,10 @@ impl Entry<'_> {
             Origin::Operand(..) => 0,
             Origin::Listing(parent, _) => parent.depth + 1,
         }
+    }
+
+    pub(super) fn is_walk_stopped(&self) -> bool {
+        matches!(self.origin, Origin::Listing(parent, _) if parent.tree.is_stopped.load(Ordering::Relaxed))
     }
 
     pub(crate) fn get_name(&self) -> &[u8] {
@@ -97,16 +102,25 @@ impl Entry<'_> {
         }
     }
 
-    /// Gives `ENOENT` unless the name still leads to `node`. A listing can be minutes old.
-    pub(crate) async fn check_name(&self, client: &Client) -> Result<(), Error> {
-        match self.origin {
-            Origin::Listing(parent, name)
-                if client.lookup_at(parent.handle, name.clone()).await? != self.node =>
-            {
-                Err(Errno::ENOENT.into())
-            }
-            _ => Ok(()),
+    /// Runs `update` with a handle whose changes of attributes give `ENOENT` unless the entry's path
+    /// still leads to `node`. A listing can be minutes old.
+    pub(crate) async fn update_inode<T>(
+        &self,
+        client: &Client,
+        update: impl AsyncFnOnce(&Client) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let Origin::Listing(parent, name) = self.origin else { return update(client).await };
+        let _permit = acquire_removal_permit().await;
+        if self.is_walk_stopped() {
+            return Err(Errno::ENOENT.into());
+        } else if !parent.is_searchable.load(Ordering::Relaxed) {
+            return Err(Errno::EACCES.into());
+        } else if !client.supports_expected_paths()
+            && client.lookup_at(parent.handle, name.clone()).await? != self.node
+        {
+            return Err(Errno::ENOENT.into());
         }
+        parent.stop_after_failure(update(&parent.require_entry(client, name)).await)
     }
 }
 

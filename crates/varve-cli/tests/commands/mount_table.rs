@@ -36,6 +36,9 @@ fn only_operands_and_the_working_directory_select_the_cluster() {
     run_command("ln -s ~/output varve:/link").expect_success();
     run_command("rm ~/request").expect_success();
     run_command("chmod 700 ~/output").expect_success();
+    let mut command = Command::new(PROGRAM);
+    command.args(["project", "show"]).arg(&mount).env_remove("VARVE_CONFIG").current_dir("/");
+    assert_eq!(CommandOutput::capture(&mut command).expect_success(), "0\n");
     run_command("rm -r varve:/output ~/absent").expect_failure(2, &["--config"]);
     assert_tree(&cluster, "/ /link /output /output/keep");
     assert_tree(&other_cluster, INITIAL_TREE);

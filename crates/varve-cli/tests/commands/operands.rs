@@ -90,6 +90,14 @@ fn paths_below_a_mount_follow_links_as_the_kernel_does() {
 }
 
 #[test]
+fn path_in_a_snapshot_is_refused() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    for line in ["rm -f .snapshots/daily/output/keep", "cat .snapshots/daily/output/keep"] {
+        run_in_directory(&cluster, &mount, line).expect_failure(1, &[OUTSIDE_MESSAGE]);
+    }
+}
+
+#[test]
 fn paths_outside_the_cluster_are_refused() {
     let Some((cluster, _)) = start_mounted_cluster() else { return };
     let (_other_cluster, other_mount) = start_mounted_cluster().unwrap();
@@ -109,11 +117,8 @@ fn moved_working_directory_is_not_confused_with_its_successor() {
     let script = r#""$0" mv /project /old && "$0" mkdir -p /project/output && "$0" rm -rf output"#;
     let mut command = Command::new("sh");
     command.args(["-c", script, PROGRAM]).env("VARVE_CONFIG", cluster.get_config_path());
-    let output = CommandOutput::capture(command.current_dir(mount.join("project")));
-    // The mount tells the kernel of the move in the background, so the command may see either path.
-    if !run_line(&cluster, "ls /old").expect_success().is_empty() {
-        output.expect_failure(1, &["has been moved"]);
-    }
+    CommandOutput::capture(command.current_dir(mount.join("project"))).expect_success();
+    assert_eq!(run_line(&cluster, "ls /old").expect_success(), "");
     assert_eq!(run_line(&cluster, "ls /project").expect_success(), "output\n");
 }
 

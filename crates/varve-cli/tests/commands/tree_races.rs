@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 use varve_client::Error;
-use varve_cluster::testing::{TestCluster, wait_until};
+use varve_cluster::testing::{TestCluster, require_root, wait_until};
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
 use varve_proto::{
     AttributeChanges, Change, Errno, LayoutRequest, MetadataServerId, Name, Node, Preconditions,
@@ -284,6 +284,43 @@ fn removal_in_progress_spares_a_file_whose_higher_ancestor_moves() {
     }
 }
 
+#[test]
+fn update_in_progress_spares_a_file_whose_ancestor_moves() {
+    if !require_root() {
+        return;
+    }
+    let cluster = start_cluster();
+    let describe_file = |path: &str| {
+        ["stat -c %a,%u", "project show"]
+            .map(|line| run_line(&cluster, &format!("{line} {path}")).expect_success())
+    };
+    for line in ["chmod -R 700", "chown -R 1234", "project set 7"] {
+        run_lines(
+            &cluster,
+            &[
+                "mkdir --servers 0 /scratch /scratch/run /scratch/run/output",
+                "touch varve:/scratch/run/output/first",
+                "ln /remote/file varve:/scratch/run/output",
+            ],
+        );
+        let [first_state, expected] =
+            ["/scratch/run/output/first", "/remote/file"].map(describe_file);
+        cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
+        let command = BackgroundCommand::spawn_line(
+            &cluster,
+            &format!("{line} varve:/scratch --timeout 300"),
+        );
+        wait_until("the command changes its first file", || {
+            describe_file("/scratch/run/output/first") != first_state
+        });
+        run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
+        cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
+        command.wait_for_output().expect_failure(1, &["/scratch/run/output/file", "ESTALE"]);
+        assert_eq!(describe_file("/remote/file"), expected, "{line}");
+        run_lines(&cluster, &["rm -rf varve:/scratch varve:/archive"]);
+    }
+}
+
 /// Creates `/d/d/...` with `depth` components.
 fn create_nested_directories(cluster: &TestCluster, depth: usize) {
     run_with_client(cluster, async |client| {
@@ -302,6 +339,13 @@ fn tree_beyond_the_longest_expected_path_is_removed() {
     create_nested_directories(&cluster, MAX_PATH_ENTRY_COUNT + 2);
     run_lines(&cluster, &["rm -r /d"]);
     assert_eq!(run_line(&cluster, "ls /").expect_success(), "");
+}
+
+#[test]
+fn tree_beyond_the_longest_expected_path_is_updated() {
+    let cluster = start_cluster();
+    create_nested_directories(&cluster, MAX_PATH_ENTRY_COUNT + 2);
+    run_lines(&cluster, &["chmod -R 700 varve:/d"]);
 }
 
 #[test]

@@ -1,12 +1,20 @@
 //! The library and the commands, for users without credentials.
 
+use std::io::Read;
+use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 use varve_client::{Client, Error, OpenOptions, PathChange, Request};
-use varve_proto::{Credentials, Errno, LayoutRequest, MetadataServerId, Name, Node, ShardId};
+use varve_cluster::testing::CommandOutput;
+use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
+use varve_proto::{
+    AttributeChanges, Credentials, Errno, LayoutRequest, MetadataServerId, Name, Node, ShardId,
+};
 
 use crate::fixture::{MountedCluster, generate_bytes, get_errno, list_names};
 use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
@@ -152,6 +160,80 @@ fn commands_need_no_credentials_and_no_configuration() {
     expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve rm -r other/run", "Permission denied");
     expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve rm --admin -r other/run", "credential file");
     expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve top", "a user who can read client.pem");
+}
+
+#[test]
+fn saved_request_has_an_unknown_outcome_where_it_cannot_be_submitted() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let read_only_path = mounts.cluster.get_scratch_path("read-only");
+    std::fs::create_dir(&read_only_path).unwrap();
+    mounts.cluster.run_successfully(["mount", "--read-only", read_only_path.to_str().unwrap()]);
+    mounts.run_script("touch file");
+    run_with_client(&mounts.first, async |client| {
+        let change = client.resolve_change(PathChange::Unlink { path: b"/file" }).await.unwrap();
+        let request = client.prepare_request(change).await.unwrap();
+        client.submit_request(&request).await.unwrap();
+        client.close().await;
+        for client in [client, Client::from_mount(&read_only_path).unwrap()] {
+            let result = client.submit_request(&request).await;
+            assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+        }
+    });
+}
+
+#[test]
+fn command_is_retryable_while_its_mount_has_crashed() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = format!(
+        r#"umount --lazy "$FIRST" "$SECOND"; cd "$LOCAL"; mkdir crashed
+        ./varve mount --foreground crashed & until mountpoint --quiet crashed; do sleep 0.05; done
+        kill -KILL $!; wait || true
+        {NON_MEMBER} ./varve mkdir varve:/new || echo $?
+        ./varve mkdir varve:/new --request-file crashed/request || echo $?"#
+    );
+    let mut command =
+        mounts.create_script(r#"install "$VARVE" "$LOCAL"; unshare --mount bash -exc "$SCRIPT""#);
+    command.env("VARVE", env!("CARGO_BIN_EXE_varve")).env("SCRIPT", script);
+    command.env("VARVE_CONFIG", mounts.cluster.get_config_path());
+    assert_eq!(CommandOutput::capture(&mut command).expect_success(), "75\n75\n");
+}
+
+#[test]
+fn connection_ends_although_a_child_has_inherited_its_descriptor() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let copy_connection = || {
+        let process = pidfd_open(getpid(), PidfdFlags::empty()).unwrap();
+        let descriptors =
+            (0..1024).flat_map(|it| pidfd_getfd(&process, it, PidfdGetfdFlags::empty()));
+        // The mount connects to an abstract name.
+        descriptors.map(UnixStream::from).find(|stream| {
+            stream.peer_addr().is_ok()
+                && stream.local_addr().is_ok_and(|it| it.as_abstract_name().is_some())
+        })
+    };
+    let mut copy = None;
+    run_with_client(&mounts.first, async |_client| copy = copy_connection());
+    assert_eq!(copy.unwrap().read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn expected_path_of_the_greatest_size_passes_the_socket() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    run_with_client(&mounts.first, async |client| {
+        assert_eq!(run_largest_change(&client).await, Err(Errno::ENOENT.into()));
+    });
+}
+
+/// Sends a change with the longest expected path, which does not exist.
+async fn run_largest_change(client: &Client) -> Result<(), Error> {
+    let root = client.get_root();
+    let path = vec![(root, Name::new("n".repeat(255))?); MAX_PATH_ENTRY_COUNT];
+    let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+    client
+        .with_expected_path(path)
+        .set_attributes_of(Node::Directory(root), changes)
+        .await
+        .map(drop)
 }
 
 #[test]

@@ -409,7 +409,9 @@ impl Cache {
                 }
                 None
             }
-            Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => Some(*node),
+            Change::SetAttributes { node, .. }
+            | Change::ChangeXattr { node, .. }
+            | Change::UpdateInode { node, .. } => Some(*node),
             Change::Data { inode, .. } => {
                 self.suspend_key(inode.get_owner_shard().into(), LeaseKey::Inode(*inode), grants);
                 None

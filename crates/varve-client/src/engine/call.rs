@@ -131,7 +131,8 @@ impl CallRequest {
                 Change::RemoveFiles { names, .. } if names.len() > MAX_REMOVED_FILE_COUNT => {
                     Err(Errno::EINVAL)
                 }
-                Change::ChangeXattr { name, change, .. } => {
+                _ => {
+                    let Some((name, change)) = change.get_xattr_change() else { return Ok(()) };
                     check_size(name, MAX_NAME_BYTES, Errno::ERANGE)?;
                     match change {
                         XattrChange::Set(value)
@@ -142,7 +143,6 @@ impl CallRequest {
                         XattrChange::Remove => Ok(()),
                     }
                 }
-                _ => Ok(()),
             },
             Self::Query(Query::GetXattr { name, .. }) => {
                 check_size(name, MAX_NAME_BYTES, Errno::ERANGE)
@@ -216,6 +216,11 @@ impl Call {
             CallRequest::Change { .. } => has_unanswered_send,
             // Only a refusal shows that no earlier submission was applied.
             CallRequest::Submit { .. } => has_unanswered_send || self.refusals.is_none(),
+            // No session records these, so a shard may also refuse one that it has applied.
+            CallRequest::Query(ref query) if query.is_change() => {
+                has_unanswered_send || self.refusals.is_some()
+            }
+            CallRequest::Acknowledge { .. } => has_unanswered_send,
             _ => false,
         }
     }

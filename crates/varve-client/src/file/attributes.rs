@@ -198,7 +198,10 @@ pub(crate) async fn change_attributes(
     end_lease_for_set_id(client, node, changes, deadline).await.map_err(Error::into_not_applied)?;
     let changed = match file.filter(|_| changes.modify_time.is_some()) {
         Some(file) => Box::pin(file.replace_modify_time(client, node, changes, deadline)).await?,
-        None => client.change_until(Change::SetAttributes { node, changes }, deadline).await?,
+        None => {
+            let change = client.add_expected_path(Change::SetAttributes { node, changes });
+            client.change_until(change, deadline).await?
+        }
     };
     finish_attribute_change(client, node, changes, changed).await
 }
@@ -212,7 +215,7 @@ pub(crate) async fn finish_attribute_change(
     mut changed: Changed,
 ) -> Result<Changed, Error> {
     let result = end_lease_for_set_id(client, node, changes, client.compute_deadline()).await;
-    result.map_err(Error::into_outcome_unknown)?;
+    result.map_err(|error| client.convert_late_error(node.get_inode().get_owner_shard(), error))?;
     if changed.output == ChangeOutput::BarrierRaised
         && let Ok(owner_shard) = OwnerShard::new(client, node.get_inode())
     {
@@ -236,7 +239,7 @@ fn needs_publication(node: Node, changes: AttributeChanges) -> bool {
 impl Client {
     /// Runs this client's own change listener for its applied `change`, if other subscribers had to.
     pub async fn run_change_listener(&self, change: &Change) {
-        if let Change::SetAttributes { node, changes } = *change
+        if let Some((node, changes)) = change.get_attribute_changes()
             && needs_publication(node, changes)
             && let Ok(service) = self.get_data_service()
             && let Some(listener) = service.subscriptions.listener.get()
@@ -257,13 +260,13 @@ impl OpenFile {
         deadline: MonotonicTime,
     ) -> Result<Changed, Error> {
         let write_time = self.state.lock().get_lease().and_then(ExclusiveLease::get_write_time);
-        let change = if let Some(write_time) = write_time {
+        let change = if let (Some(write_time), None) = (write_time, &client.expected_path) {
             let change = DataChange::SetAttributes { changes: changes.into(), write_time };
             Change::Data { inode: self.inode, change }
         } else {
             // Shared writes may await their commit or their fence.
             self.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
-            Change::SetAttributes { node, changes }
+            client.add_expected_path(Change::SetAttributes { node, changes })
         };
         let mut result = client.change_until(change, deadline).await;
         // The next write needs the new `DataState::time_floor`.

@@ -128,6 +128,24 @@ impl InProcessFile {
         self.shared.state.lock().losses.get_errors().check_since(known_count)
     }
 
+    /// Like [`Self::write_part`], for a call that returns no count of bytes.
+    async fn write_whole_part(
+        &self,
+        offset: Option<u64>,
+        data: &[u8],
+        has_earlier_part: bool,
+    ) -> Result<u64, Error> {
+        let mut prefix_bytes = 0;
+        match self.write_part(offset, data, CommitTime::Deferred, &mut prefix_bytes).await {
+            Err(error) if has_earlier_part || prefix_bytes > 0 => {
+                // Subscribers must not keep the old bytes of the part that stays.
+                self.shared.finish_change(&self.client).await?;
+                Err(self.client.convert_partial_write(self.get_handle(), error))
+            }
+            result => result,
+        }
+    }
+
     /// Like [`OpenFile::write_data`], without an allocation if the write can be buffered at once.
     async fn write_part(
         &self,
@@ -224,10 +242,7 @@ impl FileBackend for InProcessFile {
         self.check_writable()?;
         check_range(start, data.len())?;
         for (offset, part) in split_write(start, data, MAX_WRITE_PART_BYTES) {
-            let result = self.write_part(Some(offset), part, CommitTime::Deferred, &mut 0).await;
-            result.map_err(
-                |error| if offset > start { error.into_outcome_unknown() } else { error },
-            )?;
+            self.write_whole_part(Some(offset), part, offset > start).await?;
         }
         self.shared.finish_change(&self.client).await
     }
@@ -244,7 +259,7 @@ impl FileBackend for InProcessFile {
         if self.shared.state.lock().get_lease().is_some() {
             self.shared.confirm_exclusive_lease(&self.client, self.shared.get_time()).await?;
         }
-        let offset = self.write_part(None, data, CommitTime::Deferred, &mut 0).await?;
+        let offset = self.write_whole_part(None, data, false).await?;
         self.shared.finish_change(&self.client).await.map(|()| offset)
     }
 

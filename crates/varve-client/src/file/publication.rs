@@ -74,7 +74,9 @@ impl DataService {
         let min_size = min_size.filter(|_| kind == ChangeKind::Contents);
         let owner_shard = OwnerShard { client, engine: &self.engine, inode };
         let result = wait_for_subscribers(owner_shard, min_size).await;
-        if let (false, Some(file)) = (result.map_err(Error::into_outcome_unknown)?, file) {
+        let result =
+            result.map_err(|error| client.convert_late_error(inode.get_owner_shard(), error));
+        if let (false, Some(file)) = (result?, file) {
             file.state.lock().publication.exempt_period = period;
         }
         Ok(())

@@ -64,7 +64,11 @@ impl Backend for Proxied {
     /// A handle's proof shows the permissions of one time, so a snapshot has a connection of its own.
     fn open_snapshot(&self, client: &Client, snapshot: SnapshotEpoch) -> Result<Client, Error> {
         let result = self.1.connect_client(client.get_config().options.clone(), Some(snapshot));
-        result.map_err(|error| Error::Rejected(error.to_string().into()))
+        let reader = result.map_err(|error| Error::Rejected(error.to_string().into()))?;
+        if reader.get_config().cluster_id != client.get_config().cluster_id {
+            return Err(Error::Rejected("another cluster covers the mount".into()));
+        }
+        Ok(reader)
     }
 
     fn walk_directories<'a>(

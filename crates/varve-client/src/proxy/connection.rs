@@ -16,9 +16,11 @@ use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{Credentials, Errno, InodeId, ListingId, MonotonicTime, Node};
 
 use super::message::{
-    MAX_CALL_COUNT, Proof, ProxyCall, ProxyOutput, ProxyReply, ProxyRequest, append_message,
+    MAX_CALL_COUNT, MAX_METADATA_REQUEST_BYTES, Proof, ProxyCall, ProxyOutput, ProxyReply,
+    ProxyRequest, append_message,
 };
 use crate::engine::Clock;
+use crate::error::MOUNT_DISCONNECTION_MESSAGE;
 use crate::{BootClock, Cause, Client, Error};
 
 /// How long after a call's deadline the mount's own report of the timeout may arrive.
@@ -92,8 +94,23 @@ impl Drop for CallGuard<'_> {
     }
 }
 
+/// Ends the connection even if the children of a `fork` have inherited its descriptor.
+struct OwnedStream {
+    stream: UnixStream,
+    process_id: u32,
+}
+
+impl Drop for OwnedStream {
+    fn drop(&mut self) {
+        if std::process::id() == self.process_id {
+            // An error means that the mount has ended it.
+            _ = rustix::net::shutdown(&self.stream, rustix::net::Shutdown::Both);
+        }
+    }
+}
+
 impl ProxyConnection {
-    pub(super) fn start(mut stream: UnixStream, credentials: Credentials) -> Arc<Self> {
+    pub(super) fn start(stream: UnixStream, credentials: Credentials) -> Arc<Self> {
         let connection = Arc::new(Self {
             credentials,
             state: Mutex::default(),
@@ -101,8 +118,10 @@ impl ProxyConnection {
             call_permits: std::array::from_fn(|_| Semaphore::new(MAX_CALL_COUNT)),
         });
         let task_connection = connection.clone();
+        let owned_stream = OwnedStream { stream, process_id: std::process::id() };
         tokio::spawn(async move {
-            let (reader, writer) = stream.split();
+            let mut owned_stream = owned_stream;
+            let (reader, writer) = owned_stream.stream.split();
             let result = tokio::select! {
                 result = task_connection.receive_replies(reader) => result,
                 result = task_connection.send_output(writer) => result,
@@ -184,10 +203,13 @@ impl ProxyConnection {
             let timeout =
                 (deadline != MonotonicTime::NEVER).then(|| deadline - BootClock.get_time());
             let (sender, receiver) = oneshot::channel();
-            let _guard = CallGuard {
-                connection: self,
-                tag: self.send_call(&call, timeout, credentials.umask, sender)?,
+            let tag = match self.send_call(client, &call, timeout, sender) {
+                Err(error) if matches!(call, ProxyCall::Submit(_)) => {
+                    return Err(client.convert_late_error(shard, error));
+                }
+                result => result?,
             };
+            let _guard = CallGuard { connection: self, tag };
             let reply = match timeout {
                 Some(timeout) => tokio::time::timeout(timeout + REPLY_GRACE_PERIOD, receiver).await,
                 None => Ok(receiver.await),
@@ -200,7 +222,7 @@ impl ProxyConnection {
                 Ok(Ok(None)) => tokio::time::sleep(admission_delay).await,
                 _ => {
                     let cause = Cause::Unreachable("the mount's process did not reply".into());
-                    return Err(if call.is_change() {
+                    return Err(if call.is_change() || matches!(call, ProxyCall::Acknowledge(_)) {
                         Error::OutcomeUnknown { server, shard, cause }
                     } else {
                         Error::NotApplied { server, shard, cause }
@@ -221,22 +243,26 @@ impl ProxyConnection {
 
     fn send_call(
         &self,
+        client: &Client,
         call: &ProxyCall,
         timeout: Option<Duration>,
-        umask: u16,
         sender: ReplySender,
     ) -> Result<u64, Error> {
         let nodes = call.list_nodes().ok_or(Errno::EPERM)?;
         let mut state = self.state.lock();
         if state.is_closed {
-            return Err(Error::Rejected("the connection to the mount has ended".into()));
+            return Err(Error::Rejected(MOUNT_DISCONNECTION_MESSAGE.into()));
         }
         let proofs = nodes.into_iter().map(|node| state.proofs.find_proof(node));
         let proofs = proofs.collect::<Option<_>>().ok_or(Errno::EACCES)?;
         state.last_tag += 1;
-        let tag = state.last_tag;
+        let (tag, umask) = (state.last_tag, client.get_credentials().umask);
         let request = encode_value(&ProxyRequest::Call { tag, timeout, umask, call, proofs });
-        if request.len() + varve_net::FRAME_HEADER_BYTES > call.get_max_request_bytes() {
+        let max_bytes = match call {
+            ProxyCall::Change(_) if client.get_active_version() < 6 => MAX_METADATA_REQUEST_BYTES,
+            _ => call.get_max_request_bytes(),
+        };
+        if request.len() + varve_net::FRAME_HEADER_BYTES > max_bytes {
             return Err(Errno::E2BIG.into());
         }
         varve_net::append_frame(&mut state.output, &request);

@@ -1,13 +1,13 @@
 //! Finds a mount's socket, and creates clients that use it.
 
 use std::io::{self, Read};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 
 use ring::rand::SystemRandom;
-use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, XattrFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, XattrFlags, open, statx};
 use varve_net::FrameDecoder;
 use varve_proto::codec::decode_value;
 use varve_proto::{SnapshotEpoch, VersionRange, WIRE_VERSIONS};
@@ -38,10 +38,12 @@ pub const FIRST_ALIAS_NUMBER: u64 = 1 << 63;
 /// | Handles | Valid only on the client that received them, and otherwise `EACCES`. A file's handle may expire when 8 million other files have been received since its last use |
 /// | Saved requests | Only their user can submit them, through any mount; others get `EPERM`. A user may leave 65,536 unacknowledged in 10 minutes |
 /// | Each user's share | 512 clients and 65,536 open files. 1,024 calls in progress per shard and 256 MiB of reads and writes, beyond which calls wait; a listing counts as 32 |
-/// | The mount's process ends | Changes in progress give `OutcomeUnknown`, and later calls `Rejected` |
+/// | The mount's process ends | Changes in progress and all submissions of saved requests give `OutcomeUnknown`, and other calls then `Rejected` |
 #[derive(Debug, Clone)]
 pub struct MountConnector {
     mount_point: PathBuf,
+    /// The only mount at `mount_point` that may be used, if any.
+    mount_id: Option<u64>,
     wire_version: u32,
 }
 
@@ -61,6 +63,17 @@ impl MountConnector {
         while mount_point.parent().map(read_mount_id).transpose()? == Some(mount_id) {
             mount_point.pop();
         }
+        Self::negotiate_version(mount_point, None)
+    }
+
+    /// Like [`Self::find_mount`], for a row of the mount table. Its clients use no other mount that
+    /// covers or replaces that one.
+    #[doc(hidden)]
+    pub fn from_mount_id(mount_point: &Path, mount_id: u64) -> io::Result<Self> {
+        Self::negotiate_version(mount_point.into(), Some(mount_id))
+    }
+
+    fn negotiate_version(mount_point: PathBuf, mount_id: Option<u64>) -> io::Result<Self> {
         let mut buffer = [0; 128];
         match rustix::fs::getxattr(&mount_point, SOCKET_XATTR_NAME, &mut buffer) {
             Ok(length) => {
@@ -68,15 +81,18 @@ impl MountConnector {
                 match VersionRange::parse_text(&text)
                     .and_then(|it| it.negotiate_version(WIRE_VERSIONS))
                 {
-                    Some(wire_version) => Ok(Self { mount_point, wire_version }),
-                    None => Err(io::Error::other(format!(
-                        "the mount {mount_point:?} has wire version {text}, but this program has {WIRE_VERSIONS}"
-                    ))),
+                    Some(wire_version) => Ok(Self { mount_point, mount_id, wire_version }),
+                    None => Err(io::Error::new(
+                        io::ErrorKind::Unsupported,
+                        format!(
+                            "the mount {mount_point:?} has wire version {text}, but this program has {WIRE_VERSIONS}"
+                        ),
+                    )),
                 }
             }
             Err(errno) => Err(io::Error::new(
                 io::ErrorKind::NotFound,
-                format!("{path:?} is not in a running Varve mount: {errno}"),
+                format!("{mount_point:?} is not a running Varve mount: {errno}"),
             )),
         }
     }
@@ -129,12 +145,15 @@ impl MountConnector {
         let address = SocketAddr::from_abstract_name(request.get_socket_name())?;
         let listener = UnixListener::bind_addr(&address)?;
         listener.set_nonblocking(true)?;
-        let name = request.get_xattr_name();
-        match rustix::fs::setxattr(&self.mount_point, &name, &[], XattrFlags::empty()) {
-            Err(rustix::io::Errno::ROFS) => {
-                rustix::fs::getxattr(&self.mount_point, &name, &mut [0u8; 0])?;
+        match self.mount_id {
+            None => send_request(&self.mount_point, &request)?,
+            Some(mount_id) => {
+                let root = open(&self.mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+                if read_file_identity(&root, Path::new(""))?.stx_mnt_id != mount_id {
+                    return Err(io::Error::other("another mount covers it, or has replaced it"));
+                }
+                send_request(&get_descriptor_path(&root), &request)?;
             }
-            result => result?,
         }
         // The mount has sent its message by now. Any other process may have connected too.
         loop {
@@ -147,6 +166,22 @@ impl MountConnector {
             }
         }
     }
+}
+
+/// Sends `request` to the mount of `directory`.
+fn send_request(directory: &Path, request: &ConnectionRequest) -> io::Result<()> {
+    let name = request.get_xattr_name();
+    Ok(match rustix::fs::setxattr(directory, &name, &[], XattrFlags::empty()) {
+        Err(rustix::io::Errno::ROFS) => {
+            rustix::fs::getxattr(directory, &name, &mut [0u8; 0]).map(drop)
+        }
+        result => result,
+    }?)
+}
+
+/// Returns the link in `/proc` that leads to the file of `descriptor`.
+pub fn get_descriptor_path(descriptor: impl AsFd) -> PathBuf {
+    format!("/proc/thread-self/fd/{}", descriptor.as_fd().as_raw_fd()).into()
 }
 
 fn generate_id() -> u128 {

@@ -9,6 +9,7 @@ use varve_proto::{Attributes, FileHandle};
 
 use super::connection::ProxyConnection;
 use super::message::{FileCall, MAX_DATA_BYTES, ProxyCall, ProxyOutput};
+use crate::data_engine::split_into_units;
 use crate::file_backend::FileBackend;
 use crate::{Client, Error, File};
 
@@ -95,9 +96,17 @@ impl FileBackend for ProxiedFile {
         }
     }
 
-    async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
-        for (offset, part) in crate::file::split_write(offset, data, MAX_DATA_BYTES) {
-            self.run_call(FileCall::Write { offset, data: Bytes::copy_from_slice(part) }).await?;
+    /// Each call has one stripe unit, which a refusal leaves unchanged.
+    async fn write_at(&self, start: u64, data: &[u8]) -> Result<(), Error> {
+        crate::file::check_range(start, data.len())?;
+        for (offset, length) in split_into_units(start, start + data.len() as u64) {
+            let data = Bytes::copy_from_slice(&data[(offset - start) as usize..][..length]);
+            match self.run_call(FileCall::Write { offset, data }).await {
+                Err(error) if offset > start => {
+                    return Err(self.slot.client.convert_partial_write(self.handle, error));
+                }
+                result => result?,
+            };
         }
         Ok(())
     }

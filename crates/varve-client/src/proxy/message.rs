@@ -22,8 +22,9 @@ pub const MAX_DATA_BYTES: usize = 1 << 20;
 pub const MAX_REQUEST_BYTES: usize = MAX_DATA_BYTES + 128;
 /// One user's calls in progress per shard, so that a dead shard blocks no call to another.
 pub const MAX_CALL_COUNT: usize = 1024;
-/// Holds the largest extended attribute with a saved request's credentials.
-const MAX_METADATA_REQUEST_BYTES: usize = 80 << 10;
+/// Holds the largest extended attribute with a saved request's credentials. Before wire version 6,
+/// it also limits a change with an expected path.
+pub(super) const MAX_METADATA_REQUEST_BYTES: usize = 80 << 10;
 pub const MAX_WALK_NAME_COUNT: usize = 16;
 
 /// Shows that this connection has received a handle.
@@ -211,10 +212,8 @@ impl ProxyCall {
     pub fn is_change(&self) -> bool {
         match self {
             Self::Change(_) | Self::Prepare(_) | Self::Submit(_) | Self::Create { .. } => true,
-            Self::Query(Query::Quota { query, .. }) => {
-                matches!(**query, QuotaQuery::SetLimits { .. })
-            }
             Self::Query(Query::Purge { query, .. }) => matches!(**query, PurgeQuery::MarkFiles(_)),
+            Self::Query(query) => query.is_change(),
             Self::Open { options, .. } => options.write || options.truncate,
             Self::File { call, .. } => {
                 matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_))
@@ -224,10 +223,10 @@ impl ProxyCall {
     }
 
     pub fn get_max_request_bytes(&self) -> usize {
-        if matches!(self, Self::File { .. }) {
-            MAX_REQUEST_BYTES
-        } else {
-            MAX_METADATA_REQUEST_BYTES
+        match self {
+            Self::File { .. } => MAX_REQUEST_BYTES,
+            Self::Change(change) if !change.get_expected_path().is_empty() => MAX_REQUEST_BYTES,
+            _ => MAX_METADATA_REQUEST_BYTES,
         }
     }
 
@@ -305,7 +304,9 @@ fn list_change_nodes(change: &Change) -> Option<NodeList> {
         | Change::Link { source: LinkSource::Entry(source_parent, _), parent, .. } => {
             smallvec![Node::Directory(source_parent), Node::Directory(parent)]
         }
-        Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => smallvec![node],
+        Change::SetAttributes { node, .. }
+        | Change::ChangeXattr { node, .. }
+        | Change::UpdateInode { node, .. } => smallvec![node],
         Change::Data { inode, change: DataChange::SetCopyCount { is_default: false, .. } } => {
             smallvec![create_regular_node(inode)]
         }

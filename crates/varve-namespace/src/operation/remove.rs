@@ -37,7 +37,7 @@ impl Planner<'_> {
         {
             return Err(Errno::EINVAL.into());
         }
-        self.require_path(parent, path)?;
+        self.require_path(parent.inode, path)?;
         // Each step is validated alone, so two must not change one key.
         let mut nodes = Vec::with_capacity(names.len());
         for name in names {

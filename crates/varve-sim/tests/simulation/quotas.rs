@@ -10,7 +10,7 @@ use varve_proto::{
 };
 use varve_sim::{
     Cluster, ClusterConfig, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED,
-    FIRST_REPLICATED_SEED, Fault, QUOTA_SEED_OFFSETS,
+    FIRST_REPLICATED_SEED, Fault, Machine, QUOTA_SEED_OFFSETS,
 };
 
 use crate::file_support::check_seeds;
@@ -466,4 +466,33 @@ fn first_write_of_a_new_file_needs_no_request_and_open_files_pass_no_limit() {
     assert!(results.iter().all(|it| it.as_ref().err().is_none_or(|it| *it == Errno::EDQUOT)));
     let written_count = results.iter().flatten().count();
     assert!((64..=128).contains(&written_count), "{written_count} files of 64 KiB");
+}
+
+#[test]
+fn limit_that_is_reported_as_not_applied_is_never_set() {
+    let mut unknown_count = 0;
+    for event_count in 0.. {
+        let mut cluster = start_with_project(1, 1);
+        let task = cluster.spawn_task(0, async |client| {
+            client.with_timeout(Duration::from_secs(1)).set_quota(PROJECT, None, Some(7)).await
+        });
+        if cluster.run_events(event_count, || task.is_finished()) {
+            break;
+        }
+        let set_blocked = |cluster: &mut Cluster, is_blocked| {
+            (0..4)
+                .for_each(|it| cluster.set_blocked(Machine::Client(0), get_machine(it), is_blocked))
+        };
+        set_blocked(&mut cluster, true);
+        let result = cluster.finish_task(&task);
+        set_blocked(&mut cluster, false);
+        cluster.run_for(Duration::from_secs(5));
+        let quota = cluster.run_task(1, async |client| client.get_quota(PROJECT).await.unwrap());
+        match result {
+            Ok(()) => assert_eq!(quota.inode_limit.value, 7),
+            Err(Error::OutcomeUnknown { .. }) => unknown_count += 1,
+            Err(error) => assert_eq!(quota.inode_limit.value, 0, "{error} at event {event_count}"),
+        }
+    }
+    assert!(unknown_count > 0);
 }

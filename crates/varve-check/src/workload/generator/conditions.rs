@@ -11,13 +11,14 @@ use super::Generator;
 const MAX_PATH_LENGTH: usize = 4;
 
 impl Generator {
-    fn choose_expected_path(&mut self, directory: DirectoryHandle) -> Vec<PathEntry> {
+    fn choose_expected_path(&mut self, node: Node) -> Vec<PathEntry> {
         let length = self.random.usize(1..=MAX_PATH_LENGTH);
-        let find_entry = |directory| {
-            let entry = self.entries.iter().find(|(_, node)| **node == Node::Directory(directory));
+        let find_entry = |child| {
+            let entry = self.entries.iter().find(|(_, node)| **node == child);
             entry.map(|(location, _)| location.clone())
         };
-        let ancestors = std::iter::successors(find_entry(directory), |entry| find_entry(entry.0));
+        let ancestors =
+            std::iter::successors(find_entry(node), |entry| find_entry(Node::Directory(entry.0)));
         let mut path: Vec<_> = ancestors.take(length).collect();
         path.reverse();
         path
@@ -53,13 +54,19 @@ impl Generator {
         Some(Change::RemoveFiles {
             parent,
             names,
-            path: self.choose_expected_path(parent),
+            path: self.choose_expected_path(Node::Directory(parent)),
             unused_since: None,
         })
     }
 
     /// Returns `change` itself if it has no conditional form.
     pub(super) fn add_conditions(&mut self, mut change: Change) -> Change {
+        // The model does not know which changes of the reserved attributes store nothing.
+        if let Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } = change
+            && change.get_xattr_change().is_none_or(|(name, _)| name.starts_with(b"user."))
+        {
+            return change.require_inode_path(&self.choose_expected_path(node));
+        }
         if let Change::Create { parent, name, file: NewFile::Symlink { target }, .. } = change {
             change = Change::create_link(LinkSource::Symlink(target), parent, name);
         }
@@ -96,7 +103,7 @@ impl Generator {
             _ => return change,
         };
         let filter = self.choose_filter().filter(|_| node.is_none_or(|node| !node.is_directory()));
-        let path = self.choose_expected_path(parent);
+        let path = self.choose_expected_path(Node::Directory(parent));
         *preconditions = Some(Preconditions { node, path, filter }.into());
         change
     }

@@ -34,8 +34,9 @@ impl Visitor for CopyRemover {
 
     async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
         if entry.node.is_directory() {
-            entry.check_name(client).await?;
-            grant_owner_access(client, entry.node).await?;
+            entry
+                .update_inode(client, async |client| grant_owner_access(client, entry.node).await)
+                .await?;
         }
         Remover.visit_entry(client, entry).await
     }

@@ -10,7 +10,7 @@ use super::owner_shard::{OwnerShard, get_data};
 use super::placement::is_connected;
 use super::starvation::StarvationGuard;
 use super::stripe::StripeIo;
-use crate::{Cause, Error};
+use crate::Error;
 
 /// Bound on the time from the start of a data server until waiting appends have been repeated.
 const APPEND_RETRY_MILLISECONDS: u64 = 2000;
@@ -134,15 +134,8 @@ pub(crate) async fn complete_barrier(owner_shard: OwnerShard<'_>) -> Result<(), 
     .await
     {
         Ok(_) | Err(Error::Errno(Errno::ENOENT)) => Ok(()),
-        Err(error @ Error::DataUnavailable { .. }) => Err(error),
-        Err(error @ Error::NotApplied { .. }) => Err(error.into_outcome_unknown()),
         Err(error) => {
-            let cause = Cause::Unreachable(error.to_string().into());
-            Err(owner_shard
-                .client
-                .get_engine()
-                .create_error(owner_shard.inode.get_owner_shard(), cause)
-                .into_outcome_unknown())
+            Err(owner_shard.client.convert_late_error(owner_shard.inode.get_owner_shard(), error))
         }
     }
 }
