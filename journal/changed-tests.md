@@ -5,6 +5,13 @@ covers tests, checkers and fault injectors from d7b9d99 to 33f8c81, and new test
 Where the first version of a new test was never committed, the verdict rests on its description. An asterisk marks a change that
 only the diff showed. Rules are those of the design. The seeded bugs were read, but not run.
 
+## Since 0.3.0
+
+| Test | Why it was wrong | Replacement |
+|---|---|---|
+| `failed_fsync_stops_the_server_and_acknowledges_nothing` | It left half a MiB for the journal and the object, and the journal's fsync once failed first | Only the object's blocks of the device fail. The assertions are the same |
+| `only_administrators_manage_nodes_and_bad_names_change_nothing` | It took a missing `access-list` for "nothing changed", and a new cluster now stores its version there | The file keeps its bytes |
+
 ## Still missing
 
 | Test | Gap |

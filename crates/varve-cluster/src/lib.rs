@@ -19,7 +19,8 @@ pub mod testing;
 
 pub use creation::{ClusterSpecification, DEFAULT_BASE_PORT};
 pub use local_cluster::LocalCluster;
-pub use mounts::{MountEntry, MountTableEntry, list_mounts, read_mount_table, read_visible_mounts};
+pub use mounts::{MountEntry, list_mounts};
 pub use ports::PortRange;
 pub use redundancy::{Redundancy, ShardRedundancy};
 pub use rustix::process::Signal;
+pub use varve_net::{MountTableEntry, read_mount_table, read_visible_mounts};

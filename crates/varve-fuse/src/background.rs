@@ -1,9 +1,10 @@
 //! The background processes of a mount: how they start, report readiness and log.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -23,10 +24,11 @@ pub(crate) fn find_start_directory() -> Option<PathBuf> {
     std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from)
 }
 
-/// Returns the path that this process's binary had at the first call, which a new version may have now.
+/// Returns the path by which this process was started, which may lead to a new version now. Its symbolic
+/// links are unresolved, since an upgrade may redirect one. The first call precedes any `chdir`.
 pub(crate) fn get_program_path() -> io::Result<&'static Path> {
     static PATH: OnceLock<PathBuf> = OnceLock::new();
-    let path = std::env::current_exe()?;
+    let path = std::path::absolute(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()))?;
     Ok(PATH.get_or_init(|| path))
 }
 

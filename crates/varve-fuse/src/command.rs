@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use fuser::MountOption;
+use rustix::mount::MountAttrFlags;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use varve_client::handover::Succession;
@@ -16,8 +17,9 @@ use varve_proto::{Errno, Node, SnapshotName};
 use crate::background::{
     create_command, detach_process, find_start_directory, get_program_path, open_log, start_process,
 };
+use crate::crashed_mount::CrashedMount;
 use crate::durability::Buffering;
-use crate::metrics::start_metrics;
+use crate::metrics::{retry_metrics, start_metrics};
 use crate::mount_point::is_disconnected_mount;
 use crate::page_cache::MappingMode;
 use crate::restart::CHECK_OUTPUT;
@@ -25,7 +27,7 @@ use crate::restart::control::request_restart;
 use crate::restart::saved_mount::SavedMount;
 use crate::session::{Session, SessionOptions, join_session, start_snapshot_session};
 use crate::snapshots::SnapshotTrees;
-use crate::supervisor::{check_submounts, disable_oom_kill, find_replaced_path, supervise_mount};
+use crate::supervisor::{disable_oom_kill, find_replaced_path, supervise_mount};
 
 /// Bound on the wait for the cluster at the start.
 pub(crate) const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -175,8 +177,13 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     let replaces_mount = !is_restart
         && is_root
         && (find_replaced_path().is_some() || is_disconnected_mount(&args.mount_point));
+    let mut inherited_attributes = MountAttrFlags::empty();
     if replaces_mount {
-        check_submounts(&args.mount_point)?;
+        let crashed_mount = CrashedMount::find_replaceable(&args.mount_point)?;
+        // An administrator's new command states all options.
+        if find_replaced_path().is_some() {
+            inherited_attributes = crashed_mount.get_restrictions();
+        }
     } else if !is_restart {
         ensure!(std::fs::metadata(&args.mount_point)?.is_dir(), "it is not a directory");
     }
@@ -192,7 +199,14 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     let runtime = create_runtime("request", REQUEST_THREAD_COUNT)?;
     let _runtime_context = runtime.enter();
     if let Some(address) = &args.metrics_address {
-        start_metrics(address).with_context(|| format!("cannot listen on {address:?}"))?;
+        match start_metrics(address) {
+            // Jobs depend on this process, and nobody could correct the option.
+            Err(error) if is_restart || find_replaced_path().is_some() => {
+                tracing::warn!(address, %error, "cannot listen for scrapes yet");
+                tokio::spawn(retry_metrics(address.clone()));
+            }
+            result => result.with_context(|| format!("cannot listen on {address:?}"))?,
+        }
     }
     let succession = saved.as_ref().map(|saved| saved.files.client.succession);
     let (client, connector) = runtime.block_on(connect_client(args, succession))?;
@@ -210,6 +224,7 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         },
         mapping_mode: args.get_mapping_mode(),
         flags: flags.into_iter().flatten().collect(),
+        inherited_attributes,
     };
     let mount_point = &match &saved {
         Some(saved) => OsStr::from_bytes(&saved.mount_path).into(),

@@ -16,6 +16,7 @@ mod caller;
 mod caller_memory;
 mod command;
 mod convert;
+mod crashed_mount;
 mod dentry_table;
 mod directory;
 mod dispatch;

@@ -30,6 +30,7 @@ const BUCKET_MICROSECONDS: [u64; 9] =
 const KIND_NAMES: [&str; 5] =
     ["metadata_read", "metadata_change", "data_read", "data_change", "lock"];
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const BIND_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 static JOB_TABLE: OnceLock<Mutex<JobTable>> = OnceLock::new();
 static RUNNING_REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
@@ -224,6 +225,18 @@ pub(crate) fn start_metrics(address: &str) -> io::Result<()> {
         }
     });
     Ok(())
+}
+
+/// Repeats [`start_metrics`] until it succeeds.
+pub(crate) async fn retry_metrics(address: String) {
+    loop {
+        tokio::time::sleep(BIND_RETRY_DELAY).await;
+        let address = address.clone();
+        // The resolution of a host name blocks.
+        if let Ok(Ok(())) = tokio::task::spawn_blocking(move || start_metrics(&address)).await {
+            return;
+        }
+    }
 }
 
 #[cfg(test)]

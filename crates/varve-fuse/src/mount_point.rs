@@ -49,16 +49,19 @@ pub(crate) struct MountPoint {
 
 /// Returns the device number of the file system at `path`, without a request to it.
 pub(crate) fn read_device(directory: impl AsFd, path: &Path) -> Result<(u32, u32), Errno> {
-    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH | AtFlags::NO_AUTOMOUNT;
     let status = rustix::fs::statx(directory, path, flags, StatxFlags::empty())?;
     Ok((status.stx_dev_major, status.stx_dev_minor))
 }
 
 /// Returns whether `path` is the root of a FUSE mount whose process has ended.
 pub(crate) fn is_disconnected_mount(path: &Path) -> bool {
-    let status = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
-    status.is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-        && rustix::fs::stat(path).is_err_and(|errno| errno == Errno::NOTCONN)
+    let read_status =
+        |flags, mask| rustix::fs::statx(CWD, path, flags | AtFlags::NO_AUTOMOUNT, mask);
+    read_status(AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        // The kernel caches the attributes of a snapshot.
+        && read_status(AtFlags::STATX_FORCE_SYNC, StatxFlags::MODE).is_err_and(|errno| errno == Errno::NOTCONN)
 }
 
 impl MountPoint {

@@ -1,7 +1,7 @@
 //! The life cycle of a mount: its threads, its options and its end.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, anyhow, ensure};
 use fuser::{MountOption, SessionACL};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{MountAttrFlags, UnmountFlags};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -21,6 +22,7 @@ use crate::call_stack::{StackClassifier, verify_symbols};
 use crate::caller::verify_procfs;
 use crate::command::TRANSITION_TIMEOUT;
 use crate::convert::convert_inode;
+use crate::crashed_mount::CrashedMount;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
 use crate::durability::{Buffering, CrashTable, Durability, Predecessor, inherit_table};
@@ -51,6 +53,8 @@ pub(crate) struct SessionOptions {
     pub(crate) buffering: Buffering,
     pub(crate) mapping_mode: MappingMode,
     pub(crate) flags: Vec<MountOption>,
+    /// Those of a crashed mount that its replacement keeps.
+    pub(crate) inherited_attributes: MountAttrFlags,
 }
 
 /// A file system that is mounted and served.
@@ -93,7 +97,7 @@ impl Session {
         mapping_mode.check_privileges(is_shared)?;
         let classifier = Arc::new(StackClassifier);
         let source = config_path.canonicalize()?;
-        let block_mount = saved.is_none().then(|| create_block_mount(&source, flags)).flatten();
+        let block_mount = saved.is_none().then(|| create_block_mount(&source, &options)).flatten();
         let durability = Durability::new(block_mount.as_ref(), buffering);
         let mut files = OpenFiles::new(client.clone(), durability, mapping_mode);
         if let Some(saved) = &saved {
@@ -213,7 +217,12 @@ impl Session {
                  path walks will be slow, and need every stripe of each directory"
             );
         }
-        tokio::spawn(unmount_on_signal(mount_point, unmounter, signals));
+        tokio::spawn(unmount_on_signal(
+            mount_point,
+            restarter.device.try_clone()?,
+            unmounter,
+            signals,
+        ));
         enable_restarts(restarter);
         Ok(Self { file_system, thread, restarter })
     }
@@ -257,13 +266,14 @@ pub(crate) fn start_snapshot_session(
     readers.set_device(session.as_fd().try_clone_to_owned()?);
     let mount_point = MountPoint::new(mount_point)?;
     mount_point.raise_read_ahead();
-    tokio::spawn(unmount_on_signal(mount_point, unmounter, signals));
+    let connection = session.as_fd().try_clone_to_owned()?;
+    tokio::spawn(unmount_on_signal(mount_point, connection, unmounter, signals));
     Ok(std::thread::spawn(move || session.run()))
 }
 
 /// Returns `None` for a mount that cannot be of type `fuseblk`, or has no writes.
-fn create_block_mount(source: &Path, flags: &[MountOption]) -> Option<BlockMount> {
-    if !rustix::process::geteuid().is_root() || flags.contains(&MountOption::RO) {
+fn create_block_mount(source: &Path, options: &SessionOptions) -> Option<BlockMount> {
+    if !rustix::process::geteuid().is_root() || options.flags.contains(&MountOption::RO) {
         return None;
     }
     let report_error = |error: &anyhow::Error| {
@@ -271,16 +281,18 @@ fn create_block_mount(source: &Path, flags: &[MountOption]) -> Option<BlockMount
             "cannot mount as fuseblk, so each write may have to wait for its disks: {error:#}"
         );
     };
-    BlockMount::create(source, convert_flags(flags)).inspect_err(report_error).ok()
+    BlockMount::create(source, convert_flags(options)).inspect_err(report_error).ok()
 }
 
-fn convert_flags(flags: &[MountOption]) -> MountAttrFlags {
+fn convert_flags(
+    SessionOptions { flags, inherited_attributes, .. }: &SessionOptions,
+) -> MountAttrFlags {
     let mut attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
         | MountAttrFlags::MOUNT_ATTR_NODEV
         | MountAttrFlags::MOUNT_ATTR_NOATIME;
     attributes.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, flags.contains(&MountOption::NoExec));
     attributes.set(MountAttrFlags::MOUNT_ATTR_RDONLY, flags.contains(&MountOption::RO));
-    attributes
+    attributes | *inherited_attributes
 }
 
 /// Mounts on `path`, and answers the kernel's INIT. Also returns the function that unmounts.
@@ -303,7 +315,7 @@ fn open_session<F: fuser::Filesystem>(
         Some(block_mount) => block_mount.into_mount(),
         // fuser needs the attributes of the mount point.
         None if replaces_mount => {
-            DetachedMount::create_without_device(source, subtype, convert_flags(&options.flags))?
+            DetachedMount::create_without_device(source, subtype, convert_flags(options))?
         }
         None => {
             let mut session = fuser::Session::new(adapter, path, &config)?;
@@ -314,6 +326,7 @@ fn open_session<F: fuser::Filesystem>(
     if replaces_mount {
         inherit_table(MountPoint::new(path)?.device, mount.read_device()?)
             .context("cannot copy the crashed mount's list of unsynced files")?;
+        CrashedMount::find_replaceable(path)?.isolate_restricted_views()?;
     }
     let connection = mount.attach(path, replaces_mount)?;
     let unmount = create_unmounter(path.into());
@@ -357,9 +370,15 @@ fn create_config(
     Ok(config)
 }
 
+/// Returns false once the kernel has ended `connection`, which is a descriptor of `/dev/fuse`.
+fn is_connected(connection: &OwnedFd) -> bool {
+    poll(&mut [PollFd::new(connection, PollFlags::empty())], Some(&Timespec::default())) == Ok(0)
+}
+
 /// Detaches the mount at either signal. It is served until its last file is closed.
 async fn unmount_on_signal(
     mount_point: MountPoint,
+    connection: OwnedFd,
     unmounter: Unmounter,
     [mut terminate, mut interrupt]: [Signal; 2],
 ) {
@@ -369,7 +388,8 @@ async fn unmount_on_signal(
             _ = interrupt.recv() => {}
         }
         // Unmounting goes by path, where another mount may have replaced or covered this one.
-        if mount_point.is_attached() {
+        // That one may have the same device number, but only after this connection has ended.
+        if mount_point.is_attached() && is_connected(&connection) {
             break;
         }
         tracing::warn!(path = ?mount_point.path, "not unmounting: the path has another file system");

@@ -11,12 +11,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use crate::background::{
     create_command, detach_process, open_log, start_process, try_start_process,
 };
+use crate::crashed_mount::CrashedMount;
 use crate::exit_watchdog::open_abort_file;
 use crate::mount_point::{MountPoint, is_disconnected_mount};
 
@@ -29,18 +29,6 @@ const EXIT_POLL_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 pub(crate) fn find_replaced_path() -> Option<PathBuf> {
     std::env::var_os(REPLACEMENT_VARIABLE).map(PathBuf::from)
-}
-
-/// A replacement would drop the mounts inside that at `path`, and expose the directories below them.
-pub(crate) fn check_submounts(path: &Path) -> anyhow::Result<()> {
-    let status = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?;
-    let (mount_id, table) = (status.stx_mnt_id.to_string(), std::fs::read("/proc/self/mountinfo")?);
-    let is_child = |line: &str| line.split(' ').nth(1) == Some(&mount_id);
-    anyhow::ensure!(
-        !String::from_utf8_lossy(&table).lines().any(is_child),
-        "the crashed mount {path:?} contains other mounts: run `umount --lazy` on it, and mount all again"
-    );
-    Ok(())
 }
 
 /// Excludes other replacements on this node until the result is dropped. Two at once would detach each other.
@@ -71,7 +59,7 @@ pub(crate) fn supervise_mount(mount_point: &Path, log_path: Option<&Path>) -> an
             return Ok(());
         }
         let path = &mount_point.path;
-        check_submounts(path)?;
+        CrashedMount::find_replaceable(path)?;
         tracing::error!(?path, "mounting again, because the process has ended with {status}");
         match start_replacement(&mut command, path, &mut earliest_start_time) {
             Some(replacement) => (process, mount_point) = (replacement, MountPoint::new(path)?),

@@ -1,8 +1,8 @@
 //! The mount point after the end of its process.
 
-use varve_cluster::testing::{expect_failure, require_root};
+use varve_cluster::testing::{expect_failure, report_skip, require_root};
 
-use crate::fixture::MountedCluster;
+use crate::fixture::{MountedCluster, get_kernel_version};
 use crate::unresponsive_mounts::start_with_inline_limit;
 
 const PRELUDE: &str = r#"
@@ -308,6 +308,123 @@ is_permitted = subprocess.run(["sh", "-c", "echo -1000 > /proc/self/oom_score_ad
 subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
 scores = [read_file(f"/proc/{process_id}/oom_score_adj") for process_id in (find_mount_process("./mount"), find_supervisor())]
 wait_until(lambda: scores == [b"-1000\n"] * 2 if is_permitted else b"OOM killer" in read_file("log"))
+"#,
+    );
+}
+
+#[test]
+fn replacement_reaches_only_the_namespaces_that_have_an_exact_copy() {
+    run_script(
+        r#"
+CLONE_NEWNS = 0x20000
+assert LIBC.unshare(CLONE_NEWNS) == 0
+subprocess.run('mount --make-rprivate / && mount --bind --make-shared "$LOCAL" "$LOCAL"', shell=True, check=True)
+os.chdir(LOCAL), os.mkdir("empty"), os.mkdir(f"{SECOND}/archive")
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+
+def start_service(propagation: str, setup: str) -> subprocess.Popen[str]:
+    script = f'{setup} && while read name; do touch "$0/archive/$name" 2>&1 && echo created; done'
+    command = ["unshare", "--mount", "--propagation", propagation, "sh", "-c", script, PATH]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+
+def create_in_services(name: str) -> list[bool]:
+    for service in services:
+        service.stdin.write(f"{name}-{service.pid}\n")
+    return [service.stdout.readline() == "created\n" for service in services]
+
+services = [
+    start_service("slave", "true"),
+    start_service("slave", 'mount -i -o remount,bind,ro "$0"'),
+    start_service("shared", 'mount -i -o remount,bind,ro "$0"'),
+    start_service("slave", 'mount --bind -o ro "$0" "$0"'),
+    start_service("slave", 'mount --bind -o ro "$0/archive" "$0/archive"'),
+    start_service("slave", 'umount --lazy "$0" && mount --bind -o ro empty "$0"'),
+]
+try:
+    for index in range(3):
+        assert create_in_services(str(index)) == [True] + [False] * 5, index
+        kill_mount(), wait_until(is_served)
+    assert len(list_mounts()) == 1 or tuple(map(int, os.uname().release.split(".")[:2])) < (6, 5)
+finally:
+    for service in services:
+        service.communicate()
+    subprocess.run(["umount", "--lazy", PATH])
+"#,
+    );
+}
+
+#[test]
+fn replacement_keeps_the_flags_of_a_remount() {
+    run_script(
+        r#"
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+subprocess.run(["mount", "-i", "-o", "remount,bind,ro,noexec", PATH], check=True)
+kill_mount(), wait_until(is_served)
+assert get_errno_name(os.mkdir, f"{PATH}/new") == "EROFS" and "noexec" in list_mounts()[-1]
+"#,
+    );
+}
+
+#[test]
+fn snapshot_mount_is_replaced_while_the_kernel_caches_its_root() {
+    run_script(
+        r#"
+subprocess.run([VARVE, "snapshot", "create", *MOUNT_COMMAND[1:3], "first"], check=True)
+subprocess.run([*MOUNT_COMMAND, "--snapshot", "first", "./mount"], check=True)
+os.stat(PATH), kill_mount()
+wait_until(lambda: get_errno_name(read_file, f"{PATH}/marker") == "ok")
+"#,
+    );
+}
+
+#[test]
+fn replacement_serves_before_its_metrics_address_is_free() {
+    run_script(
+        r#"
+import socket
+with socket.create_server(("127.0.0.1", 0)) as listener:
+    address = listener.getsockname()
+subprocess.run([*MOUNT_COMMAND, "--metrics-address", "%s:%d" % address, "./mount"], check=True)
+with pause_processes([find_supervisor()]):
+    kill_mount()
+    listener = socket.create_server(address)
+wait_until(is_served)
+listener.close()
+wait_until(lambda: socket.socket().connect_ex(address) == 0)
+"#,
+    );
+}
+
+#[test]
+fn signal_after_an_unmount_leaves_the_next_file_system_with_that_device() {
+    if get_kernel_version() < [6, 18] {
+        return report_skip("before Linux 6.18, a mount's process keeps its loop device");
+    }
+    run_script_without_inline_data(
+        r#"
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+process_id, device_path = find_mount_process("./mount"), f"/dev/loop{os.minor(os.stat(PATH).st_dev)}"
+process, device = os.pidfd_open(process_id), os.open(device_path, os.O_RDONLY)
+(ready_reader, ready_writer), (start_reader, start_writer) = os.pipe(), os.pipe()
+if (writer_id := os.fork()) == 0:
+    descriptor = open_buffering_file(f"{PATH}/output")
+    os.write(ready_writer, b"1"), os.read(start_reader, 1), os.write(descriptor, b"buffered")
+    os.write(ready_writer, b"1"), signal.pause()
+os.read(ready_reader, 1)
+# The mount's process stays for the buffered write.
+with pause_servers("data-0", "data-1"):
+    os.write(start_writer, b"1"), os.read(ready_reader, 1)
+    os.kill(writer_id, signal.SIGKILL), os.waitpid(writer_id, 0)
+    wait_until(lambda: LIBC.umount2(PATH.encode(), 0) == 0)
+    connection, MS_RDONLY, MNT_DETACH = os.open("/dev/fuse", os.O_RDWR), 1, 2
+    options = f"fd={connection},rootmode=40000,user_id=0,group_id=0".encode()
+    wait_until(lambda: LIBC.mount(device_path.encode(), PATH.encode(), b"fuseblk", MS_RDONLY, options) == 0)
+    os.close(connection)
+    signal.pidfd_send_signal(process, signal.SIGTERM)
+    wait_until(lambda: b"not unmounting" in read_file("log") or not list_mounts())
+    assert LIBC.umount2(PATH.encode(), MNT_DETACH) == 0, "the signal has unmounted the next file system"
+wait_for_exit(process)
+assert read_file(f"{SECOND}/output") == b"buffered"
 "#,
     );
 }

@@ -56,6 +56,20 @@ assert read_file(f"{LOCAL}/log").count(b" restarted ") == 3
     );
 }
 
+#[test]
+fn restart_follows_a_redirected_symbolic_link() {
+    run_script(
+        r#"
+old_path, new_path = (shutil.copy(VARVE, f"{LOCAL}/{name}") for name in ("old", "new"))
+os.symlink(old_path, PROGRAM), os.mkdir(PATH)
+subprocess.run(["./installed", "mount", "--config", CONFIG, PATH], check=True, cwd=LOCAL)
+os.unlink(PROGRAM), os.symlink(new_path, PROGRAM)
+restart_mount()
+assert os.readlink(f"/proc/{find_mount_process(PATH)}/exe") == new_path
+"#,
+    );
+}
+
 /// Such a subscription lasts for as long as the file had been unchanged. Its writer would wait for 70 s.
 #[test]
 fn writer_does_not_wait_for_the_subscription_of_a_closed_file() {
