@@ -21,3 +21,9 @@ Copying all files instead would have needed twice the space. Size and time would
 No real case-insensitive file system was tried: the test plants the conflicting entry.
 
 **Cost.** The first run on a directory of 0.3.0 reads every file on both sides. Each new copy takes a few more local system calls. A target that rounds times now fails the run.
+
+## A recovered tree stayed empty
+
+A model tester ran a backup between a lossy recovery and its repair (`backup_omits_recovered_tree.py`). The base then had a directory's stripes without its name.
+The diff compared the "added" directory with those stripes, and listed no entry. It now compares an added directory with nothing, and a backup walks one that the base has anywhere.
+`diff_and_backup_have_a_tree_whose_name_the_earlier_snapshot_lacks` shows it.

@@ -189,7 +189,8 @@ async fn find_target(client: &Client, path: &ClusterPath) -> anyhow::Result<Targ
     let (parent, name) = path.resolve_parent(client).await?;
     let parent_path = path.get_parent().unwrap_or(ClusterPath::create_root(client));
     let parent = create_top(client, parent_path, parent).await?;
-    let mut target = Target { parent, name, old_node: None, may_inherit_acl: true };
+    let mut target =
+        Target { parent, name, old_node: None, may_inherit_acl: true, is_parent_private: false };
     target.refresh_old_node(client).await?;
     if let Some(Ok(node @ Node::Directory(_))) = path.get_resolved_node() {
         ensure!(target.old_node == Some(node), Error::from(Errno::ESTALE));

@@ -181,6 +181,34 @@ fn user_who_cannot_keep_the_group_gives_no_other_group_access() {
     assert_eq!(run_script(&import.copy, "stat -c '%n %a %g' *"), "foreign 700 12\nown 2750 12\n");
 }
 
+/// The owner's quota stops each pass at the change of the owner.
+#[test]
+fn pass_that_stops_midway_opens_no_copy_to_its_group() {
+    let script = "echo data > file && chmod 600 file && setfacl -m u:5:rw file && chown 12:34 file";
+    let Some(import) = Import::create_tree(script) else { return };
+    import.run_pass("-aT").expect_success();
+    run_line(&import.cluster, "quota set --user 13 --bytes 1").expect_success();
+    for change in ["setfacl -b file && chown 13 file", "setfacl -m u:6:rw file"] {
+        run_script(&import.tree, change);
+        import.run_pass("-aT").expect_failure(1, &["file", "EDQUOT"]);
+        assert_eq!(run_script(&import.copy, "stat -c '%u %a' file"), "12 600\n");
+    }
+}
+
+#[test]
+fn copy_that_cannot_get_its_owner_gets_no_name() {
+    let Some(import) = Import::create_tree("echo old > replaced && chown 12 replaced") else {
+        return;
+    };
+    import.run_pass("-aT").expect_success();
+    run_line(&import.cluster, "quota set --user 12 --bytes 100").expect_success();
+    let script = "mkdir new && for name in replaced added new/added; do printf %200s > $name; done";
+    run_script(&import.tree, &format!("{script}; chown 12 replaced added new/added"));
+    import.run_pass("-aT").expect_failure(1, &["replaced", "EDQUOT"]);
+    let files = run_script(&import.copy, "find . -type f -printf '%p %U %m %s\\n'");
+    assert_eq!(files, "./replaced 12 644 4\n");
+}
+
 #[test]
 fn deep_tree_is_copied() {
     let path = "d/".repeat(1500);

@@ -1,7 +1,7 @@
 //! `varve snapshot`.
 
 use serde_json::Value;
-use varve_cluster::testing::TestCluster;
+use varve_cluster::testing::{TestCluster, wait_until};
 use varve_proto::MetadataServerId;
 
 use crate::support::*;
@@ -160,4 +160,18 @@ fn no_change_creates_the_name_under_which_mounts_show_snapshots() {
         run_line(&cluster, line).expect_failure(1, &["EROFS"]);
     }
     run_line(&cluster, "stat /.snapshots").expect_failure(1, &["ENOENT"]);
+}
+
+#[test]
+fn restore_beside_a_closed_server_stripes_a_directory_over_the_others() {
+    let cluster = TestCluster::start(PROGRAM, 3, 1);
+    run_lines(&cluster, &["mkdir --servers 0,1,2 /a", "snapshot create first", "close-server 2"]);
+    let mut indexes = 0..;
+    wait_until("new directories avoid the closed server", || {
+        let path = format!("/probe-{}", indexes.next().unwrap());
+        run_lines(&cluster, &[&format!("mkdir {path}")]);
+        run_line(&cluster, &format!("layout {path}")).stdout.contains("servers: 0,1\n")
+    });
+    run_lines(&cluster, &["restore --snapshot first /a /restored"]);
+    assert!(run_line(&cluster, "layout /restored").stdout.contains("kind: striped"));
 }

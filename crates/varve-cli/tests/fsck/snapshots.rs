@@ -1,6 +1,6 @@
 //! Snapshots of a cluster that has lost keys or a disk.
 
-use varve_cluster::testing::TestCluster;
+use varve_cluster::testing::{TestCluster, require_root};
 use varve_namespace::StoreKey;
 use varve_proto::Errno;
 
@@ -48,12 +48,39 @@ async fn replaced_disk_refuses_its_part_of_earlier_snapshots_and_joins_later_one
         let client = create_client(&cluster);
         let snapshot = client.open_snapshot(&"earlier".parse().unwrap()).await.unwrap();
         assert_eq!(snapshot.read_directory(lost_path).await.unwrap_err(), Errno::EIO);
+        // Each client prefers one replica of the root.
+        for _ in 0..16 {
+            cluster.run_successfully(["restore", "--snapshot", "earlier", "/one/file", "/copy"]);
+            cluster.run_successfully(["rm", "/copy"]);
+        }
         let snapshot = client.open_snapshot(&"later".parse().unwrap()).await.unwrap();
         assert_eq!(read_tree(&snapshot).await, read_tree(&client).await);
         client.close().await;
         cluster.run_successfully(["snapshot", "delete", "earlier"]);
         assert_eq!(run_fsck(&cluster, &[])["clean"], true);
     }
+}
+
+#[tokio::test]
+async fn diff_and_backup_have_a_tree_whose_name_the_earlier_snapshot_lacks() {
+    if !require_root() {
+        return;
+    }
+    let fixture = Fixture::start().await;
+    let cluster = &fixture.cluster;
+    fixture.change_stores(|stores| stores.set_entry(1, "/one", "a", None));
+    let backup_path = cluster.get_scratch_path("backup");
+    let backup_arguments = ["backup", "varve:/one", backup_path.to_str().unwrap()];
+    cluster.run_successfully(backup_arguments);
+    create_snapshot(cluster, "before");
+    run_fsck(cluster, &["--repair"]);
+    let recovered_path = format!("/lost+found/#{}", fixture.get_inode("/one/a"));
+    cluster.run_successfully(["mv", &recovered_path, "/one/a"]);
+    create_snapshot(cluster, "after");
+    let output = cluster.run_command(["snapshot", "diff", "before", "after"]).expect_success();
+    assert_eq!(output.matches("+\t/one/a").count(), 4, "{output}");
+    cluster.run_successfully(backup_arguments);
+    assert!(backup_path.join("current/a/b/c/file").exists());
 }
 
 #[tokio::test]

@@ -338,3 +338,24 @@ for directory in [f"{BACKUP}/current", "restored", "imported"]:
 "#;
     run_backup_script(&mounts, script);
 }
+
+#[test]
+fn restore_keeps_copy_counts_and_layouts() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+os.makedirs("source/run"), os.mkdir("source/plain"), write_file("source/run/earlier", b"1")
+run_varve("layout", "source/run", "--set-data-replicas", "1", "--set-data-stripe-count", "1", "--set-default-stripe-count", "-1")
+write_file("source/run/later", b"2"), os.mkdir("parent")
+run_varve("layout", "parent", "--set-data-stripe-count", "2", "--set-default-stripe-count", "-1")
+run_varve("snapshot", "create", "first")
+run_varve("restore", "--snapshot", "first", "source", "parent/restored")
+def read_layouts(top: str) -> list[list]:
+    layouts = [json.loads(run_varve("layout", "--json", path)) for path in list_tree(top)]
+    # A file gets the stripe count that its directory has now.
+    keys = ["kind", "default_stripe_count", "data_replica_count", "data_stripe_count"]
+    return [[it.get(key) for key in keys[:3 + ("default_stripe_count" in it)]] for it in layouts]
+expected, actual = read_layouts("source"), read_layouts("parent/restored")
+assert actual == expected, (actual, expected)
+"#;
+    run_backup_script(&mounts, script);
+}

@@ -39,7 +39,18 @@ struct SnapshotCall {
 }
 
 impl SnapshotCall {
+    /// Any of `shards` can answer `query`, unless it has lost its part of the snapshot.
     async fn send_query(&self, shards: ShardSet, query: &Query) -> Result<QueryOutput, Error> {
+        let mut result = self.query_shards(shards, query).await;
+        for shard in shards.iter().filter(|_| shards.len() > 1) {
+            if result.as_ref().is_err_and(|error| *error == Errno::EIO) {
+                result = self.query_shards(shard.into(), query).await;
+            }
+        }
+        result
+    }
+
+    async fn query_shards(&self, shards: ShardSet, query: &Query) -> Result<QueryOutput, Error> {
         let query =
             Query::AtSnapshot { snapshot: self.snapshot, shards, query: encode_value(query) };
         self.live

@@ -194,7 +194,18 @@ impl Comparison {
         task: DiffTask,
         cursor: Vec<u8>,
     ) -> Result<DiffPage, Error> {
-        let old = (shard.to_index() < self.old.shard_count).then_some(self.old.epoch);
+        self.read_page_since(Some(self.old), shard, task, cursor).await
+    }
+
+    /// Without `old`, all entries count as added.
+    async fn read_page_since(
+        &self,
+        old: Option<SnapshotCut>,
+        shard: ShardId,
+        task: DiffTask,
+        cursor: Vec<u8>,
+    ) -> Result<DiffPage, Error> {
+        let old = old.filter(|cut| shard.to_index() < cut.shard_count).map(|cut| cut.epoch);
         match self
             .new_client
             .query(Query::Diff(DiffRequest { shard, old, task, cursor }.into()))
@@ -207,12 +218,13 @@ impl Comparison {
 
     async fn read_all_pages(
         &self,
+        old: Option<SnapshotCut>,
         shard: ShardId,
         task: DiffTask,
     ) -> Result<(ShardId, DiffPage), Error> {
         let mut result = DiffPage { next_cursor: Some(Vec::new()), ..DiffPage::default() };
         while let Some(cursor) = result.next_cursor {
-            let page = self.read_page(shard, task.clone(), cursor).await?;
+            let page = self.read_page_since(old, shard, task.clone(), cursor).await?;
             self.budget.reserve_bytes(page.entries.len() * Budget::CHANGE_BYTES)?;
             result.changed_directories.extend(page.changed_directories);
             result.modified_nodes.extend(page.modified_nodes);
@@ -227,23 +239,23 @@ impl Comparison {
         &self,
         mut stripes: Vec<(ShardId, InodeId)>,
     ) -> Result<BTreeMap<Node, Links>, Error> {
-        let mut links = BTreeMap::<Node, Links>::new();
+        let (mut links, mut old_cut) = (BTreeMap::<Node, Links>::new(), Some(self.old));
         while !stripes.is_empty() {
-            let tasks = stripes
-                .iter()
-                .map(|&(shard, it)| self.read_all_pages(shard, DiffTask::CompareStripe(it)));
+            let tasks = stripes.iter().map(|&(shard, it)| {
+                self.read_all_pages(old_cut, shard, DiffTask::CompareStripe(it))
+            });
             let mut added_directories = Vec::<DirectoryHandle>::new();
             for (_, page) in run_concurrently(tasks).await? {
                 for ChangedEntry { directory, name, old, new } in page.entries {
                     if let Some(node) = old {
                         links.entry(node).or_default().removed.push((directory, name.clone()));
                     }
-                    if let Some(node) = new {
-                        links.entry(node).or_default().added.push((directory, name));
-                    }
-                    if let Some(Node::Directory(directory)) = new {
+                    let Some(node) = new else { continue };
+                    let added = &mut links.entry(node).or_default().added;
+                    if let (Node::Directory(directory), true) = (node, added.is_empty()) {
                         added_directories.push(directory);
                     }
+                    added.push((directory, name));
                 }
             }
             // The first round has found all removed entries, and so all directories that have moved.
@@ -262,6 +274,13 @@ impl Comparison {
             let list_stripes =
                 |it: DirectoryHandle| it.shards.iter().map(move |shard| (shard, it.inode));
             stripes = added_directories.into_iter().flat_map(list_stripes).collect();
+            // After a lossy recovery, the earlier snapshot may have their stripes without a name.
+            old_cut = None;
+        }
+        // The first round may have listed entries of such stripes too.
+        for Links { added, .. } in links.values_mut() {
+            added.sort_unstable();
+            added.dedup();
         }
         Ok(links)
     }
@@ -407,8 +426,10 @@ impl Client {
     ) -> Result<Vec<SnapshotChange>, Error> {
         let comparison = Comparison::new(self, old, new, None)?;
         let (mut stripes, mut modified_nodes) = (Vec::new(), Vec::new());
-        let tasks =
-            comparison.shards.iter().map(|it| comparison.read_all_pages(it, DiffTask::ListChanges));
+        let tasks = comparison
+            .shards
+            .iter()
+            .map(|it| comparison.read_all_pages(Some(old), it, DiffTask::ListChanges));
         for (shard, page) in run_concurrently(tasks).await? {
             stripes
                 .extend(page.changed_directories.into_iter().map(|directory| (shard, directory)));

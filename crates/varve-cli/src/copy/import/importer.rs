@@ -15,16 +15,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinSet;
 use varve_client::{Client, Error};
-use varve_proto::{
-    Attributes, Change, DEFAULT_ACL_XATTR, DirectoryHandle, Errno, FileHandle, InodeId, LinkSource,
-    NewFile, Node,
-};
+use varve_proto::{DEFAULT_ACL_XATTR, DirectoryHandle, Errno, FileHandle, InodeId, NewFile, Node};
 
 use super::ImportOptions;
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
 use super::remover::{CopyRemover, grant_owner_access};
-use super::source::{InodeVersion, Source, SourceIdentity};
-use super::target::{TEMPORARY_PREFIX, Target, find_acl};
+use super::source::{InodeVersion, Omissions, Source, SourceIdentity};
+use super::target::{TEMPORARY_PREFIX, Target, find_xattr};
 use crate::client::{Failures, Worker, find_client_error};
 use crate::operand::OperandResolver;
 use crate::text::print_diagnostic;
@@ -131,15 +128,17 @@ impl Importer {
         let has_old_directory = target.old_node.is_some_and(|node| node.is_directory());
         if source.is_directory {
             let directory = target.ensure_directory(client, source).await?;
+            // The entries inherit it, and are copied also if it is refused.
+            let policy_result = source.copy_data_policy(client, Node::Directory(directory)).await;
             self.copy_entries(
                 source,
                 target.parent.create_child(target.name, directory),
                 has_old_directory,
             )
             .await?;
-            return self
-                .finish_directory(source, directory, has_old_directory, target.may_inherit_acl)
-                .await;
+            self.finish_directory(source, directory, has_old_directory, target.may_inherit_acl)
+                .await?;
+            return policy_result.context("the copy is complete except for its data layout");
         }
         if let (Some(NewFile::Symlink { target: contents }), Some(_)) =
             (&source.special_file, target.old_node)
@@ -154,30 +153,18 @@ impl Importer {
         }
         let (first_copy, is_version_new) = self.select_shared_copy(source);
         // Set for the first of a file's names, which alone copies the inode.
-        let mut kept_attributes = None;
+        let mut new_omissions = None;
         let ensure_contents = async {
-            let (file, attributes) = self.ensure_contents(client, source, &target).await?;
-            kept_attributes = Some(attributes);
+            let (file, omissions) = self.ensure_contents(client, source, &target).await?;
+            new_omissions = Some(omissions);
             anyhow::Ok(file)
         };
         let file = *first_copy.get_or_try_init(|| ensure_contents).await?;
-        if let Some(old_attributes) = kept_attributes {
-            self.copy_attributes(
-                client,
-                source,
-                Node::File(file),
-                old_attributes,
-                target.may_inherit_acl,
-            )
-            .await?;
+        if let Some(omissions) = new_omissions {
+            self.check_omissions(omissions)?;
             check_unchanged(source).await?;
         } else if target.old_node != Some(Node::File(file)) {
-            let (parent, name) = (target.parent.handle, target.name.clone());
-            let change = match target.old_node {
-                Some(_) => target.create_replacement(file),
-                None => Change::create_link(LinkSource::File(file), parent, name),
-            };
-            client.change(change).await?;
+            client.change(target.create_link(file)).await?;
         }
         ensure!(!is_version_new, "the source changed after another of its names was copied");
         Ok(())
@@ -208,41 +195,41 @@ impl Importer {
         let (client, node) = (self.select_client(), Node::Directory(directory));
         let attributes =
             if has_existed { Some(client.get_attributes_of(node).await?) } else { None };
-        self.copy_attributes(client, source, node, attributes, may_inherit_acl).await
+        self.check_omissions(
+            source.copy_attributes(client, node, attributes, may_inherit_acl).await?,
+        )
     }
 
-    async fn copy_attributes(
-        &self,
-        client: &Client,
-        source: &Source,
-        node: Node,
-        old_attributes: Option<Attributes>,
-        may_inherit_acl: bool,
-    ) -> anyhow::Result<()> {
-        let keeps_ownership =
-            source.copy_attributes(client, node, old_attributes, may_inherit_acl).await?;
+    fn check_omissions(&self, omissions: Omissions) -> anyhow::Result<()> {
+        let keeps_ownership = omissions.check_completeness()?;
         self.changed_ownership_count.fetch_add(usize::from(!keeps_ownership), Ordering::Relaxed);
         Ok(())
     }
 
-    /// Returns the copy, and its attributes if it is the old one.
+    /// Returns the copy, which has its name and its attributes.
     async fn ensure_contents(
         &self,
         client: &Client,
         source: &Source,
         target: &Target,
-    ) -> anyhow::Result<(FileHandle, Option<Attributes>)> {
+    ) -> anyhow::Result<(FileHandle, Omissions)> {
+        let copy_attributes = |file, old_attributes| {
+            source.copy_attributes(client, Node::File(file), old_attributes, target.may_inherit_acl)
+        };
         if let Some(attributes) = target.read_old_attributes(client).await?
             && let Node::File(file) = attributes.node
             && is_equal_copy(client, source, &attributes, self.options.quick).await?
             && (attributes.link_count == 1 || self.claimed_inodes.lock().insert(file.inode))
         {
-            return Ok((file, Some(attributes)));
+            return Ok((file, copy_attributes(file, Some(attributes)).await?));
         }
         let created_file = &OnceLock::new();
-        let create_file =
-            |name| create_copy(client, source, target.parent.handle, name, created_file);
-        Ok((target.replace_file(client, created_file, create_file).await?, None))
+        let create_file = |name| async move {
+            let file =
+                create_copy(client, source, target.parent.handle, name, created_file).await?;
+            Ok((file, copy_attributes(file, None).await?))
+        };
+        target.replace_file(client, created_file, create_file).await
     }
 
     /// Removes a directory's contents only with `--delete`.
@@ -287,7 +274,7 @@ impl Importer {
                 old_nodes.extend(old_entries.into_iter().map(|entry| (entry.name, entry.node)));
             }
             let directory = Node::Directory(parent.handle);
-            let may_inherit_acl = find_acl(client, directory, DEFAULT_ACL_XATTR).await?.is_some();
+            let may_inherit_acl = find_xattr(client, directory, DEFAULT_ACL_XATTR).await?.is_some();
             let mut tasks = JoinSet::new();
             for (name, is_directory) in entries {
                 let target = Target {
@@ -295,6 +282,7 @@ impl Importer {
                     old_node: old_nodes.remove(&name),
                     name,
                     may_inherit_acl,
+                    is_parent_private: !has_existed,
                 };
                 importer
                     .start_task(&mut tasks, &source, target, Task::Copy { is_directory })
@@ -309,6 +297,7 @@ impl Importer {
                         name,
                         old_node: Some(node),
                         may_inherit_acl,
+                        is_parent_private: false,
                     };
                     importer.start_task(&mut tasks, &source, target, Task::Remove).await?;
                 }

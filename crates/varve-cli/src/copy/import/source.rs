@@ -10,12 +10,13 @@ use anyhow::{bail, ensure};
 use tokio::task::spawn_blocking;
 use varve_client::{Client, Error};
 use varve_proto::{
-    ACCESS_ACL_XATTR, AttributeChanges, Attributes, DEFAULT_ACL_XATTR, Errno, FileKind, InodeId,
-    LayoutKind, LayoutRequest, MODE_MASK, MODE_SETGID, MODE_SETUID, Name, NewFile, Node,
-    Permissions, TimeChange, Timestamp, XattrChange,
+    ACCESS_ACL_XATTR, AttributeChanges, Attributes, COPY_COUNT_XATTR, Change, DEFAULT_ACL_XATTR,
+    DataChange, Errno, FileKind, InodeId, LayoutRequest, MODE_MASK, MODE_SETGID, MODE_SETUID, Name,
+    NewFile, Node, Permissions, STRIPE_COUNT_XATTR, TimeChange, Timestamp, XattrChange,
 };
 
 use super::acl;
+use super::target::find_xattr;
 use crate::copy::local_file::{
     InodeIdentity, Xattrs, get_descriptor_path, is_placement_xattr, open_entry, open_known_path,
     read_special_file, read_xattrs,
@@ -35,6 +36,8 @@ pub(super) struct Source {
     /// `None` for a regular file or a directory.
     pub special_file: Option<NewFile>,
     pub xattrs: Xattrs,
+    /// Is set for a directory of a snapshot.
+    default_stripe_count: Option<i16>,
     /// Describes what no copy can have.
     omissions: Vec<String>,
 }
@@ -43,6 +46,25 @@ pub(super) enum Origin {
     Local(InodeIdentity),
     /// The client reads the snapshot.
     Snapshot(Client, Node),
+}
+
+/// Describes the attributes that a copy lacks.
+#[must_use]
+pub(super) struct Omissions {
+    attributes: Vec<String>,
+    ownership: Vec<String>,
+}
+
+impl Omissions {
+    /// Fails if there is one. Returns whether the ownership is kept: as with cp(1), only root fails for that.
+    pub(super) fn check_completeness(mut self) -> anyhow::Result<bool> {
+        if rustix::process::geteuid().is_root() {
+            self.attributes.append(&mut self.ownership);
+        }
+        let text = self.attributes.join(", and ");
+        ensure!(self.attributes.is_empty(), "the copy is complete except for {text}");
+        Ok(self.ownership.is_empty())
+    }
 }
 
 /// Equal for the names of one inode.
@@ -133,6 +155,7 @@ impl Source {
             permissions: Permissions { mode, uid: metadata.uid(), gid: metadata.gid() },
             special_file,
             xattrs,
+            default_stripe_count: None,
             omissions,
         }
     }
@@ -176,6 +199,7 @@ impl Source {
             permissions: attributes.permissions,
             special_file,
             xattrs,
+            default_stripe_count: node.is_directory().then_some(attributes.default_stripe_count),
             omissions: Vec::new(),
         }))
     }
@@ -203,16 +227,44 @@ impl Source {
         matches!(self.special_file, Some(NewFile::Symlink { .. }))
     }
 
-    /// A striped directory of a snapshot keeps its stripe count.
+    /// A directory of a snapshot keeps its stripe count.
     pub(super) fn get_layout(&self) -> LayoutRequest {
         match self.origin {
-            Origin::Snapshot(_, Node::Directory(directory))
-                if directory.get_layout_kind() == LayoutKind::Striped =>
-            {
+            Origin::Snapshot(_, Node::Directory(directory)) if directory.inode != InodeId::ROOT => {
                 LayoutRequest::StripeCount(directory.shards.len() as i16)
             }
             _ => LayoutRequest::Default,
         }
+    }
+
+    /// Gives the new `node` the data policy of this inode of a snapshot, instead of its parent's.
+    pub(super) async fn copy_data_policy(&self, client: &Client, node: Node) -> Result<(), Error> {
+        let Origin::Snapshot(ref snapshot, source_node) = self.origin else { return Ok(()) };
+        let inode = node.get_inode();
+        if self.is_directory {
+            for name in [COPY_COUNT_XATTR, STRIPE_COUNT_XATTR] {
+                let (count, inherited_count) = futures::try_join!(
+                    find_xattr(snapshot, source_node, name),
+                    find_xattr(client, node, name)
+                )?;
+                if count != inherited_count {
+                    let change = count.map_or(XattrChange::Remove, XattrChange::Set);
+                    client.change_xattr_of(node, name, change).await?;
+                }
+            }
+        } else if self.special_file.is_none() {
+            let (state, new_state) = futures::try_join!(
+                snapshot.get_file_state(source_node.get_inode(), 0),
+                client.get_file_state(inode, 0)
+            )?;
+            let [copy_count, inherited_count] = [state, new_state]
+                .map(|it| it.data.map_or(0, |data| data.layout.policy.copy_count));
+            if copy_count != inherited_count {
+                let change = DataChange::SetCopyCount { copy_count, is_default: false };
+                client.change(Change::Data { inode, change }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns each name in this directory, and whether it is a directory.
@@ -240,17 +292,22 @@ impl Source {
         spawn_blocking(list_entries).await?
     }
 
-    /// Gives `node` every attribute that it can have, and then fails if one is missing.
-    /// `old_attributes` is `None` if this command has made `node`. Returns whether the ownership is
-    /// kept: as with cp(1), only root fails for that.
+    /// Gives `node` every attribute that it can have. No step grants an access that neither its old
+    /// attributes nor the new ones do. `old_attributes` is `None` if this command has made `node`.
     pub(super) async fn copy_attributes(
         &self,
         client: &Client,
         node: Node,
         old_attributes: Option<Attributes>,
         may_inherit_acl: bool,
-    ) -> anyhow::Result<bool> {
+    ) -> Result<Omissions, Error> {
         let (mut omissions, mut ownership_omissions) = (self.omissions.clone(), Vec::new());
+        if !self.is_directory {
+            match self.copy_data_policy(client, node).await {
+                Err(Error::Errno(errno)) => omissions.push(format!("the count of copies: {errno}")),
+                result => result?,
+            }
+        }
         let mut xattr_changes =
             self.plan_xattr_changes(client, old_attributes.map(|_| node)).await?;
         if old_attributes.is_none() && may_inherit_acl && !self.is_symlink() {
@@ -263,12 +320,18 @@ impl Source {
                 (old.permissions, old.modify_time) == (self.permissions, self.modify_time)
             });
         if !is_current {
-            // Even the owner needs write permission to change `user.` attributes.
-            if let Some(old) = old_attributes.filter(|old| old.permissions.mode & 0o200 == 0) {
-                let mode = Some(old.permissions.mode | 0o200);
-                client
-                    .set_attributes_of(node, AttributeChanges { mode, ..Default::default() })
-                    .await?;
+            if let Some(old) = old_attributes.filter(|_| !xattr_changes.is_empty()) {
+                let mode = self.compute_interim_mode(client, old.permissions, &xattr_changes);
+                if mode != old.permissions.mode {
+                    let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
+                    client.set_attributes_of(node, changes).await?;
+                }
+                // The new mode would become the mask of the old list.
+                let is_acl_change = |(name, _): &(Vec<u8>, _)| name == ACCESS_ACL_XATTR;
+                if old.has_acl && xattr_changes.iter().any(is_acl_change) {
+                    client.change_xattr_of(node, ACCESS_ACL_XATTR, XattrChange::Remove).await?;
+                    xattr_changes.retain(|it| !is_acl_change(it) || it.1 != XattrChange::Remove);
+                }
             }
             let mut change_xattr = async |(name, change): (Vec<u8>, _)| match client
                 .change_xattr_of(node, &name, change)
@@ -302,15 +365,23 @@ impl Source {
                 None => {}
             }
         }
-        if rustix::process::geteuid().is_root() {
-            omissions.append(&mut ownership_omissions);
-        }
-        ensure!(
-            omissions.is_empty(),
-            "the copy is complete except for {}",
-            omissions.join(", and ")
-        );
-        Ok(ownership_omissions.is_empty())
+        Ok(Omissions { attributes: omissions, ownership: ownership_omissions })
+    }
+
+    /// Returns the mode that the old copy needs during `xattr_changes`, which precede its new permissions.
+    fn compute_interim_mode(
+        &self,
+        client: &Client,
+        old: Permissions,
+        xattr_changes: &[(Vec<u8>, XattrChange)],
+    ) -> u16 {
+        // Without its list, the mask would become the permission of the owning group.
+        let changes_acl = xattr_changes.iter().any(|(name, _)| name == ACCESS_ACL_XATTR);
+        let is_reassigned = changes_acl || old.gid != self.permissions.gid;
+        let allowed_bits = if is_reassigned { 0 } else { self.permissions.mode };
+        // Even the owner needs write permission to change `user.` attributes.
+        let owner_bits = if client.get_effective_credentials().is_root() { 0 } else { 0o200 };
+        old.mode & (allowed_bits | !0o077) | owner_bits
     }
 
     async fn plan_xattr_changes(
@@ -354,7 +425,7 @@ impl Source {
                 gid: Some(gid),
                 access_time: Some(TimeChange::At(self.access_time)),
                 modify_time: Some(TimeChange::At(self.modify_time)),
-                ..Default::default()
+                default_stripe_count: self.default_stripe_count,
             };
             client.set_attributes_of(node, changes).await.map(drop)
         };

@@ -7,7 +7,7 @@ use anyhow::Context;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{
     ACCESS_ACL_XATTR, AttributeChanges, Attributes, Change, DirectoryHandle, Errno, FileHandle,
-    FileKind, LinkSource, Name, Node, Permissions, Preconditions,
+    FileKind, LayoutRequest, LinkSource, Name, Node, Permissions, Preconditions,
 };
 
 use super::is_within;
@@ -16,7 +16,7 @@ use crate::client::find_client_error;
 use crate::operand::OperandResolver;
 use crate::tree::{Directory, RemovalOutcome};
 
-/// Starts the name of a file that is being written, and will then replace an outdated copy.
+/// Starts the name of a file that is being written, and will then get the name of its source.
 pub(super) const TEMPORARY_PREFIX: &str = ".varve-import-";
 
 pub(super) struct Target {
@@ -26,9 +26,11 @@ pub(super) struct Target {
     pub old_node: Option<Node>,
     /// False if the parent has no default access control list.
     pub may_inherit_acl: bool,
+    /// This command has made the parent, which no other user can search until its entries are complete.
+    pub is_parent_private: bool,
 }
 
-pub(super) async fn find_acl(
+pub(super) async fn find_xattr(
     client: &Client,
     node: Node,
     name: &[u8],
@@ -91,8 +93,16 @@ impl Target {
         if outcome == RemovalOutcome::PathChanged { Err(Errno::ESTALE.into()) } else { Ok(()) }
     }
 
-    /// Returns a change that gives `ENOENT` once the parent has left the target tree.
-    pub(super) fn create_replacement(&self, file: FileHandle) -> Change {
+    /// Returns a change that gives the name to `file`. One that replaces the old node gives `ENOENT`
+    /// once the parent has left the target tree.
+    pub(super) fn create_link(&self, file: FileHandle) -> Change {
+        if self.old_node.is_none() {
+            return Change::create_link(
+                LinkSource::File(file),
+                self.parent.handle,
+                self.name.clone(),
+            );
+        }
         Change::Link {
             source: LinkSource::File(file),
             parent: self.parent.handle,
@@ -112,7 +122,7 @@ impl Target {
         }
     }
 
-    /// Returns a directory that its owner may write, and in which other users have no more access
+    /// Returns a directory that the caller may write, and in which other users have no more access
     /// than `source` gives them.
     pub(super) async fn ensure_directory(
         &self,
@@ -121,20 +131,26 @@ impl Target {
     ) -> Result<DirectoryHandle, Error> {
         let Some(node @ Node::Directory(directory)) = self.old_node else {
             self.remove_old_node(client).await?;
-            let name = self.name.clone();
-            return Ok(client
-                .mkdir_at(self.parent.handle, name, 0o700, source.get_layout())
-                .await?
-                .handle);
+            let create_directory =
+                |layout| client.mkdir_at(self.parent.handle, self.name.clone(), 0o700, layout);
+            let created = match (create_directory(source.get_layout()).await, source.get_layout()) {
+                // Fewer shards take new directories than the snapshot's directory has.
+                (Err(Error::Errno(Errno::ENOSPC)), LayoutRequest::StripeCount(2..)) => {
+                    create_directory(LayoutRequest::StripeCount(-1)).await
+                }
+                (result, _) => result,
+            };
+            return Ok(created?.handle);
         };
         let old = client.get_permissions_of(node).await?;
-        let permissions = match find_acl(client, node, ACCESS_ACL_XATTR).await? {
+        let permissions = match find_xattr(client, node, ACCESS_ACL_XATTR).await? {
             old_acl if old_acl.as_ref() == source.find_access_acl() => source.permissions,
             None => source.get_permissions_without_acl(),
             Some(_) => Permissions { mode: 0, ..source.permissions },
         };
         let allowed_bits = if old.gid == permissions.gid { permissions.mode } else { 0 };
-        let mode = old.mode & (allowed_bits | !0o077) | 0o700;
+        let owner_bits = if client.get_effective_credentials().is_root() { 0 } else { 0o700 };
+        let mode = old.mode & (allowed_bits | !0o077) | owner_bits;
         if mode != old.mode {
             let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
             client.set_attributes_of(node, changes).await?;
@@ -143,27 +159,28 @@ impl Target {
     }
 
     /// Gives the name to the file that `create_file` makes in the parent, under the name that it
-    /// is passed, and records in `created_file`. An old file stays until then, and a failure leaves
-    /// no partial file.
-    pub(super) async fn replace_file<F: Future<Output = anyhow::Result<FileHandle>>>(
+    /// is passed, and records in `created_file`. An old file stays until then, no other user
+    /// finds an unfinished file under the name, and a failure leaves no partial file.
+    pub(super) async fn replace_file<T, F: Future<Output = anyhow::Result<(FileHandle, T)>>>(
         &self,
         client: &Client,
         created_file: &OnceLock<FileHandle>,
         create_file: impl FnOnce(Name) -> F,
-    ) -> anyhow::Result<FileHandle> {
+    ) -> anyhow::Result<(FileHandle, T)> {
         let (parent, mut name) = (self.parent.handle, self.name.clone());
-        if self.old_node.is_some() {
+        let has_temporary_name = self.old_node.is_some() || !self.is_parent_private;
+        if has_temporary_name {
             name = create_temporary_name(parent, &name)?;
             self.remove_own_name(client, &name, None).await?;
         }
         let create_and_link = async {
-            let file = create_file(name.clone()).await?;
-            if self.old_node.is_some() {
+            let (file, output) = create_file(name.clone()).await?;
+            if has_temporary_name {
                 // By handle, because another run may have put its own file under the temporary name.
-                client.change(self.create_replacement(file)).await?;
+                client.change(self.create_link(file)).await?;
                 self.remove_own_name(client, &name, Some(Node::File(file))).await?;
             }
-            anyhow::Ok(file)
+            anyhow::Ok((file, output))
         };
         let result = create_and_link.await;
         if let (Err(error), Some(&file)) = (&result, created_file.get())
