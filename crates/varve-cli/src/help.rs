@@ -115,7 +115,8 @@ group that is not kept is counted on stderr but is no error, and costs its set-I
 group, the group and others get only the permissions that both had.
 
 A repeated -a compares each existing copy with its source byte by byte, corrects its attributes and
-links, and replaces a different or damaged one atomically. --quick notices no damage, and compares bytes
+links, and replaces a different or damaged one atomically, which needs quota for both versions. A file
+gets its name only with its owner, mode and ACL. --quick notices no damage, and compares bytes
 only if the source's ctime is later than the copy's. Without --delete, a directory with entries is not
 replaced by a file. A TARGET that an unfinished command has created stays the copy of its source; to
 add --delete, --admin or sudo then, also add -T.
@@ -128,9 +129,9 @@ copy that it would replace.";
 pub(crate) const RESTORE: &str = "\
 Example: varve restore --snapshot before-purge results results
 
-It keeps modes, times, ACLs, extended attributes, hard links within the tree, stripe counts, and for
-root the owners. Projects and the immutable flag are not copied. After an interruption, remove
-DESTINATION and start again.";
+It keeps modes, times, ACLs, extended attributes, hard links within the tree, layouts, counts of data
+copies, and for root the owners. A directory gets fewer stripes if fewer shards are open. Projects and
+the immutable flag are not copied. After an interruption, remove DESTINATION and start again.";
 
 pub(crate) const BACKUP: &str = "\
 Example: varve backup /varve/home /mnt/backup/home
@@ -140,13 +141,14 @@ It needs root, and --admin under root squash. DIRECTORY gets mode 700, and may b
 DIRECTORY/current has the files, with owners, modes, times, ACLs, extended attributes, links and special
 files. Each MiB of zeros is a hole. Layouts, projects and the immutable flag are not kept. Renames and
 new hard links copy nothing, but a modified file is copied whole, even if only its mode has changed.
-DIRECTORY/removed/TIME has the files that the run at that time removed or replaced, under their paths,
-or as .varve-N if that is taken. index, staging and varve-backup.json belong to the command.
+DIRECTORY/removed/TIME has the files and trees that the run at that time removed or replaced, under
+their paths, or below .varve-N if that is taken. index, staging and varve-backup.json belong to the
+command.
 
 After an interruption, current has a mixture of both states, with no partial file. What it lacks of the
 earlier state is in removed or staging. A file that cannot be read or stored is reported, and its
 earlier copy stays. In both cases the next run compares all names, and copies what is missing. If the
-last run's snapshot is deleted or damaged, the next run copies all files.";
+last run's snapshot is deleted or damaged, the next run compares all files, and copies those that differ.";
 
 pub(crate) const SNAPSHOT_CREATE: &str = "\
 NAME has 1 to 255 bytes of UTF-8, without / or control characters, and is not . or ..
@@ -164,7 +166,8 @@ pub(crate) const SNAPSHOT_ROTATE: &str =
 pub(crate) const SNAPSHOT_DIFF: &str = "\
 It needs root, and prints one line per change, with tabs. M covers contents, modification time, owner,
 mode, ACLs and extended attributes, but not the time that changed entries give their directory. A
-renamed tree is one line, and an added or removed tree is listed in full.
+file that is being written counts as modified. A renamed tree is one line, and an added or removed tree
+is listed in full.
 
 Its time depends on the changes and on the size of their directories, not on the namespace. But naming
 a modified file that has ever had over 16 links, or that a version before 0.3.0 created, scans all
