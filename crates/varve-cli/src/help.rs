@@ -176,7 +176,7 @@ entries, unless you pass --inodes.";
 pub(crate) const QUOTA: &str = "\
 Each file, directory and symbolic link counts for its user, its group and its project until its last
 name is removed. Bytes are those of files and symbolic links. A removed file that is open counts only
-while a node extends it, and one from O_TMPFILE until it is reclaimed.
+while a node extends it, and one from O_TMPFILE until it is closed.
 
 set works while some shards are down. A cluster stores up to 500,000 limits, including removed ones.
 Once any byte limit exists, a write that extends a file can need that file's shard.

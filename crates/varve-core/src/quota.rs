@@ -11,7 +11,7 @@
 //! Once any byte limit exists, a client asks the file's shard for an *allowance* before it extends a
 //! file: a size up to which it may write, which counts as used. The create gives the first 64 KiB,
 //! unless the budget is low or the file is in `/`. More takes a round trip for each doubling of the
-//! size and each 64 MiB, or for each second while it is write-shared. Such a write therefore needs that
+//! size and each 64 MiB, or for each write while it is write-shared. Such a write therefore needs that
 //! shard.
 
 mod account;
@@ -84,14 +84,14 @@ impl Quotas {
         usage: &UsageTable,
         growth: &Growth,
         is_counted: bool,
-        [arrival_time, now]: [MonotonicTime; 2],
+        arrival_time: MonotonicTime,
     ) -> QuotaVerdict {
         let mut verdict = QuotaVerdict::Admit;
         for (key, amount) in growth.iterate_amounts() {
             let Some(limit) = self.limits.find_value(key) else { continue };
             let account = self.accounts.entry(key).or_default();
             let level = usage.get_level(key);
-            match account.judge_growth(level, amount, limit, arrival_time, now) {
+            match account.judge_growth(level, amount, limit, arrival_time) {
                 QuotaVerdict::Admit => {}
                 QuotaVerdict::Refuse => return QuotaVerdict::Refuse,
                 QuotaVerdict::Wait => {
@@ -123,9 +123,16 @@ impl Quotas {
     pub(crate) fn get_next_deadline(&self) -> MonotonicTime {
         match &self.round {
             Some(round) => round.deadline,
-            None if self.due_keys.is_empty() => MonotonicTime::NEVER,
-            None => MonotonicTime::default(),
+            None => {
+                let times = self.due_keys.iter().map(|key| self.get_round_time(key));
+                times.min().unwrap_or(MonotonicTime::NEVER)
+            }
         }
+    }
+
+    /// Returns the earliest start of a round for `key`.
+    fn get_round_time(&self, key: &QuotaKey) -> MonotonicTime {
+        self.accounts.get(key).map(Account::get_round_time).unwrap_or_default()
     }
 }
 
@@ -141,9 +148,9 @@ pub(crate) fn admit_change(
     if context.quotas.limits.is_empty() {
         return QuotaVerdict::Admit;
     }
-    let times = [context.compute_arrival_time(deadline), context.now.monotonic];
+    let arrival_time = context.compute_arrival_time(deadline);
     let namespace = &mut context.database.namespace;
-    let verdict = context.quotas.admit_growth(&namespace.usage, growth, is_local, times);
+    let verdict = context.quotas.admit_growth(&namespace.usage, growth, is_local, arrival_time);
     if let (QuotaVerdict::Admit, Some((inode, size))) = (verdict, growth.reservation) {
         namespace.reserve_size(inode, size);
     }

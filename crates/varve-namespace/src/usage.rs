@@ -6,8 +6,8 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    ClientId, Errno, FileGeneration, InodeId, Permissions, QuotaId, QuotaKey, QuotaResource,
-    QuotaUsage, ShardId, Sharing,
+    ClientId, DataEpoch, DataState, Errno, FileGeneration, InodeId, Permissions, QuotaId, QuotaKey,
+    QuotaResource, QuotaUsage, ShardId, Sharing,
 };
 
 use crate::cache::InodeKey;
@@ -226,6 +226,35 @@ struct Reservation {
     bytes: u64,
     /// A writer has asked for it since the last sweep.
     is_renewed: bool,
+    /// The inode counts in the usage, so a commit of these bytes would.
+    is_charged: bool,
+    /// The file's latest one.
+    epoch: DataEpoch,
+    /// No shared write that this covers can arrive once this epoch is confirmed.
+    fence_epoch: Option<DataEpoch>,
+}
+
+impl Reservation {
+    /// Returns the size that writers may still reach in `data`, and the new `fence_epoch`.
+    ///
+    /// The end of an exclusive lease commits or discards its writes. A shared write may be on the data
+    /// servers without its commit, which a later barrier then makes.
+    fn follow_change(&self, data: &DataState) -> Option<(u64, Option<DataEpoch>)> {
+        let DataState { lease, fencing, .. } = data;
+        let is_replaced = lease.generation != self.generation;
+        if is_replaced && (self.holder.is_some() || !lease.sharing.is_shared()) {
+            return None;
+        }
+        let fence_epoch = self.fence_epoch.or(is_replaced.then_some(fencing.epoch));
+        let is_truncated = fencing.truncations.last().is_some_and(|it| it.epoch > self.epoch);
+        Some(match fence_epoch {
+            // A pending append continues in later epochs.
+            Some(epoch) if is_truncated || epoch <= fencing.confirmed_epoch => {
+                (self.size.min(lease.reserved_size), None)
+            }
+            _ => (self.size, fence_epoch),
+        })
+    }
 }
 
 #[derive(Default)]
@@ -281,11 +310,12 @@ impl UsageTable {
         if !self.reservations.is_empty()
             && let Some(reservation) = self.remove_reservation(id)
             && let Some(inode) = new
-            && inode.get_data().is_some_and(|it| it.lease.generation == reservation.generation)
+            && let Some((size, fence_epoch)) =
+                inode.get_data().and_then(|data| reservation.follow_change(data))
             // No `close` reports the end of shared writes, and a removal must make room.
             && (reservation.holder.is_some() || old.is_none() || inode.link_count > 0)
         {
-            self.insert_reservation(id, inode, reservation.size, reservation.is_renewed);
+            self.insert_reservation(id, inode, size, reservation.is_renewed, fence_epoch);
         }
     }
 
@@ -296,16 +326,61 @@ impl UsageTable {
         Some(reservation)
     }
 
-    fn insert_reservation(&mut self, id: InodeId, inode: &Inode, size: u64, is_renewed: bool) {
-        let Some(lease) = inode.get_data().map(|data| &data.lease) else { return };
+    fn insert_reservation(
+        &mut self,
+        id: InodeId,
+        inode: &Inode,
+        size: u64,
+        is_renewed: bool,
+        fence_epoch: Option<DataEpoch>,
+    ) {
+        let Some(DataState { lease, fencing, .. }) = inode.get_data() else { return };
         let size = self.remove_reservation(id).map_or(size, |old| old.size.max(size));
         let (owners, bytes) = (inode.get_owners(), size.saturating_sub(inode.get_charged_bytes()));
         let holder =
             if let Sharing::Exclusive(holder) = lease.sharing { Some(holder) } else { None };
-        let reservation =
-            Reservation { generation: lease.generation, holder, size, owners, bytes, is_renewed };
+        let reservation = Reservation {
+            generation: lease.generation,
+            holder,
+            size,
+            owners,
+            bytes,
+            is_renewed,
+            is_charged: inode.get_charge().is_some(),
+            epoch: fencing.epoch,
+            fence_epoch,
+        };
         self.reservations.insert(id, reservation);
         self.reserved_sums.add_usage(owners, QuotaUsage { bytes: bytes.into(), inode_count: 0 });
+    }
+
+    /// Returns whether the reservation of file `id` is that of an exclusive lease.
+    pub fn has_exclusive_reservation(&self, id: InodeId) -> bool {
+        self.reservations.get(&id).is_some_and(|it| it.holder.is_some())
+    }
+
+    /// Returns what the replacement of file `id`, which is `old`, by `new` adds to any ID's usage.
+    fn compute_growth(&self, id: InodeId, old: &Inode, new: &Inode) -> Option<Growth> {
+        let get_reserved_size = |it: &Inode| it.get_data().map_or(0, |it| it.lease.reserved_size);
+        let reserved_size = get_reserved_size(new);
+        if new.get_owners() != old.get_owners() {
+            // The writers keep their allowance, and their commits are never refused.
+            let allowed_size = self.reservations.get(&id).map_or(0, |it| it.size);
+            Some(Growth {
+                owners: new.get_owners(),
+                previous_owners: Some(old.get_owners()),
+                bytes: new.get_charged_bytes().max(allowed_size),
+                is_inode_added: new.get_charge().is_some(),
+                reservation: None,
+            })
+        } else if new.size > old.size {
+            Some(self.compute_file_growth(id, old, new.size))
+        } else if reserved_size > old.size.max(get_reserved_size(old)) {
+            let reservation = Some((id, reserved_size));
+            Some(Growth { reservation, ..self.compute_file_growth(id, old, reserved_size) })
+        } else {
+            None
+        }
     }
 
     /// Returns the growth from file `id`, which is `inode`, to one of `size` bytes.
@@ -322,18 +397,14 @@ impl UsageTable {
 }
 
 impl Namespace {
-    /// Returns the growth of a change that extends file `id` to `size`, or with `is_reserved` lets
-    /// a writer do so.
-    pub(crate) fn plan_file_growth(
+    /// Returns the growth of a change that replaces file `id` by `new`.
+    pub(crate) fn plan_growth(
         &mut self,
         id: InodeId,
-        size: u64,
-        is_reserved: bool,
+        new: &Inode,
     ) -> Result<Option<Growth>, ReadError> {
-        let inode = self.cache.get_value(InodeKey(id))?.filter(|inode| inode.size < size);
-        let reservation = is_reserved.then_some((id, size));
-        Ok(inode
-            .map(|inode| Growth { reservation, ..self.usage.compute_file_growth(id, inode, size) }))
+        let old = self.cache.get_value(InodeKey(id))?;
+        Ok(old.and_then(|old| self.usage.compute_growth(id, old, new)))
     }
 
     /// Returns the growth of a `QuotaQuery::ReserveSize`.
@@ -352,18 +423,19 @@ impl Namespace {
         Ok(self.usage.compute_file_growth(id, inode, size))
     }
 
-    /// Counts `size` bytes for the cached file `id`, until its generation changes.
+    /// Counts `size` bytes for the cached file `id`, until its writers can no longer reach that size.
     pub fn reserve_size(&mut self, id: InodeId, size: u64) {
         if let Ok(Some(inode)) = self.cache.get_value(InodeKey(id)) {
-            self.usage.insert_reservation(id, inode, size, true);
+            self.usage.insert_reservation(id, inode, size, true, None);
         }
     }
 
     /// Drops the reservations of lease holders whose open lease has expired, and those of
-    /// write-shared files that no writer has asked for since the previous call.
+    /// write-shared files that add nothing to the counters and were not renewed since the previous call.
     pub fn remove_expired_reservations(&mut self) {
         let is_expired = |reservation: &mut Reservation| match reservation.holder {
             Some(holder) => !self.holds.is_holder_alive(holder),
+            None if reservation.is_charged && reservation.bytes > 0 => false,
             None => !std::mem::take(&mut reservation.is_renewed),
         };
         let reservations = self.usage.reservations.iter_mut();

@@ -190,6 +190,8 @@ pub enum DataChange {
     /// States that the pending `clone` has its bytes below `size`, at `versions`. For a copy,
     /// this thaws them and raises the epoch.
     FinishClone { clone: InodeId, size: u64, versions: CopyVersions },
+    /// From version 6 on. Like [`ReclaimStep::Abandon`], sent by the file's creator after its last close.
+    AbandonTemporaryFile,
 }
 
 /// What a client is about to do with a file that has a writer.

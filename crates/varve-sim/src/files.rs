@@ -72,6 +72,11 @@ pub const PUNCH_SEED_OFFSETS: std::ops::Range<u64> = 80_000_000_000..EVICTION_SE
 pub const DELAYED_WRITE_SEED_OFFSETS: std::ops::Range<u64> =
     70_000_000_000..PUNCH_SEED_OFFSETS.start;
 
+/// The runs at these offsets have a byte limit, evictions and punches, and none of the faults that let
+/// the usage exceed a limit.
+pub const STRICT_QUOTA_SEED_OFFSETS: std::ops::Range<u64> =
+    60_000_000_000..DELAYED_WRITE_SEED_OFFSETS.start;
+
 const MAX_SHARD_COUNT: usize = 4;
 const OPEN_LEASE_TERM: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -95,18 +100,24 @@ struct FileRun {
     slots: Vec<Slot>,
     shards: Vec<Rc<SimulatedShardAccess>>,
     snapshots: Option<(Rc<Snapshots>, Task<()>)>,
+    has_strict_quota: bool,
 }
 
 /// Runs `seed` of the file workload, and panics on any violation.
 pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
     let mut run = FileRun::start_run(seed, is_tracing);
-    if QUOTA_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED)) {
+    if QUOTA_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED)) || run.has_strict_quota {
         run.draw_byte_limit();
     }
-    run.injector.evicts_clients = EVICTION_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED));
+    run.injector.evicts_clients =
+        run.has_strict_quota || EVICTION_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED));
+    if run.has_strict_quota {
+        run.injector.remove_quota_exceptions();
+    }
     run.run_workload();
     run.close_files();
     let contents = run.read_files();
+    run.check_usage();
     run.cut_all_power();
     assert!(run.read_files() == contents, "a power loss has changed closed files");
     if run.mirroring.is_some() {
@@ -164,7 +175,8 @@ impl FileRun {
             draw_mirroring(&mut config, &mut random);
         }
         let mut workload = Workload::draw_workload(&mut random, config.inline_file_bytes);
-        if PUNCH_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED)) {
+        let has_strict_quota = STRICT_QUOTA_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED));
+        if PUNCH_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED)) || has_strict_quota {
             workload.add_punches(&mut random);
         }
         let delays_writes = DELAYED_WRITE_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED));
@@ -208,6 +220,7 @@ impl FileRun {
         });
         let mut run = Self {
             snapshots,
+            has_strict_quota,
             random,
             cluster,
             injector,
@@ -286,6 +299,7 @@ impl FileRun {
         let mut slot_index = 0;
         let mut start_time = self.cluster.get_time();
         while remaining_count > 0 {
+            self.check_usage();
             if self.random.draw_one_in(switch_period) || !self.slots[slot_index].task.is_finished()
             {
                 slot_index = self.random.usize(..self.slots.len());

@@ -45,14 +45,15 @@ pub use disk::{Disk, DiskSpace, MemoryStore};
 pub use fault::Fault;
 pub use files::{
     DELAYED_WRITE_SEED_OFFSETS, EVICTION_SEED_OFFSETS, FIRST_FILE_SEED, FIRST_INLINE_SEED,
-    FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED, PUNCH_SEED_OFFSETS, SimulatedShardAccess,
+    FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED, PUNCH_SEED_OFFSETS, STRICT_QUOTA_SEED_OFFSETS,
+    SimulatedShardAccess,
 };
 pub use overload::{LoadShape, Scenario, Window};
 pub use probe::Probe;
 pub use run::{
     ACL_SEED_OFFSETS, FIRST_ADMINISTRATION_SEED, FIRST_LATE_VOTE_SEED, FIRST_ORPHAN_SEED,
-    FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, QUOTA_SEED_OFFSETS, RunReport,
-    TEMPORARY_FILE_SEED_OFFSETS, run_seed,
+    FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, QUOTA_AND_ACL_SEED_OFFSETS, QUOTA_SEED_OFFSETS,
+    RunReport, TEMPORARY_FILE_SEED_OFFSETS, run_seed,
 };
 pub use scheduler::Machine;
 pub use server::ExitCause;

@@ -72,6 +72,8 @@ const ORPHAN_SEED_COUNT: u64 = 50_000_000_000;
 /// The seeds at these offsets from 0 and from [`FIRST_REPLICATED_SEED`] have quotas, project IDs and
 /// immutable inodes.
 pub const QUOTA_SEED_OFFSETS: std::ops::Range<u64> = 100_000_000_000..SNAPSHOT_SEED_OFFSET;
+/// This part of [`QUOTA_SEED_OFFSETS`] also has access control lists and umasks.
+pub const QUOTA_AND_ACL_SEED_OFFSETS: std::ops::Range<u64> = 110_000_000_000..120_000_000_000;
 /// The seeds at these offsets have access control lists and umasks.
 pub const ACL_SEED_OFFSETS: std::ops::Range<u64> = 90_000_000_000..QUOTA_SEED_OFFSETS.start;
 /// The seeds at these offsets create and link files from `O_TMPFILE`, unless they take snapshots: those
@@ -177,7 +179,9 @@ impl Run {
         }
         let mut cluster = Cluster::start_cluster(config);
         let has_quotas = QUOTA_SEED_OFFSETS.contains(&(seed % SNAPSHOT_SEED_OFFSET));
-        let has_acls = ACL_SEED_OFFSETS.contains(&(seed % SNAPSHOT_SEED_OFFSET));
+        let has_acls = [ACL_SEED_OFFSETS, QUOTA_AND_ACL_SEED_OFFSETS]
+            .iter()
+            .any(|offsets| offsets.contains(&(seed % SNAPSHOT_SEED_OFFSET)));
         let mut options = GeneratorOptions {
             has_acls,
             has_inode_fields: has_quotas,

@@ -12,7 +12,7 @@ use super::open_file::OpenFile;
 use super::protocol::holder_probe::{HolderWait, find_foreign_holder};
 use super::protocol::owner_shard::{OwnerShard, get_data};
 use super::protocol::sharing::{complete_barrier, query_file_use, use_file};
-use super::set_id_bits::end_lease_for_set_id;
+use super::set_id_bits::{end_exclusive_lease, end_lease_for_set_id, is_regular_file};
 use super::state::{AccessMode, ExclusiveLease};
 use super::{ChangeKind, FileChange};
 use crate::handle::extract_attributes;
@@ -196,12 +196,25 @@ pub(crate) async fn change_attributes(
     let inode = node.get_inode();
     let file = client.get_data_service().ok().and_then(|service| service.find_file(inode));
     end_lease_for_set_id(client, node, changes, deadline).await.map_err(Error::into_not_applied)?;
-    let changed = match file.filter(|_| changes.modify_time.is_some()) {
-        Some(file) => Box::pin(file.replace_modify_time(client, node, changes, deadline)).await?,
-        None => {
-            let change = client.add_expected_path(Change::SetAttributes { node, changes });
-            client.change_until(change, deadline).await?
+    let file = file.filter(|_| changes.modify_time.is_some());
+    let send_change = || async {
+        match &file {
+            Some(file) => Box::pin(file.replace_modify_time(client, node, changes, deadline)).await,
+            None => {
+                let change = client.add_expected_path(Change::SetAttributes { node, changes });
+                client.change_until(change, deadline).await
+            }
         }
+    };
+    let changed = match send_change().await {
+        // The new owner needs quota for a writer's whole allowance, which may exceed its writes.
+        Err(error) if error == Errno::EDQUOT && is_regular_file(node) => {
+            let owner_shard = OwnerShard::new(client, inode).map_err(|_| error)?;
+            let release = Box::pin(end_exclusive_lease(owner_shard, deadline));
+            release.await.map_err(Error::into_not_applied)?;
+            Box::pin(send_change()).await?
+        }
+        result => result?,
     };
     finish_attribute_change(client, node, changes, changed).await
 }

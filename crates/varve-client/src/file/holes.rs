@@ -119,9 +119,6 @@ impl OpenFile {
         let node = Node::File(FileHandle { inode: self.inode, kind: FileKind::Regular });
         let attributes = client.get_attributes_of(node).await?;
         let dense_result = Ok(find_dense_extent(offset, kind, attributes.size));
-        if attributes.hole_bytes == 0 {
-            return dense_result;
-        }
         let deadline = client.compute_deadline();
         loop {
             self.refresh_state(client).await?;
@@ -146,8 +143,13 @@ impl OpenFile {
                     continue;
                 }
             };
-            let is_stable =
-                self.refresh_state(client).await?.lease.generation == data.lease.generation;
+            // A new modification time raises the generation too.
+            let later_data = self.refresh_state(client).await?;
+            let later_size = self.state.lock().cache.get_size();
+            let is_stable = later_data.lease.generation == data.lease.generation
+                || (later_data.lease.sharing == Sharing::None
+                    && later_data.compute_content_digest(later_size)
+                        == data.compute_content_digest(size));
             return if is_stable { Ok(start) } else { dense_result };
         }
     }
@@ -172,7 +174,11 @@ impl OpenFile {
                     data.layout.get_object_size(index, range.start) / STRIPE_UNIT_BYTES;
                 io.list_extents(index, first_unit, unit_count)
             };
-            let indexes = (0..data.layout.stripes.len()).filter(|_| has_objects);
+            let has_bytes = |index: &usize| {
+                let get_object_size = |offset| data.layout.get_object_size(*index, offset);
+                has_objects && get_object_size(range.start) < get_object_size(size)
+            };
+            let indexes = (0..data.layout.stripes.len()).filter(has_bytes);
             for page in try_join_all(Vec::from_iter(indexes.map(list_stripe))).await? {
                 let Some((stripe_extents, listed_end)) = page else { return Ok(Search::Outdated) };
                 extents.extend(stripe_extents);

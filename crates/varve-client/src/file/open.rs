@@ -198,10 +198,11 @@ pub(crate) async fn create_file(
         // Another task of this client may already have opened the file and replaced the lease.
         let _order = file.shared.lease_order.write().await;
         let mut state = file.shared.state.lock();
+        state.is_linkable = matches!(linkage, Linkage::Temporary { is_linkable: true });
         if state.get_lease().is_none() && !state.cache.has_ever_expired() {
             state.accept_lease(FileGeneration(0));
             if has_allowance {
-                state.allowance = super::allowance::Allowance::INITIAL;
+                state.allowance = file.shared.create_initial_allowance(send_time);
             }
             if notice_count == service.unmatched_notice_count.load(SeqCst) {
                 state.publication.exempt_period = Some(LeasePeriod::default());

@@ -76,6 +76,9 @@ pub(super) struct OpenFile {
 impl Drop for OpenFile {
     fn drop(&mut self) {
         self.service.forget_file(self.inode);
+        if self.state.get_mut().is_linkable {
+            self.abandon_temporary_file();
+        }
     }
 }
 
@@ -270,7 +273,15 @@ impl OpenFile {
             }
             state
         };
-        match self.change_data(client, change).await {
+        let mut result = self.change_data(client, change).await;
+        if let Ok(ChangeOutput::LeasedForMove { generation }) = result
+            && !self.requires_sharing()
+            && !self.can_move_contents(data).await
+        {
+            // Write-sharing would only be faster, and an inline file needs no data server.
+            result = Ok(ChangeOutput::Leased { generation });
+        }
+        match result {
             Ok(ChangeOutput::Leased { generation }) => {
                 let mut state = lock_granted_state(generation);
                 state.accept_lease(generation);
@@ -295,6 +306,13 @@ impl OpenFile {
             _ => self.expire_state(),
         }
         Ok(())
+    }
+
+    /// Returns whether all data servers of the inline file `data` are connected and have space for it.
+    async fn can_move_contents(&self, data: &DataState) -> bool {
+        let engine = &self.service.engine;
+        super::protocol::placement::is_connected(engine, &data.layout).await
+            && engine.wait_for_grants(data, 0..data.contents.bytes.len() as u64).await
     }
 
     pub(super) async fn assign_layout(&self, client: &Client) -> Result<(), Error> {

@@ -19,6 +19,10 @@ pub(super) fn has_set_id_bit(mode: u16) -> bool {
     mode & (MODE_SETUID | MODE_SETGID) != 0
 }
 
+pub(super) fn is_regular_file(node: Node) -> bool {
+    matches!(node, Node::File(file) if file.kind == FileKind::Regular)
+}
+
 /// Ends the exclusive lease on `node`, if `changes` set such a bit. Call this before and after them.
 pub(crate) async fn end_lease_for_set_id(
     client: &Client,
@@ -26,9 +30,8 @@ pub(crate) async fn end_lease_for_set_id(
     changes: AttributeChanges,
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
-    let is_regular = matches!(node, Node::File(file) if file.kind == FileKind::Regular);
     let Ok(owner_shard) = OwnerShard::new(client, node.get_inode()) else { return Ok(()) };
-    if !is_regular || !changes.mode.is_some_and(has_set_id_bit) {
+    if !is_regular_file(node) || !changes.mode.is_some_and(has_set_id_bit) {
         return Ok(());
     }
     match Box::pin(end_exclusive_lease(owner_shard, deadline)).await {
@@ -37,7 +40,7 @@ pub(crate) async fn end_lease_for_set_id(
     }
 }
 
-async fn end_exclusive_lease(
+pub(super) async fn end_exclusive_lease(
     owner_shard: OwnerShard<'_>,
     deadline: MonotonicTime,
 ) -> Result<(), Error> {

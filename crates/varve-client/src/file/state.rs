@@ -89,6 +89,8 @@ pub(super) struct State {
     pub(super) read_ahead: ReadAheadUnits,
     /// The size that quotas permit while the file has this generation.
     pub(super) allowance: super::allowance::Allowance,
+    /// This client has created the file without a name, and it may get one.
+    pub(super) is_linkable: bool,
     pub(super) blocks: FileBlocks,
     pub(super) append_streak: AppendStreak,
     /// This client.
@@ -133,6 +135,7 @@ impl State {
             blocks: open_blocks((cache.get_data(), cache.get_size())),
             cache,
             allowance: Default::default(),
+            is_linkable: false,
             page_hold: None,
             publication: PublicationState::default(),
             flush_queue: FlushQueue::default(),

@@ -306,7 +306,8 @@ impl OpenFile {
         let lease_generation = match result {
             Ok(ChangeOutput::Leased { generation }) => Some(generation),
             // These refusals follow the check of the lease, and leave it.
-            Ok(ChangeOutput::ContentsFrozen) | Err(Error::Errno(Errno::EAGAIN | Errno::EBUSY)) => {
+            Ok(ChangeOutput::ContentsFrozen)
+            | Err(Error::Errno(Errno::EAGAIN | Errno::EBUSY | Errno::EDQUOT | Errno::ENOSPC)) => {
                 lease_generation
             }
             _ => None,

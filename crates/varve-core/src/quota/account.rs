@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use varve_proto::{MonotonicTime, ShardId};
 
-/// After this many refusals in a row, a round's result also refuses the requests of the next
-/// `REFUSAL_TERM`. A job that ignores `EDQUOT` would otherwise cause a round for each call.
-const MAX_CHECKED_REFUSAL_COUNT: u32 = 64;
-const REFUSAL_TERM: Duration = Duration::from_millis(20);
+/// After this many refusals in a row, rounds are `REFUSAL_ROUND_INTERVAL` apart. A job that ignores
+/// `EDQUOT` would otherwise keep all shards busy with them.
+const MAX_IMMEDIATE_REFUSAL_COUNT: u32 = 64;
+const REFUSAL_ROUND_INTERVAL: Duration = Duration::from_millis(20);
 /// A longer pause between two rounds ends a row of refusals.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 /// The budgets of all shards together take about this fraction of the remaining quota.
@@ -31,7 +31,7 @@ pub(super) struct Account {
     demand: i128,
     /// The latest that each peer has sent, by shard index.
     peer_levels: Vec<Option<u64>>,
-    /// The start of the latest finished round.
+    /// The start of the latest finished round that has omitted no peer during its failover.
     check_time: Option<MonotonicTime>,
     /// The peers' budgets have kept that round from granting the demand.
     pub(super) revokes_budgets: bool,
@@ -72,21 +72,30 @@ impl Account {
         amount: u64,
         limit: u64,
         arrival_time: MonotonicTime,
-        now: MonotonicTime,
     ) -> QuotaVerdict {
         let new_level = level + i128::from(amount);
         if new_level <= self.ceiling {
             self.refusal_count = 0;
             return QuotaVerdict::Admit;
         }
-        let is_repeated = self.refusal_count >= MAX_CHECKED_REFUSAL_COUNT;
-        let is_current = |time| time >= arrival_time || (is_repeated && now < time + REFUSAL_TERM);
+        let is_current = |time| time >= arrival_time;
         if self.check_time.is_some_and(is_current) && new_level > self.compute_max_level(limit) {
             self.refusal_count = self.refusal_count.saturating_add(1);
             return QuotaVerdict::Refuse;
         }
         self.demand += i128::from(amount);
         QuotaVerdict::Wait
+    }
+
+    /// Returns the earliest start of the next round.
+    pub(super) fn get_round_time(&self) -> MonotonicTime {
+        let time = self.check_time.filter(|_| self.refusal_count >= MAX_IMMEDIATE_REFUSAL_COUNT);
+        time.map(|time| time + REFUSAL_ROUND_INTERVAL).unwrap_or_default()
+    }
+
+    /// Returns whether the peers' latest levels leave too little for the requests of `claim`.
+    pub(super) fn may_refuse(&self, claim: &Claim, limit: u64) -> bool {
+        claim.min_ceiling > self.compute_max_level(limit)
     }
 
     /// Admits nothing until the round ends, so that small requests cannot starve a large one.
@@ -98,10 +107,18 @@ impl Account {
         Claim { min_ceiling, ceiling, peer_claim_sum: 0 }
     }
 
-    pub(super) fn finish_round(&mut self, claim: Claim, limit: u64, start_time: MonotonicTime) {
+    /// Without a `check_time`, the round can admit requests but refuse none.
+    pub(super) fn finish_round(
+        &mut self,
+        claim: Claim,
+        limit: u64,
+        check_time: Option<MonotonicTime>,
+    ) {
         self.ceiling = claim.ceiling.min(self.compute_max_level(limit) - claim.peer_claim_sum);
         self.revokes_budgets = self.ceiling < claim.min_ceiling && claim.peer_claim_sum > 0;
-        if self.check_time.replace(start_time).is_some_and(|it| start_time - it > REFUSAL_PAUSE) {
+        if let Some(time) = check_time
+            && self.check_time.replace(time).is_some_and(|it| time - it > REFUSAL_PAUSE)
+        {
             self.refusal_count = 0;
         }
     }

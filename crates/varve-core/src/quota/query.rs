@@ -14,7 +14,7 @@ use crate::message::ReadFailure;
 use crate::query::QueryTask;
 use crate::task::Task;
 
-/// An allowance exceeds the requested size by that size within these bounds, if the budget permits.
+/// The allowance of an exclusive lease exceeds the requested size by that size within these bounds, if the budget permits.
 const MIN_SPARE_BYTES: u64 = 64 << 10;
 const MAX_SPARE_BYTES: u64 = 64 << 20;
 
@@ -142,15 +142,19 @@ fn reserve_size(
     if size > MAX_FILE_BYTES {
         return Err(Errno::EFBIG.into());
     }
-    let Context { quotas, database, now, .. } = context;
+    let Context { quotas, database, .. } = context;
     let namespace = &mut database.namespace;
     let growth = namespace.plan_reservation(inode, generation, size)?;
-    match quotas.admit_growth(&namespace.usage, &growth, true, [arrival_time, now.monotonic]) {
+    match quotas.admit_growth(&namespace.usage, &growth, true, arrival_time) {
         QuotaVerdict::Admit => {}
         QuotaVerdict::Refuse => return Err(Errno::EDQUOT.into()),
         QuotaVerdict::Wait => return Err(Obstacle::Round),
     }
     namespace.reserve_size(inode, size);
+    if !namespace.usage.has_exclusive_reservation(inode) {
+        // No `close` would return spare bytes, and no timeout proves that a write has not used them.
+        return Ok(size);
+    }
     let spare_size = size + size.clamp(MIN_SPARE_BYTES, MAX_SPARE_BYTES);
     let growth = namespace.plan_reservation(inode, generation, spare_size)?;
     let allowed_size = spare_size - quotas.compute_shortfall(&namespace.usage, &growth);

@@ -47,18 +47,22 @@ fn clamp_amount(amount: i128) -> u64 {
 
 /// Starts a round that is due, and finishes one that waits for no peer.
 pub(super) fn advance_round(context: &mut Context) {
-    if context.quotas.round.is_none() && !context.quotas.due_keys.is_empty() {
+    if context.quotas.round.is_none() && context.quotas.get_next_deadline() <= context.now.monotonic
+    {
         start_round(context);
     }
     let Context { quotas, membership, now, .. } = context;
     let Some(round) = &mut quotas.round else { return };
     let get_deadline = |peer: ShardId| {
-        let lacks_level = |it: &LevelRequest| {
-            !quotas.accounts.get(&it.key).is_some_and(|it| it.has_peer_level(peer))
+        // The peer's last level may be far too high, so it can justify no refusal.
+        let needs_level = |(LevelRequest { key, .. }, claim): (&LevelRequest, &Claim)| {
+            let account = quotas.accounts.get(key).zip(quotas.limits.find_value(*key));
+            account
+                .is_none_or(|(it, limit)| !it.has_peer_level(peer) || it.may_refuse(claim, limit))
         };
         match membership.is_reachable(peer) {
             true if !quotas.late_peers.contains(peer) => round.response_deadline,
-            false if round.requests.iter().any(lacks_level) => {
+            false if round.requests.iter().zip(&round.claims).any(needs_level) => {
                 membership.get_failover_deadline(peer)
             }
             _ => MonotonicTime::default(),
@@ -68,7 +72,11 @@ pub(super) fn advance_round(context: &mut Context) {
     round.deadline = missing_peers.iter().map(get_deadline).max().unwrap_or_default();
     if now.monotonic >= round.deadline {
         quotas.late_peers = missing_peers & membership.get_reachable();
-        finish_round(context);
+        let is_failing_over = |peer| {
+            !membership.is_reachable(peer) && now.monotonic < membership.get_failover_deadline(peer)
+        };
+        let is_conclusive = !missing_peers.iter().any(is_failing_over);
+        finish_round(context, is_conclusive);
     }
 }
 
@@ -76,7 +84,9 @@ fn start_round(context: &mut Context) {
     let Context { quotas, database, membership, tasks, now, settings, .. } = context;
     let shard_count = membership.get_all_shards().len();
     let (mut requests, mut claims) = (Vec::new(), Vec::new());
-    for key in std::mem::take(&mut quotas.due_keys) {
+    let is_due = |key: &&QuotaKey| quotas.get_round_time(key) <= now.monotonic;
+    for key in Vec::from_iter(quotas.due_keys.iter().filter(is_due).copied()) {
+        quotas.due_keys.remove(&key);
         let Some(limit) = quotas.limits.find_value(key) else { continue };
         let account = quotas.accounts.entry(key).or_default();
         let level = database.namespace.usage.get_level(key);
@@ -100,13 +110,17 @@ fn start_round(context: &mut Context) {
     send_message(context, peers, QuotaMessage::LevelRequest { round_id, keys: requests });
 }
 
-fn finish_round(context: &mut Context) {
+fn finish_round(context: &mut Context, is_conclusive: bool) {
     let quotas = &mut context.quotas;
     let Round { requests, claims, start_time, .. } =
         quotas.round.take().expect("a round is running");
     for (LevelRequest { key, .. }, claim) in requests.into_iter().zip(claims) {
         if let Some(limit) = quotas.limits.find_value(key) {
-            quotas.accounts.entry(key).or_default().finish_round(claim, limit, start_time);
+            quotas.accounts.entry(key).or_default().finish_round(
+                claim,
+                limit,
+                is_conclusive.then_some(start_time),
+            );
         }
     }
     for key in std::mem::take(&mut quotas.due_keys) {

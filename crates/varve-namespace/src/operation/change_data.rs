@@ -201,17 +201,6 @@ impl Planner<'_> {
             data.count_holes(old_size, inode.size, blocks);
         }
         self.update_frozen_contents((&inode, &mut data), change, &mut output)?;
-        self.growth = match (change, output) {
-            (
-                &DataChange::Truncate { size, .. } | &DataChange::TruncateUnderLease { size, .. },
-                _,
-            ) => self.namespace.plan_file_growth(id, size, false)?,
-            (DataChange::ReserveAppend { length, .. }, ChangeOutput::AppendReserved { offset }) => {
-                self.namespace.plan_file_growth(id, offset + length, true)?
-            }
-            // A commit is never refused, because its writes have returned.
-            _ => None,
-        };
         if (old_epoch < start_epoch || matches!(change, DataChange::InvalidateObjects { .. }))
             && (data.fencing.epoch > old_epoch
                 || (data.lease.sharing.is_shared() && !was_shared)
@@ -235,12 +224,29 @@ impl Planner<'_> {
             "{id} is inline and write-shared"
         );
         inode.extension.get_or_insert_default().data = Some(data);
-        self.replace_inode(file, inode)?;
+        match change {
+            // These writes have their allowance, and may have returned or been read.
+            DataChange::CommitExclusive { .. }
+            | DataChange::CommitShared { .. }
+            | DataChange::ConfirmEpoch { .. } => self.replace_inode_without_quota(file, inode)?,
+            _ => self.replace_inode(file, inode)?,
+        }
         Ok(output)
     }
 
     /// Adds the steps that store the existing `file` as `inode`, and that update its queue entry.
+    /// The quotas must admit whatever that adds to a usage.
     pub(super) fn replace_inode(&mut self, file: FileHandle, inode: Inode) -> PlanResult<()> {
+        self.growth = self.namespace.plan_growth(file.inode, &inode)?.or(self.growth);
+        self.replace_inode_without_quota(file, inode)
+    }
+
+    /// Like [`Self::replace_inode`], for a change that no limit may refuse.
+    pub(super) fn replace_inode_without_quota(
+        &mut self,
+        file: FileHandle,
+        inode: Inode,
+    ) -> PlanResult<()> {
         let shard = self.get_shard().into();
         let id = file.inode;
         let old_reason = self.namespace.get_inode(file)?.get_queue_reason();
@@ -454,6 +460,7 @@ impl FileUpdate<'_> {
             {
                 return Err(Errno::EPERM);
             }
+            DataChange::AbandonTemporaryFile => self.inode.clear_linkable_flag(),
             DataChange::TrimObjects { generation } => {
                 if (self.data.lease.sharing, self.data.lease.generation)
                     != (Sharing::None, generation)

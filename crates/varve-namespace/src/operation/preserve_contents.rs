@@ -296,7 +296,8 @@ impl Planner<'_> {
         if method == CloneMethod::Link {
             self.view_file((inode, data)).get_frozen().pending_clone =
                 Some(PendingClone { is_linked: true, ..pending });
-            return self.replace_inode(FileHandle { inode: id, kind: clone.kind }, clone);
+            return self
+                .replace_inode_without_quota(FileHandle { inode: id, kind: clone.kind }, clone);
         }
         record_mark(match pending.offsets {
             ALL_OFFSETS => "copied_clone_adopted",
@@ -334,7 +335,7 @@ impl Planner<'_> {
             // This starts another scan.
             self.namespace.min_domain_count = Some(0);
         }
-        self.replace_inode(FileHandle { inode: id, kind: clone.kind }, clone)
+        self.replace_inode_without_quota(FileHandle { inode: id, kind: clone.kind }, clone)
     }
 }
 

@@ -44,9 +44,7 @@ impl Planner<'_> {
         match node {
             Node::File(file) => {
                 let mut inode = self.namespace.get_inode(*file)?.clone();
-                let old_charge = inode.get_charge();
                 inode.permissions = permissions;
-                self.growth = Growth::from_charges(old_charge, inode.get_charge());
                 inode.times.access = access_time.unwrap_or(inode.times.access);
                 inode.times.modify = modify_time.unwrap_or(inode.times.modify);
                 inode.times.change = time;

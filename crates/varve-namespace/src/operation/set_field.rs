@@ -100,7 +100,7 @@ impl Planner<'_> {
                 }
                 inode.extension.get_or_insert_default().reserved = fields.into_stored();
                 inode.raise_change_time(self.context.time);
-                self.replace_inode(*file, inode)?;
+                self.replace_inode_without_quota(*file, inode)?;
             }
             Node::Directory(directory) => {
                 let action = Action::SetDirectoryFields {

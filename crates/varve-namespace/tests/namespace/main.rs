@@ -4,4 +4,5 @@ mod cache;
 mod copies;
 mod planning;
 mod preconditions;
+mod quota_admission;
 mod shard;

@@ -1,4 +1,4 @@
-//! What a run with a byte limit adds: calls that give `EDQUOT`, and a check that no allowance leaks.
+//! What a run with a byte limit adds: calls that give `EDQUOT`, and checks that the limit holds and no allowance leaks.
 
 use std::time::Duration;
 
@@ -20,6 +20,18 @@ impl FileRun {
             let client = client.with_timeout(None);
             client.set_quota(OWNER, Some(limit), None).await.expect("the cluster is healthy");
         });
+    }
+
+    /// Compares the shards' present counters with the limit, if no fault of the run permits an excess.
+    pub(super) fn check_usage(&self) {
+        let Some(limit) = self.history.byte_limit.get().filter(|_| self.has_strict_quota) else {
+            return;
+        };
+        let shards = self.cluster.get_all_shards();
+        let shards = shards.iter().filter_map(|id| self.cluster.get_state_machine(id));
+        let quotas = shards.flat_map(|shard| shard.list_limited_quotas());
+        let used_bytes: i128 = quotas.map(|(_, quota)| quota.usage.bytes).sum();
+        assert!(used_bytes <= limit.into(), "the usage {used_bytes} exceeds the limit {limit}");
     }
 
     /// Call after all files were reclaimed. One file must get the whole limit, and no byte more.

@@ -143,6 +143,22 @@ impl FileInjector {
         }
     }
 
+    /// Omits the faults that make a shard forget allowances: failovers, and nodes that return after the term.
+    pub(super) fn remove_quota_exceptions(&mut self) {
+        use FaultKind::*;
+        self.kinds.retain(|kind| {
+            !matches!(
+                kind,
+                MetadataServerKill
+                    | MetadataServerPowerLoss
+                    | MetadataServerPause
+                    | BlockedMetadataLinks
+                    | ClientPartition
+                    | ClientPause
+            )
+        });
+    }
+
     /// Makes at least half of the faults delay packets.
     pub(super) fn add_delayed_writes(&mut self) {
         let kinds = [FaultKind::ClientDeathWithDelayedPackets, FaultKind::DelayedPackets];

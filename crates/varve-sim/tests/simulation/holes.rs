@@ -1,16 +1,22 @@
 //! Punches and allocations that a failure or another client's write interrupts.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use varve_client::ExtentKind;
-use varve_proto::{DataServerId, STRIPE_UNIT_BYTES};
+use varve_client::{ExtentKind, File};
+use varve_proto::{
+    AttributeChanges, DataServerId, MAX_INLINE_FILE_BYTES, Node, STRIPE_UNIT_BYTES, TimeChange,
+};
 use varve_sim::{
     Cluster, DataFault, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED,
     Fault, PUNCH_SEED_OFFSETS,
 };
 
-use crate::file_support::{check_seeds, create_config, open_on_both_clients};
-use crate::support::SECOND;
+use crate::file_support::{
+    check_seeds, create_config, create_shared_file, open_on_both_clients, read_bytes,
+    read_data_state,
+};
+use crate::support::{SECOND, Script};
 
 const FILE_BYTES: u64 = 3 * STRIPE_UNIT_BYTES;
 const HOLE: std::ops::Range<u64> = 8192..FILE_BYTES - 8192;
@@ -78,6 +84,61 @@ fn punch_of_many_extents_is_atomic_within_a_unit() {
         assert!([0, 2].iter().any(|value| first_unit.iter().all(|it| it == value)), "seed {seed}");
         assert!(other_units.iter().all(|it| *it == 0), "seed {seed}");
     }
+}
+
+/// Client 0 writes the first blocks of a sparse `/file`, while client 1 reads each.
+fn write_followed_sparse_file(cluster: &mut Cluster) -> [Rc<File>; 2] {
+    let handle = cluster.create_file("/file");
+    cluster
+        .run_task(0, async move |client| client.truncate_file(handle, FILE_BYTES).await.unwrap());
+    let files = open_on_both_clients(cluster);
+    for offset in (0..HOLE.start).step_by(1024) {
+        let [writer, reader] = files.clone();
+        cluster.run_task(0, async move |_| writer.write_at(offset, &[1; 1024]).await.unwrap());
+        cluster.run_task(1, async move |_| reader.read_at(offset, 1024).await.unwrap());
+    }
+    assert!(read_data_state(cluster, &files[0]).lease.sharing.is_shared());
+    cluster.run_for(5 * SECOND);
+    files
+}
+
+#[test]
+fn holes_are_found_after_write_sharing_and_beside_changes_of_the_times() {
+    let mut cluster = Cluster::start_cluster(create_config(1, 3, 2));
+    let [_, file] = write_followed_sparse_file(&mut cluster);
+    let node = Node::File(file.get_handle());
+    cluster.run_task(0, async |client| client.stat("/file").await.unwrap());
+    let changes = AttributeChanges { modify_time: Some(TimeChange::Now), ..Default::default() };
+    let task = cluster.spawn_task(0, async move |client| {
+        for _ in 0..50 {
+            client.set_attributes_of(node, changes).await.unwrap();
+        }
+    });
+    while !task.is_finished() {
+        let file = file.clone();
+        let offset =
+            cluster.run_task(1, async move |_| file.find_extent(0, ExtentKind::Hole).await);
+        assert_eq!(offset, Ok(Some(HOLE.start)));
+    }
+}
+
+#[test]
+fn followed_inline_file_needs_no_data_server() {
+    let mut config = create_config(1, 2, 2);
+    config.inline_file_bytes = MAX_INLINE_FILE_BYTES;
+    let (mut cluster, files) = create_shared_file(Cluster::start_cluster(config));
+    for index in 0..2 {
+        let crash = DataFault::Crash { loses_power: false, downtime: 1000 * SECOND };
+        cluster.apply_fault(Fault::DataServer(DataServerId(index), crash));
+    }
+    cluster.run_for(SECOND);
+    let start_time = cluster.get_time();
+    for count in 1..=5 {
+        let writer = files[0].clone();
+        cluster.run_task(0, async move |_| writer.append(b"x").await.unwrap());
+        assert_eq!(read_bytes(&mut cluster, &files, 1), b"firstxxxxx"[..5 + count]);
+    }
+    assert!(cluster.get_time() - start_time < 100 * SECOND);
 }
 
 #[test]

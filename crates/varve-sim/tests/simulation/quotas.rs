@@ -4,16 +4,20 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use varve_client::{Client, Error, OpenOptions};
+use varve_client::{Client, Error, ExtentKind, File, OpenOptions};
+use varve_cluster::testing::expect_failure;
 use varve_proto::{
     AttributeChanges, Credentials, Errno, LayoutRequest, MetadataServerId, Node, QuotaId, ShardId,
 };
 use varve_sim::{
     Cluster, ClusterConfig, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED,
-    FIRST_REPLICATED_SEED, Fault, Machine, QUOTA_SEED_OFFSETS,
+    FIRST_REPLICATED_SEED, FIRST_SNAPSHOT_SEED, Fault, Machine, QUOTA_AND_ACL_SEED_OFFSETS,
+    QUOTA_SEED_OFFSETS, STRICT_QUOTA_SEED_OFFSETS,
 };
 
-use crate::file_support::check_seeds;
+use crate::file_support::{
+    OPEN_LEASE_TERM, check_seeds, open_on_both_clients, start_with_short_open_lease_term,
+};
 use crate::support::*;
 
 const PROJECT: QuotaId = QuotaId::Project(7);
@@ -299,6 +303,175 @@ fn chown_needs_the_quota_of_the_new_owner_only() {
 }
 
 #[test]
+fn chown_needs_quota_for_buffered_writes_and_leaves_no_allowance() {
+    for (written_bytes, is_synced, is_admitted) in
+        [(4 * MIB, false, false), (3 * MIB, false, true), (2 * MIB, true, true)]
+    {
+        let mut cluster = start_with_project(1, 1);
+        set_limits(&mut cluster, QuotaId::Group(6), Some(3 * MIB), None);
+        cluster.run_task(0, async move |client| {
+            let file = client.create_and_open("/project/0/file", 0o644).await.unwrap();
+            file.write_at(0, b"x").await.unwrap();
+            file.write_at(written_bytes - 1, b"x").await.unwrap();
+            if is_synced {
+                file.sync().await.unwrap();
+            }
+            let changes = AttributeChanges { gid: Some(6), ..Default::default() };
+            let result = client.set_attributes_of(Node::File(file.get_handle()), changes).await;
+            assert_eq!(result.err(), (!is_admitted).then_some(Errno::EDQUOT.into()));
+            let result = file.write_at(3 * MIB, b"x").await;
+            assert_eq!(result.err(), is_admitted.then_some(Errno::EDQUOT.into()));
+            file.close().await.unwrap();
+        });
+        let expected_bytes = if is_admitted { written_bytes } else { 0 };
+        assert_eq!(read_usage(&mut cluster, QuotaId::Group(6)).0, expected_bytes);
+    }
+}
+
+const ROOT_USER: QuotaId = QuotaId::User(0);
+
+/// Both clients have just written `/file`, which is write-shared and has 9 of the permitted 10 MiB.
+fn share_sparse_file() -> (Cluster, [Rc<File>; 2]) {
+    let mut cluster = start_with_short_open_lease_term(2, 2);
+    cluster.create_file("/file");
+    set_limits(&mut cluster, ROOT_USER, Some(10 * MIB), None);
+    let files = open_on_both_clients(&mut cluster);
+    for index in [0, 1, 0, 1] {
+        let file = files[index].clone();
+        cluster.run_task(index, async move |_| file.write_at(9 * MIB - 1, b"x").await.unwrap());
+    }
+    (cluster, files)
+}
+
+fn try_create_sparse_file(cluster: &mut Cluster, size: u64) -> Result<(), Error> {
+    cluster.run_task(0, async move |client| {
+        client.truncate_file(client.create("/other", 0o644).await.unwrap().handle, size).await
+    })
+}
+
+#[test]
+fn removed_write_shared_file_counts_only_while_it_is_extended() {
+    let (mut cluster, [_, file]) = share_sparse_file();
+    cluster.run_task(1, async move |client| {
+        client.unlink("/file").await.unwrap();
+        file.write_at(10 * MIB - 1, b"x").await.unwrap();
+    });
+    cluster.run_for(10 * SECOND);
+    try_create_sparse_file(&mut cluster, 10 * MIB).unwrap();
+}
+
+/// Client 1 writes the first MiB of `/file` under a limit of 1,000 MiB, and is paused.
+fn pause_writer(is_synced: bool) -> (Cluster, File) {
+    let mut cluster = start_with_short_open_lease_term(2, 2);
+    set_limits(&mut cluster, ROOT_USER, Some(1000 * MIB), None);
+    let file = cluster.run_task(1, async move |client| {
+        let file = client.create_and_open("/file", 0o644).await.unwrap();
+        file.write_at(0, b"x").await.unwrap();
+        file.write_at(MIB - 1, b"x").await.unwrap();
+        if is_synced {
+            file.sync().await.unwrap();
+        }
+        file
+    });
+    cluster.apply_fault(Fault::PauseClient(1));
+    (cluster, file)
+}
+
+#[test]
+fn node_that_was_paused_for_the_term_asks_for_its_allowance_again() {
+    let (mut cluster, file) = pause_writer(true);
+    cluster.run_for(5 * OPEN_LEASE_TERM);
+    try_create_sparse_file(&mut cluster, 999 * MIB).unwrap();
+    cluster.apply_fault(Fault::ResumeClient(1));
+    let result = cluster.run_task(1, async move |_| file.write_at(MIB, b"x").await);
+    assert_eq!(result, Err(Errno::EDQUOT.into()));
+}
+
+#[test]
+fn allowance_of_an_unresponsive_node_returns_early_and_is_not_exceeded() {
+    let (mut cluster, _file) = pause_writer(true);
+    cluster.run_for(OPEN_LEASE_TERM / 2);
+    let result = try_create_sparse_file(&mut cluster, 999 * MIB);
+    expect_failure("files-45", || Ok(result?));
+
+    let (mut cluster, file) = pause_writer(false);
+    cluster.run_for(5 * OPEN_LEASE_TERM);
+    _ = try_create_sparse_file(&mut cluster, 1000 * MIB);
+    cluster.apply_fault(Fault::ResumeClient(1));
+    cluster.run_task(1, async move |_| file.close().await.unwrap());
+    let (used_bytes, _) = read_usage(&mut cluster, ROOT_USER);
+    expect_failure("files-45", || {
+        anyhow::ensure!(used_bytes <= 1000 * MIB, "the usage is {used_bytes}");
+        Ok(())
+    });
+}
+
+#[test]
+fn refused_truncation_keeps_the_lease_and_the_count_of_holes() {
+    let mut cluster = start_with_project(1, 1);
+    set_limits(&mut cluster, PROJECT, Some(10 * MIB), None);
+    cluster.run_task(0, async |client| {
+        let file = client.create_and_open("/project/0/file", 0o644).await.unwrap();
+        file.write_at(MIB, &[1; 4096]).await.unwrap();
+        assert_eq!(file.truncate(11 * MIB).await, Err(Errno::EDQUOT.into()));
+        file.close().await.unwrap();
+    });
+    cluster.run_task(1, async |client| {
+        let file = client.open("/project/0/file", OpenOptions::READ).await.unwrap();
+        file.read_at(0, 1).await.unwrap();
+        assert_eq!(file.find_extent(0, ExtentKind::Data).await, Ok(Some(MIB)));
+        assert_eq!(client.stat("/project/0/file").await.unwrap().hole_bytes, MIB);
+    });
+}
+
+#[test]
+fn temporary_file_returns_its_quota_at_its_close_unless_it_is_linked() {
+    for is_linked in [false, true] {
+        let mut cluster = start_with_project(1, 1);
+        cluster.run_task(0, async move |client| {
+            let parent = client.resolve_directory("/project/0").await.unwrap();
+            let create = client.create_temporary_file(parent, 0o600, OpenOptions::WRITE, true);
+            let (file, _) = create.await.unwrap();
+            file.write_at(MIB - 1, b"x").await.unwrap();
+            if is_linked {
+                client.link_at(file.get_handle(), parent, create_name("file")).await.unwrap();
+            }
+            file.close().await.unwrap();
+        });
+        cluster.run_for(SECOND);
+        assert_eq!(read_usage(&mut cluster, PROJECT), if is_linked { (MIB, 6) } else { (0, 5) });
+    }
+}
+
+#[test]
+fn removal_makes_room_at_once_after_many_refusals() {
+    let mut cluster = start_with_project(1, 1);
+    set_limits(&mut cluster, PROJECT, None, Some(6));
+    try_create(&mut cluster, "/project/0/file").unwrap();
+    for _ in 0..100 {
+        assert_eq!(try_create(&mut cluster, "/project/2/file"), Err(Errno::EDQUOT.into()));
+    }
+    cluster.run_task(1, async |client| client.unlink("/project/0/file").await.unwrap());
+    try_create(&mut cluster, "/project/2/file").unwrap();
+}
+
+#[test]
+fn last_known_usage_of_a_shard_refuses_nothing_during_its_failover() {
+    let mut cluster = start_with_project(3, 1);
+    set_limits(&mut cluster, PROJECT, None, Some(25));
+    assert_eq!(fill_directory(&mut cluster, "/project/0/file"), 20);
+    assert_eq!(try_create(&mut cluster, "/project/2/file"), Err(Errno::EDQUOT.into()));
+    let directory = cluster.run_task(0, async |client| {
+        for index in 0..20 {
+            client.unlink(format!("/project/0/file-{index}")).await.unwrap();
+        }
+        client.resolve_directory("/project/2").await.unwrap()
+    });
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(0)));
+    cluster.run_change(build_create(directory, create_name("file"))).unwrap();
+}
+
+#[test]
 fn only_administrators_set_limits_and_projects_or_see_other_users() {
     let mut cluster = start_with_project(1, 1);
     cluster.run_task(0, async |client| {
@@ -409,6 +582,7 @@ fn shards_send_no_message_while_idle_or_below_their_ceilings() {
 fn seeds_with_quotas_projects_and_immutable_inodes_pass() {
     let marks = ["quota_round_started", "quota_budget_revoked"];
     check_seeds(QUOTA_SEED_OFFSETS.start, 150, &marks);
+    check_seeds(QUOTA_AND_ACL_SEED_OFFSETS.start, 50, &marks[..1]);
     check_seeds(FIRST_REPLICATED_SEED + QUOTA_SEED_OFFSETS.start, 30, &marks[..1]);
 }
 
@@ -416,6 +590,13 @@ fn seeds_with_quotas_projects_and_immutable_inodes_pass() {
 fn file_seeds_with_a_byte_limit_pass() {
     for first_seed in [FIRST_FILE_SEED, FIRST_MIRROR_SEED, FIRST_INLINE_SEED] {
         check_seeds(first_seed + QUOTA_SEED_OFFSETS.start, 25, &["write_got_edquot"]);
+    }
+}
+
+#[test]
+fn usage_stays_within_the_limit_beside_evictions_punches_and_snapshots() {
+    for first_seed in [FIRST_FILE_SEED, FIRST_MIRROR_SEED, FIRST_INLINE_SEED, FIRST_SNAPSHOT_SEED] {
+        check_seeds(first_seed + STRICT_QUOTA_SEED_OFFSETS.start, 25, &["write_got_edquot"]);
     }
 }
 
