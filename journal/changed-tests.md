@@ -179,3 +179,9 @@ One case is narrower: the append that must find space now follows only the refus
 
 `failed_write_may_be_applied_late` asserted that the byte model *accepts* a failed write that replaces a later one, which is [a bug](bug-delayed-shared-write.md). It now expects a violation there,
 and still accepts the late write if the two calls overlap. The model only became stricter.
+
+### Two tests of shared writes, after the fence for delayed writes
+
+- `shared_write_that_is_resent_after_a_restart_is_applied_once` needs a write that is applied although its replies are blocked. An overwrite of another node's unseen write now needs a reply first, so its client writes once more beforehand. All assertions remain.
+- `copy_that_is_full_repeatedly_stays_and_no_refused_write_appears` passed only while no checkpoint fell due on the full disk, where a simulated server exits. One more message changed the random draws.
+  It now fixes the checkpoint interval, and runs eight seeds instead of one, the old one included. All assertions remain.

@@ -32,6 +32,8 @@ pub struct ClusterConfig {
     pub inline_file_bytes: u64,
     /// See `DataEngineConfig`.
     pub min_append_streak: u32,
+    /// Replaces the random `StoreSettings::checkpoint_bytes` of each start of a data server.
+    pub data_checkpoint_bytes: Option<u64>,
     pub settings: Settings,
     pub host_settings: HostSettings,
     /// One for each client.
@@ -69,6 +71,7 @@ impl ClusterConfig {
             data_replica_count: 1,
             inline_file_bytes: 0,
             min_append_streak: 32,
+            data_checkpoint_bytes: None,
             settings: Settings::default(),
             host_settings: HostSettings::default(),
             client_options: vec![ClientOptions::default(); 2],

@@ -222,7 +222,10 @@ impl DataServerMachine {
         let random = &mut environment.scheduler.random;
         let settings = StoreSettings {
             max_journaled_write_bytes: random.draw_from(&[0, 4096, 1 << 20]),
-            checkpoint_bytes: random.draw_from(&[4 << 10, 32 << 10, 32 << 20]),
+            checkpoint_bytes: environment
+                .config
+                .data_checkpoint_bytes
+                .unwrap_or(random.draw_from(&[4 << 10, 32 << 10, 32 << 20])),
             open_lease_term: environment.config.settings.open_lease_term,
             max_reorder_delay: Duration::ZERO,
         };

@@ -3,7 +3,8 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use varve_proto::{DataState, DataStripe, STRIPE_UNIT_BYTES};
+use futures::future::join_all;
+use varve_proto::{DataState, DataStripe, MonotonicTime, STRIPE_UNIT_BYTES};
 
 use super::flush::flush_batches;
 use super::open_file::OpenFile;
@@ -46,7 +47,7 @@ impl OpenFile {
         };
         data.layout.stripes.iter().find_map(find_outage).or_else(|| {
             let is_unreachable = self.client.get_unreachable_shards().contains(shard);
-            is_unreachable.then(|| self.client.get_engine().create_error(shard, Cause::Timeout))
+            is_unreachable.then(|| self.create_error(Cause::Timeout))
         })
     }
 
@@ -170,13 +171,40 @@ impl OpenFile {
         }
     }
 
+    /// Waits until this client has no running append to the write-shared file, and starts none until
+    /// the result is dropped.
+    pub(super) async fn lock_appends(
+        &self,
+        deadline: MonotonicTime,
+    ) -> Result<tokio::sync::MutexGuard<'_, ()>, Error> {
+        let guard = self.service.engine.run_until(deadline, self.append_order.lock()).await;
+        guard.ok_or_else(|| self.describe_timeout(&self.state.lock()))
+    }
+
+    /// Waits until the buffered writes of the user `uid` to all files are committed or discarded.
+    /// A refusal is left to the next sync of its file.
+    pub(super) async fn flush_user_writes(&self, client: &Client, uid: u32) -> Result<(), Error> {
+        if self.service.buffer_usage.get_bytes() == 0 {
+            return Ok(());
+        }
+        let mut files = self.service.list_files();
+        files.retain(|file| {
+            let state = file.state.lock();
+            state.get_visible_buffers().any(|buffer| buffer.get_memory_bytes() > 0)
+                && state.flush_queue.has_unfinished_write_by(uid)
+        });
+        let results = join_all(files.iter().map(|file| file.wait_for_flush(client))).await;
+        results.into_iter().find(|it| it.as_ref().is_err_and(is_transient)).unwrap_or(Ok(()))
+    }
+
+    /// Returns an error that names the file's owner shard.
+    pub(super) fn create_error(&self, cause: Cause) -> Error {
+        self.client.get_engine().create_error(self.inode.get_owner_shard(), cause)
+    }
+
     /// Names the server that a flush most likely waits for.
-    fn describe_timeout(&self, state: &State) -> Error {
-        let timeout = self
-            .client
-            .get_engine()
-            .create_error(self.inode.get_owner_shard(), Cause::Timeout)
-            .into_outcome_unknown();
+    pub(super) fn describe_timeout(&self, state: &State) -> Error {
+        let timeout = self.create_error(Cause::Timeout).into_outcome_unknown();
         self.find_unreachable_server(state.get_data()).unwrap_or(timeout)
     }
 

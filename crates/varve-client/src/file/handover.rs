@@ -117,6 +117,7 @@ impl Client {
         let (mut guards, mut saved_inodes) = (Vec::new(), Vec::new());
         for file in inodes {
             let lease_order = file.lease_order.try_write().map_err(|_| "a lease is changing")?;
+            drop(file.append_order.try_lock().map_err(|_| "an append waits for a server")?);
             let lock_owners = file.lock_owners.try_lock_for(LOCK_TIMEOUT);
             let lock_owners = lock_owners.filter(|it| it.is_idle()).ok_or("a lock is changing")?;
             let state = file.state.try_lock_for(LOCK_TIMEOUT).ok_or("a file is in use")?;

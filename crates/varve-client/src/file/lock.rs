@@ -12,9 +12,11 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use varve_proto::{
-    Errno, FileLock, LOCK_HINT_TERM, LockClass, LockOwner, LockQuery, LockRequest, MonotonicTime,
+    Errno, FileLock, LOCK_HINT_TERM, LockClass, LockMode, LockOwner, LockQuery, LockRequest,
+    MonotonicTime,
 };
 
+use self::change::LockChange;
 use self::deadlock::DeadlockDetector;
 pub(super) use self::owners::LockOwners;
 use super::open_file::OpenFile;
@@ -35,7 +37,11 @@ pub(crate) struct FileLocks<'a> {
     pub(super) number: u64,
 }
 
-impl FileLocks<'_> {
+impl<'a> FileLocks<'a> {
+    fn start_unlock(self, request: LockRequest) -> LockChange<'a> {
+        self.shared.start_unlock(request, Some(self.client.credentials.uid))
+    }
+
     pub(crate) async fn set_lock(self, request: LockRequest) -> Result<(), Error> {
         loop {
             match self.try_set_lock(request).await {
@@ -53,7 +59,13 @@ impl FileLocks<'_> {
         if request.start > request.end {
             return Err(Errno::EINVAL.into());
         } else if request.mode.is_none() {
-            return self.shared.start_unlock(request).wait_for_result(self.client).await;
+            return self.start_unlock(request).wait_for_result(self.client).await;
+        }
+        let owner = request.get_owner(self.shared.service.holder);
+        if request.mode == Some(LockMode::Shared) && self.shared.lock_owners.lock().has_owner(owner)
+        {
+            // A downgrade admits readers, as an unlock does.
+            self.shared.flush_user_writes(self.client, self.client.credentials.uid).await?;
         }
         self.shared.wait_for_flush(self.client).await?;
         self.shared.start_lock(request, self.number).wait_for_result(self.client).await
@@ -174,7 +186,7 @@ impl FileLocks<'_> {
             class: LockClass::Range,
             number: owner,
         };
-        let unlock = self.shared.start_unlock(LockRequest::create_release(owner));
+        let unlock = self.start_unlock(LockRequest::create_release(owner));
         async move {
             self.announce_close(close_end).await?;
             unlock.wait_for_result(self.client).await
@@ -185,7 +197,8 @@ impl FileLocks<'_> {
     /// returned future is dropped.
     pub(super) fn release_file_locks(self) -> impl Future<Output = Result<(), Error>> {
         let owners = self.shared.lock_owners.lock().close_file(self.number);
-        let start_release = |owner| self.shared.start_file_release(owner, self.number);
+        let uid = self.client.credentials.uid;
+        let start_release = |owner| self.shared.start_file_release(owner, uid, self.number);
         let releases: Vec<_> = owners.into_iter().map(start_release).collect();
         async move {
             try_join_all(releases.into_iter().map(|release| release.wait_for_result(self.client)))

@@ -246,8 +246,12 @@ impl DataService {
     pub(crate) async fn flush_files(&self, client: &Client) {
         let flush_file = |file: Arc<OpenFile>| async move {
             file.state.lock().release_lease();
+            let flush_writes = async {
+                drop(file.lock_appends(client.compute_deadline()).await?);
+                file.wait_for_flush(client).await
+            };
             let flush = futures::future::try_join3(
-                file.wait_for_flush(client),
+                flush_writes,
                 file.wait_for_release(client),
                 file.release_all_locks(client),
             );

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use tokio::sync::{MutexGuard, oneshot};
 use varve_proto::{
     ChangeOutput, CloneMethod, DataChange, DataCopy, DataState, Errno, FileHold, MonotonicTime,
     ObjectRange, Sharing, WriteId, WriteSummary,
@@ -58,12 +59,12 @@ impl Drop for SharedWrite<'_> {
 }
 
 impl<'a> SharedWrite<'a> {
-    fn new(file: &'a Arc<OpenFile>, client: &'a Client, bytes: &[u8]) -> Self {
+    fn new(file: &'a Arc<OpenFile>, client: &'a Client, bytes: Bytes) -> Self {
         Self {
             file,
             client,
             deadline: client.compute_deadline(),
-            bytes: Bytes::copy_from_slice(bytes),
+            bytes,
             written_bytes: 0,
             unit_writes: Vec::new(),
             abandonment: Abandonment::default(),
@@ -83,7 +84,7 @@ impl<'a> SharedWrite<'a> {
     ) -> Result<(), Error> {
         // This guard outlives `write`, so that the next append sees its abandonment.
         let mut order = None;
-        let mut write = Self::new(file, client, bytes);
+        let mut write = Self::new(file, client, Bytes::copy_from_slice(bytes));
         let result = write.write_range(data, offset, &mut order).await;
         write.resolve_refusal(result, offset).await
     }
@@ -92,11 +93,11 @@ impl<'a> SharedWrite<'a> {
         &mut self,
         mut data: Arc<DataState>,
         offset: u64,
-        order: &mut Option<tokio::sync::MutexGuard<'a, ()>>,
+        order: &mut Option<MutexGuard<'a, ()>>,
     ) -> Result<(), Error> {
         loop {
             if data.lease.sharing == Sharing::SharedAppend && order.is_none() {
-                *order = Some(self.file.append_order.lock().await);
+                *order = Some(self.file.lock_appends(self.deadline).await?);
                 data = match self.file.gain_write_access(self.client, self.deadline).await? {
                     (AccessMode::Shared, data) => data,
                     _ => self.regain_sharing().await?,
@@ -230,23 +231,68 @@ impl<'a> SharedWrite<'a> {
 
     /// Returns the append's offset, or `None` if the file's state has changed and nothing was
     /// reserved.
+    ///
+    /// A range that is given up stays a hole in the file. So the append has a task of its own, which
+    /// outlasts a caller that is killed or times out, by up to one open lease term.
     pub(super) async fn append(
         file: &'a Arc<OpenFile>,
         client: &'a Client,
         bytes: &[u8],
         prefix_bytes: &mut usize,
     ) -> Result<Option<u64>, Error> {
-        // This guard outlives `write`, so that the next append sees its abandonment.
-        let _order = file.append_order.lock().await;
-        let mut write = Self::new(file, client, bytes);
-        let (AccessMode::Shared, data) = file.gain_write_access(client, write.deadline).await?
-        else {
-            return Ok(None);
+        let (engine, (mut sender, receiver)) = (&file.service.engine, oneshot::channel());
+        let (own_file, own_client) = (file.clone(), client.with_timeout(None));
+        let bytes = Bytes::copy_from_slice(bytes);
+        engine.spawn_task(async move {
+            let (file, client, mut prefix_bytes) = (&own_file, &own_client, 0);
+            let prepare = async {
+                let order = file.append_order.lock().await;
+                (order, file.gain_write_access(client, MonotonicTime::NEVER).await)
+            };
+            // `order` outlives the write, so that the next append sees its abandonment.
+            let (order, access) = tokio::select! {
+                biased;
+                () = sender.closed() => return,
+                output = prepare => output,
+            };
+            let append = async {
+                let (AccessMode::Shared, data) = access? else { return Ok(None) };
+                let write = SharedWrite::new(file, client, bytes);
+                write.reserve_and_append(data, &mut prefix_bytes).await
+            };
+            let give_up = async {
+                sender.closed().await;
+                file.service.engine.sleep(file.service.get_open_lease_term()).await
+            };
+            let result = tokio::select! {
+                biased;
+                result = append => result,
+                () = give_up => return,
+            };
+            drop(order);
+            drop(own_file);
+            let _ = sender.send((result, prefix_bytes));
+        });
+        let result;
+        (result, *prefix_bytes) = match engine.run_until(client.compute_deadline(), receiver).await
+        {
+            Some(Ok(output)) => output,
+            Some(Err(_)) => return Err(file.create_error(Cause::Closed)),
+            None => return Err(file.describe_timeout(&file.state.lock())),
         };
+        result
+    }
+
+    async fn reserve_and_append(
+        mut self,
+        data: Arc<DataState>,
+        prefix_bytes: &mut usize,
+    ) -> Result<Option<u64>, Error> {
+        let Self { file, client, .. } = self;
         let sequence = file.service.allocate_sequence();
-        (write.is_append, write.extends_file) = (true, true);
-        write.abandonment.append_sequence = sequence;
-        let (holder, length) = (file.service.holder, bytes.len() as u64);
+        (self.is_append, self.extends_file) = (true, true);
+        self.abandonment.append_sequence = sequence;
+        let (holder, length) = (file.service.holder, self.bytes.len() as u64);
         let change =
             DataChange::ReserveAppend { holder, epoch: data.fencing.epoch, sequence, length };
         let expiry = AtomicU64::new((file.get_time() + file.service.get_open_lease_term()).0);
@@ -254,16 +300,16 @@ impl<'a> SharedWrite<'a> {
             Ok(ChangeOutput::AppendReserved { offset }) => {
                 let result = tokio::select! {
                     biased;
-                    result = write.write_reserved_range(data, offset, &expiry) => result,
+                    result = self.write_reserved_range(data, offset, &expiry) => result,
                     never = renew_append(file, &expiry) => match never {},
                 };
-                let result = write.resolve_refusal(result, offset).await;
-                *prefix_bytes = write.written_bytes;
+                let result = self.resolve_refusal(result, offset).await;
+                *prefix_bytes = self.written_bytes;
                 result.map(|()| Some(offset))
             }
             Err(error) if error != Errno::ESTALE && error != Errno::EBUSY => Err(error),
             result => {
-                write.abandonment = Abandonment::default();
+                self.abandonment = Abandonment::default();
                 if result == Err(Errno::EBUSY.into()) {
                     file.service.engine.sleep(RESERVATION_RETRY_DELAY).await;
                 }
@@ -304,10 +350,7 @@ impl<'a> SharedWrite<'a> {
             data = self.reread_state().await?.1;
         }
         // The reservation has expired, so the range stays a hole. The file remains usable.
-        Err(self
-            .client
-            .get_engine()
-            .create_error(self.file.inode.get_owner_shard(), Cause::Timeout))
+        Err(self.file.create_error(Cause::Timeout))
     }
 
     /// Writes and commits the bytes in `data.fencing.epoch`. Returns false if that must be repeated.

@@ -13,7 +13,7 @@ use crate::file_support::{change_data, check_seeds, read_bytes, read_data_state}
 use crate::shared_files::open_write_shared_file;
 use crate::support::{MILLISECOND, SECOND};
 
-fn set_data_links_blocked(cluster: &mut Cluster, is_blocked: bool) {
+pub(crate) fn set_data_links_blocked(cluster: &mut Cluster, is_blocked: bool) {
     for server in [0, 1].map(DataServerId) {
         let (source, destination) = (Machine::Client(0), Machine::DataServer(server));
         cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked });

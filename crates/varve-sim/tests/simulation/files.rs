@@ -146,7 +146,8 @@ fn write_bytes(cluster: &mut Cluster, files: &[Rc<File>], client: usize, data: [
 #[test]
 fn shared_write_that_is_resent_after_a_restart_is_applied_once() {
     let (mut cluster, files) = open_shared_file();
-    for client in [0, 1, 0, 1] {
+    // Client 0 knows the latest write, so the primary applies its next one at the first attempt.
+    for client in [0, 1, 0, 1, 0] {
         write_bytes(&mut cluster, &files, client, *b"share");
     }
     let block_replies = |is_blocked| Fault::SetLinkBlocked {

@@ -14,7 +14,7 @@ use varve_proto::{
 use varve_sim::{Cluster, DataFault, Fault, Machine, Task};
 
 use crate::file_support::{
-    OPEN_LEASE_TERM, change_data, open_on_both_clients, read_bytes, read_data_state,
+    OPEN_LEASE_TERM, change_data, create_config, open_on_both_clients, read_bytes, read_data_state,
     start_with_short_open_lease_term, try_change_data,
 };
 use crate::support::{MILLISECOND, SECOND};
@@ -33,7 +33,10 @@ struct Scenario {
 impl Scenario {
     /// The file is write-shared if `writers` alternate.
     fn new(writers: &[usize]) -> Self {
-        let mut cluster = start_with_short_open_lease_term(3, 2);
+        Self::from_cluster(start_with_short_open_lease_term(3, 2), writers)
+    }
+
+    fn from_cluster(mut cluster: Cluster, writers: &[usize]) -> Self {
         cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
         let files = open_on_both_clients(&mut cluster);
         let copies = read_data_state(&mut cluster, &files[0]).layout.stripes[0].copies.clone();
@@ -437,8 +440,12 @@ fn shared_write_fails_rather_than_remove_a_copy_whose_grant_was_taken() {
 #[test]
 fn copy_that_is_full_repeatedly_stays_and_no_refused_write_appears() {
     const ROUND_COUNT: u64 = 6;
-    for stopped_copy_index in [0, 1] {
-        let mut scenario = Scenario::new(&[0, 1, 0]);
+    for (seed, stopped_copy_index) in (1..=8).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let mut config = create_config(seed, 3, 2);
+        config.settings.open_lease_term = OPEN_LEASE_TERM;
+        // A simulated server exits if it cannot write a checkpoint, and then loses its copies.
+        config.data_checkpoint_bytes = Some(32 << 20);
+        let mut scenario = Scenario::from_cluster(Cluster::start_cluster(config), &[0, 1, 0]);
         let end_offset = (ROUND_COUNT + 1) * HOLE_OFFSET;
         assert!(scenario.start_write(0, end_offset, b"last").is_finished());
         for offset in (1..=ROUND_COUNT).map(|index| index * HOLE_OFFSET) {

@@ -48,12 +48,7 @@ impl LockChange<'_> {
                 () = &mut timer => break Cause::Timeout,
             }
         };
-        Err(self
-            .file
-            .client
-            .get_engine()
-            .create_error(self.file.inode.get_owner_shard(), cause)
-            .into_outcome_unknown())
+        Err(self.file.create_error(cause).into_outcome_unknown())
     }
 }
 
@@ -70,8 +65,13 @@ impl OpenFile {
         LockChange { file: self, receiver: Some(receiver) }
     }
 
-    pub(super) fn start_unlock(self: &Arc<Self>, request: LockRequest) -> LockChange<'_> {
-        self.start_conditional_unlock(request, None)
+    /// The unlock follows the earlier writes to this file, and those of the user `uid` to any file.
+    pub(super) fn start_unlock(
+        self: &Arc<Self>,
+        request: LockRequest,
+        uid: Option<u32>,
+    ) -> LockChange<'_> {
+        self.start_conditional_unlock(request, uid, None)
     }
 
     /// Releases the locks of `owner` for the close of the `File` with `file_number`. If it has locked
@@ -79,14 +79,20 @@ impl OpenFile {
     pub(super) fn start_file_release(
         self: &Arc<Self>,
         owner: LockOwner,
+        uid: u32,
         file_number: u64,
     ) -> LockChange<'_> {
-        self.start_conditional_unlock(LockRequest::create_release(owner), Some(file_number))
+        self.start_conditional_unlock(
+            LockRequest::create_release(owner),
+            Some(uid),
+            Some(file_number),
+        )
     }
 
     fn start_conditional_unlock(
         self: &Arc<Self>,
         request: LockRequest,
+        uid: Option<u32>,
         expected_file_number: Option<u64>,
     ) -> LockChange<'_> {
         let owner = request.get_owner(self.service.holder);
@@ -96,6 +102,12 @@ impl OpenFile {
         let (sender, receiver) = oneshot::channel();
         let file = self.clone();
         self.spawn_request(owner, async move {
+            // A lock file protects other files, whose next user must find them written.
+            while let Some(uid) = uid
+                && let Err(error) = file.flush_user_writes(&file.client, uid).await
+            {
+                file.delay_unlock(error).await;
+            }
             let file_number = file.lock_owners.lock().get_file_number(owner);
             let unlocks = match (file_number, expected_file_number) {
                 (None, _) => Vec::new(),
@@ -120,8 +132,10 @@ impl OpenFile {
     ) -> Result<(), Error> {
         let requests =
             self.lock_owners.lock().list_owners().into_iter().map(LockRequest::create_release);
-        try_join_all(requests.map(|request| self.start_unlock(request).wait_for_result(client)))
-            .await?;
+        try_join_all(
+            requests.map(|request| self.start_unlock(request, None).wait_for_result(client)),
+        )
+        .await?;
         Ok(())
     }
 
@@ -225,6 +239,8 @@ impl OpenFile {
     async fn send_unlock(self: &Arc<Self>, request: LockRequest) -> Result<(), Error> {
         let holder = self.service.holder;
         let owner = request.get_owner(holder);
+        // The append of a killed process may still be running.
+        drop(self.append_order.lock().await);
         while let Err(error) = self.wait_for_flush(&self.client).await
             && is_transient(&error)
         {

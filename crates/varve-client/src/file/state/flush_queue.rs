@@ -51,6 +51,8 @@ pub(crate) struct FlushQueue {
     dirty_time: MonotonicTime,
     /// The next commit uses this identity, which decides whether setuid is cleared.
     writer: Option<Arc<Credentials>>,
+    /// The users that have written since all writes were last finished.
+    writer_uids: Vec<u32>,
     shared_commit: Option<SharedCommit>,
     abandonment: Abandonment,
     is_task_running: bool,
@@ -109,12 +111,18 @@ impl FlushQueue {
         if self.requested_write == self.last_write {
             self.dirty_time = now;
         }
+        if self.finished_write == self.last_write {
+            self.writer_uids.clear();
+        }
         self.last_write += 1;
         self.record_writer(caller);
     }
 
     /// The commit runs as the least privileged of its writers.
     pub(crate) fn record_writer(&mut self, caller: &Arc<Credentials>) {
+        if !self.writer_uids.contains(&caller.uid) {
+            self.writer_uids.push(caller.uid);
+        }
         if self
             .writer
             .as_ref()
@@ -122,6 +130,10 @@ impl FlushQueue {
         {
             self.writer = Some(caller.clone());
         }
+    }
+
+    pub(crate) fn has_unfinished_write_by(&self, uid: u32) -> bool {
+        self.finished_write < self.last_write && self.writer_uids.contains(&uid)
     }
 
     pub(super) fn has_unprivileged_writer(&self) -> bool {
