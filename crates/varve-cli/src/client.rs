@@ -18,6 +18,7 @@ use varve_cluster::{MountTableEntry, read_visible_mounts};
 use varve_net::{ClusterConfig, Role};
 
 use crate::default_cluster::{find_mounted_config, list_operand_mounts};
+use crate::mount_identity::has_foreign_config;
 
 const EXIT_FAILURE: u8 = 1;
 const EXIT_RETRYABLE: u8 = 75;
@@ -112,7 +113,9 @@ impl ClientArgs {
         // A container may have a mount without its cluster file.
         let config_path = self.config.canonicalize().unwrap_or_else(|_| self.config.clone());
         let mut mounts = read_visible_mounts().ok()?;
-        mounts.retain(|mount| mount.config_path.as_ref() == Some(&config_path));
+        mounts.retain(|mount| {
+            mount.config_path.as_ref() == Some(&config_path) && !has_foreign_config(mount)
+        });
         mounts.sort_by_cached_key(|mount| {
             let is_insufficient = |other: &MountTableEntry| {
                 !other.root.starts_with(&mount.root) || mount.is_read_only && !other.is_read_only

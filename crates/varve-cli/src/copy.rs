@@ -17,6 +17,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
+use varve_client::proxy::get_descriptor_path;
 use varve_client::{Client, File, OpenOptions, Symlinks};
 use varve_proto::{Errno, Node, STRIPE_UNIT_BYTES};
 
@@ -24,6 +25,7 @@ pub(crate) use self::import::backup::{BackupArgs, run_backup};
 pub(crate) use self::import::restore::{RestoreArgs, run_restore};
 use crate::client::{ClientArgs, Failures};
 use crate::file::mode::read_umask;
+use crate::mount_identity::Membership;
 use crate::operand::{Access, CLUSTER_PREFIX, Operand, OperandResolver};
 use crate::text::{StdoutClosed, escape_bytes};
 
@@ -193,7 +195,10 @@ impl Stream {
                 }
             }
         };
-        ensure!(!target.is_same_file(resolver, source)?, "source and target are the same file");
+        ensure!(
+            !target.is_same_file(client, resolver, source)?,
+            "source and target are the same file"
+        );
         match (&target, location) {
             (Self::Cluster(file), _) => file.truncate(0).await?,
             (Self::Local(file), Location::Local(_)) if file.metadata()?.is_file() => {
@@ -207,7 +212,12 @@ impl Stream {
 
     /// A local file is a file of the cluster if it is on one of its mounts. A file system on top of a
     /// mount cannot be told from another of its type, so there the inode number decides.
-    fn is_same_file(&self, resolver: &OperandResolver, other: &Self) -> anyhow::Result<bool> {
+    fn is_same_file(
+        &self,
+        client: &Client,
+        resolver: &OperandResolver,
+        other: &Self,
+    ) -> anyhow::Result<bool> {
         match (self, other) {
             (Self::Cluster(file), Self::Cluster(other)) => {
                 Ok(file.get_handle() == other.get_handle())
@@ -217,7 +227,8 @@ impl Stream {
                 let metadata = local.metadata()?;
                 Ok((metadata.ino() ^ file.get_handle().inode.0) << OVERLAY_LAYER_BITS == 0
                     && STACKED_FILE_SYSTEMS.contains(&rustix::fs::fstatfs(local)?.f_type)
-                    && resolver.is_own_cluster(metadata.dev())? != Some(false))
+                    && resolver.classify_file(client, &get_descriptor_path(local))?
+                        != Membership::Other)
             }
             (Self::Local(_), Self::Local(_)) => Ok(false),
         }

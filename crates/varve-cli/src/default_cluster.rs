@@ -6,7 +6,9 @@ use std::sync::OnceLock;
 
 use clap::builder::{OsStr, Resettable};
 use varve_cluster::{MountTableEntry, read_visible_mounts};
-use varve_net::ClusterConfig;
+
+use crate::mount_identity::{has_foreign_config, read_configured_id};
+use crate::text::print_diagnostic;
 
 static OPERAND_MOUNTS: OnceLock<Vec<MountTableEntry>> = OnceLock::new();
 
@@ -16,7 +18,11 @@ pub(crate) fn record_operand_mounts(command: clap::Command, arguments: &[OsStrin
     if mounts.iter().all(|mount| mount.config_path.is_none() && !mount.is_automount) {
         return;
     }
-    let operands = list_operands(command, arguments);
+    let top_matches =
+        command.ignore_errors(true).try_get_matches_from(arguments).unwrap_or_default();
+    let subcommands = std::iter::successors(top_matches.subcommand(), |(_, it)| it.subcommand());
+    let (name, matches) = subcommands.last().unwrap_or(("", &top_matches));
+    let operands = list_operands(matches);
     for operand in &operands {
         if find_containing_mount(&mounts, operand).is_some_and(|mount| mount.is_automount) {
             // Until it is mounted, the operand would be taken for a path from the cluster's root.
@@ -30,6 +36,17 @@ pub(crate) fn record_operand_mounts(command: clap::Command, arguments: &[OsStrin
     if operands.is_empty() || found_mounts.len() < operands.len() {
         found_mounts.extend(std::env::current_dir().ok().and_then(|path| find_mount(&path)));
     }
+    // `status` changes nothing, and must not wait for a stuck mount.
+    if matches!(matches.try_get_raw("config"), Ok(None))
+        && name != "status"
+        && let Some(mount) = found_mounts.iter().find(|mount| has_foreign_config(mount))
+    {
+        let path = &mount.mount_point;
+        print_diagnostic(format_args!(
+            "varve: the file from which {path:?} was mounted is now another cluster's"
+        ));
+        return;
+    }
     OPERAND_MOUNTS.get_or_init(|| found_mounts.into_iter().cloned().collect());
 }
 
@@ -42,10 +59,7 @@ pub(crate) fn find_containing_mount<'a>(
 }
 
 /// Returns the positional arguments that are paths.
-fn list_operands(command: clap::Command, arguments: &[OsString]) -> Vec<PathBuf> {
-    let matches = command.ignore_errors(true).try_get_matches_from(arguments).unwrap_or_default();
-    let subcommands = std::iter::successors(matches.subcommand(), |(_, it)| it.subcommand());
-    let Some((_, matches)) = subcommands.last() else { return Vec::new() };
+fn list_operands(matches: &clap::ArgMatches) -> Vec<PathBuf> {
     // The sources of `ln -s` are the contents of the links.
     let is_symbolic = matches!(matches.try_get_one("symbolic"), Ok(Some(&true)));
     let ids = ["path", "paths", "source", "sources", "target", "destination"].into_iter();
@@ -70,6 +84,8 @@ pub(crate) fn find_mounted_config() -> Resettable<OsStr> {
 
 /// Returns `None` if a cluster file is needed but unreadable, as it may be in a container.
 pub(crate) fn is_same_cluster(config_path: &Path, other_path: &Path) -> Option<bool> {
-    let read_cluster_id = |path: &Path| Some(ClusterConfig::load_file(path).ok()?.cluster_id);
-    Some(config_path == other_path || read_cluster_id(config_path)? == read_cluster_id(other_path)?)
+    Some(
+        config_path == other_path
+            || read_configured_id(config_path)? == read_configured_id(other_path)?,
+    )
 }

@@ -16,6 +16,7 @@ mod help;
 mod log_dump;
 mod manual;
 mod metadata_server;
+mod mount_identity;
 mod operand;
 mod quota;
 mod replication;

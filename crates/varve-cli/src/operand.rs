@@ -11,11 +11,12 @@ use std::ffi::{OsStr, OsString};
 use std::fmt;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use varve_client::{Client, Error, Symlinks};
-use varve_cluster::{MountTableEntry, read_mount_table, read_visible_mounts};
+use varve_cluster::{MountTableEntry, read_visible_mounts};
 use varve_proto::{Errno, FileKind, Node};
 
 pub(crate) use self::cluster_path::ClusterPath;
@@ -23,6 +24,7 @@ pub(crate) use self::walk::list_entries_from_root;
 use self::walk::{Level, Walk};
 use crate::client::find_client_error;
 use crate::default_cluster::{find_containing_mount, is_same_cluster};
+use crate::mount_identity::{Membership, classify_file, has_mounted_file, is_in_overlay};
 use crate::text::VarvePath;
 
 pub(crate) const CLUSTER_PREFIX: &[u8] = b"varve:";
@@ -70,15 +72,26 @@ pub(crate) fn apply_default_operand(operands: &mut Vec<Operand>) -> anyhow::Resu
 #[error("{0:?} is not in a mount of this cluster; a path from the cluster's root starts with '/'")]
 pub(crate) struct OutsideCluster(pub PathBuf);
 
-#[derive(Clone)]
 struct Mount {
     id: u64,
     mount_point: PathBuf,
     /// Whether the file system is any Varve cluster.
     is_varve: bool,
-    /// The mounted directory, if the file system is this cluster.
-    cluster_root: Option<PathBuf>,
+    /// The mounted directory of the file system.
+    root: PathBuf,
+    /// Whether its cluster file is this cluster's, which proves nothing about the mount itself.
+    has_own_config: bool,
+    /// What the mount has answered, once a path has entered it.
+    membership: OnceLock<Membership>,
     is_read_only: bool,
+}
+
+impl Mount {
+    /// Returns the mounted directory if this seems to be a mount of this cluster. It asks no mount.
+    fn guess_cluster_root(&self) -> Option<&Path> {
+        let is_own = self.membership.get().map_or(self.has_own_config, |it| *it == Membership::Own);
+        is_own.then_some(&self.root)
+    }
 }
 
 /// What a command does with its operands.
@@ -93,7 +106,7 @@ pub(crate) enum Access {
 #[derive(Clone)]
 pub(crate) struct OperandResolver {
     config_path: PathBuf,
-    mounts: Vec<Mount>,
+    mounts: Arc<[Mount]>,
     access: Access,
 }
 
@@ -159,7 +172,9 @@ impl OperandResolver {
                 id: entry.id,
                 mount_point: entry.mount_point,
                 is_varve,
-                cluster_root: is_own.then_some(entry.root),
+                root: entry.root,
+                has_own_config: is_own,
+                membership: OnceLock::new(),
                 is_read_only: entry.is_read_only,
             }
         };
@@ -167,11 +182,34 @@ impl OperandResolver {
         Ok(Self { config_path: config_path.into(), mounts, access })
     }
 
-    /// Returns `None` unless the file system `device` is a mount of a known Varve cluster.
-    pub(crate) fn is_own_cluster(&self, device: u64) -> anyhow::Result<Option<bool>> {
-        let mount = read_mount_table()?.into_iter().find(|mount| mount.device == device);
-        let config_path = mount.and_then(|mount| mount.config_path);
-        Ok(config_path.and_then(|path| is_same_cluster(&self.config_path, &path)))
+    /// Asks the file system of `local_path` whether it is a mount of the cluster of `client`.
+    pub(crate) fn classify_file(
+        &self,
+        client: &Client,
+        local_path: &Path,
+    ) -> anyhow::Result<Membership> {
+        classify_file(local_path, (&self.config_path, client.get_config().cluster_id))
+    }
+
+    fn classify_mount(&self, client: &Client, mount: &Mount) -> anyhow::Result<Membership> {
+        if !mount.is_varve {
+            return Ok(Membership::Unrelated);
+        } else if let Some(membership) = mount.membership.get() {
+            return Ok(*membership);
+        }
+        let membership = self.classify_file(client, &mount.mount_point)?;
+        Ok(*mount.membership.get_or_init(|| membership))
+    }
+
+    /// Returns whether `local_path` is in an overlay, and its tree may show files of this cluster.
+    /// Their paths in the cluster are unknown.
+    pub(crate) fn is_overlay_of_cluster(
+        &self,
+        client: &Client,
+        local_path: &Path,
+    ) -> anyhow::Result<bool> {
+        let may_be_own = |path: &Path| Ok(self.classify_file(client, path)?.may_be_own());
+        Ok(is_in_overlay(local_path) && has_mounted_file(local_path, may_be_own)?)
     }
 
     /// Returns a resolver for the paths that a changing command only inspects.
@@ -246,7 +284,7 @@ impl OperandResolver {
         let convert_mount = |mount: &Mount| {
             let suffix = mount.mount_point.strip_prefix(operand.local_path.as_ref()?).ok()?;
             let path = operand.path.join_name(suffix.as_os_str().as_bytes());
-            let is_equivalent = mount.cluster_root.as_deref()
+            let is_equivalent = mount.guess_cluster_root()
                 == Some(Path::new(OsStr::from_bytes(&path.text.0)))
                 && (!mount.is_read_only || self.access == Access::Read);
             (!is_equivalent && !suffix.as_os_str().is_empty()).then_some(path)
@@ -258,33 +296,38 @@ impl OperandResolver {
     pub(crate) fn list_local_paths(&self, cluster_path: &VarvePath) -> Vec<Vec<u8>> {
         let convert_mount = |mount: &Mount| {
             let path = Path::new(OsStr::from_bytes(&cluster_path.0));
-            let suffix = path.strip_prefix(mount.cluster_root.as_ref()?).ok()?;
+            let suffix = path.strip_prefix(mount.guess_cluster_root()?).ok()?;
             Some(mount.mount_point.join(suffix).into_os_string().into_vec())
         };
         self.mounts.iter().filter_map(convert_mount).collect()
     }
 
     /// Returns the paths in the cluster of `local_path`, if that is in one of its mounts, and of the
-    /// mounts below it.
+    /// mounts below it. Fails if it may be in the cluster, but the mount table does not show where.
     pub(crate) async fn list_mounted_paths(
         &self,
         client: &Client,
         local_path: &Path,
     ) -> anyhow::Result<Vec<ClusterPath>> {
-        let Ok(real_path) = local_path.canonicalize() else { return Ok(Vec::new()) };
+        let mut paths = Vec::new();
         // A link is copied, and not followed.
-        let has_subtree = !local_path.is_symlink();
-        let inner_mounts = self
-            .mounts
-            .iter()
-            .filter(|mount| has_subtree && mount.mount_point.starts_with(&real_path));
-        let roots = inner_mounts.filter_map(|mount| mount.cluster_root.as_ref());
-        let mut paths: Vec<ClusterPath> =
-            roots.map(|root| VarvePath(root.as_os_str().as_bytes().into()).into()).collect();
-        let operand = real_path.into_os_string().into();
-        match self.with_read_access().resolve_operand(client, &operand, Symlinks::NoFollow).await {
-            Err(error) if error.is::<OutsideCluster>() => {}
-            result => paths.extend(result.map(|it| it.local_path.and(Some(it.path)))?),
+        if let Some(real_path) = local_path.canonicalize().ok().filter(|_| !local_path.is_symlink())
+        {
+            for mount in self.mounts.iter().filter(|it| it.mount_point.starts_with(&real_path)) {
+                if self.classify_mount(client, mount)?.may_be_own() {
+                    paths.push(VarvePath(mount.root.as_os_str().as_bytes().into()).into());
+                }
+            }
+        }
+        if self.classify_file(client, local_path)?.may_be_own() && !is_in_overlay(local_path) {
+            let locate_path = async {
+                let (resolver, text) = (self.with_read_access(), local_path.as_os_str().as_bytes());
+                let resolved = resolver.resolve_shell_path(client, text, Symlinks::Follow).await?;
+                ensure!(resolved.is_mounted(), OutsideCluster(local_path.into()));
+                Ok(resolved.path)
+            };
+            let context = || format!("cannot tell whether {local_path:?} overlaps the target");
+            paths.push(locate_path.await.with_context(context)?);
         }
         Ok(paths)
     }
@@ -337,8 +380,8 @@ impl OperandResolver {
             return Ok(ResolvedOperand::from_cluster_path(text));
         }
         let mut walk = match is_absolute {
-            true => Walk::from_local_root(client, &self.mounts),
-            false => Walk::from_working_directory(client, &self.mounts).await?,
+            true => Walk::from_local_root(client, self),
+            false => Walk::from_working_directory(client, self).await?,
         };
         walk.follow_path(text, symlinks).await?;
         let Some(Level { cluster_path: Some(path), is_read_only, .. }) = walk.levels.pop() else {

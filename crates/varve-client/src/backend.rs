@@ -60,6 +60,15 @@ pub(crate) trait Backend: Send + Sync {
         None
     }
 
+    async fn resolve_open_directory(
+        &self,
+        _: &Client,
+        _: std::os::fd::OwnedFd,
+        _: varve_proto::InodeId,
+    ) -> Result<DirectoryHandle, Error> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
     /// Releases the snapshot of a listing, without waiting.
     fn close_listing(&self, _: &Client, _: ListingId) {}
 

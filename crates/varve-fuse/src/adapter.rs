@@ -16,7 +16,7 @@ use fuser::{
 };
 use futures::{FutureExt, TryFutureExt};
 use varve_client::engine::Clock;
-use varve_client::proxy::ConnectionRequest;
+use varve_client::proxy::{CLUSTER_XATTR_NAME, ConnectionRequest};
 use varve_client::{BootClock, Client, Error, SOCKET_XATTR_NAME};
 use varve_proto::{
     Errno, InodeId, LockClass, LockRequest, NewFile, VersionRange, WIRE_VERSIONS, XattrChange,
@@ -394,6 +394,8 @@ impl Filesystem for Adapter {
             if name == SOCKET_XATTR_NAME.as_bytes() {
                 let versions = VersionRange { max: client.get_active_version(), ..WIRE_VERSIONS };
                 return Ok(versions.to_string().into());
+            } else if name == CLUSTER_XATTR_NAME.as_bytes() {
+                return Ok(client.get_config().cluster_id.to_string().into());
             } else if let Some(connection) = ConnectionRequest::from_xattr_name(&name) {
                 let directory = namespace.get_directory(number)?;
                 connect_caller(proxy_server, caller, connection, directory, false).await?;

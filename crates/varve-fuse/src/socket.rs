@@ -27,6 +27,13 @@ pub(crate) async fn connect_caller(
     is_writable: bool,
 ) -> Result<(), Error> {
     let credentials = caller.read_credentials()?;
+    if request.is_directory_grant() {
+        return Ok(server.grant_directory(
+            (credentials.uid, request.token),
+            directory,
+            is_writable,
+        )?);
+    }
     let stream = connect_socket(caller, &request.get_socket_name())
         .map_err(|error| Errno(error.raw_os_error().unwrap_or(libc::EIO) as u8))?;
     let grant = ConnectionGrant { credentials, directory: directory.inode, is_writable };

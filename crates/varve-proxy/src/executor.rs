@@ -14,6 +14,7 @@ use varve_proto::{
 
 use crate::ProxyServer;
 use crate::authority::HandleAuthority;
+use crate::directory_grants::DirectoryGrants;
 use crate::file_table::FileTable;
 use crate::scope::Scope;
 use crate::user_limits::UserLimits;
@@ -23,7 +24,7 @@ pub(crate) struct Executor<'a> {
     client: Client,
     server: &'a ProxyServer,
     scope: Scope,
-    is_writable: bool,
+    grants: &'a DirectoryGrants,
     pub(crate) files: FileTable<'a>,
     limits: &'a UserLimits,
     pub(crate) handle_authority: HandleAuthority,
@@ -36,7 +37,7 @@ impl<'a> Executor<'a> {
         client: Client,
         server: &'a ProxyServer,
         scope: Scope,
-        is_writable: bool,
+        grants: &'a DirectoryGrants,
         limits: &'a UserLimits,
     ) -> Self {
         let handle_authority = HandleAuthority::new(client.get_root());
@@ -44,7 +45,7 @@ impl<'a> Executor<'a> {
             client,
             server,
             scope,
-            is_writable,
+            grants,
             files: FileTable::new(&limits.file_permits, &server.write_listener),
             limits,
             handle_authority,
@@ -89,7 +90,7 @@ impl<'a> Executor<'a> {
     }
 
     async fn run_call(&self, client: &Client, call: ProxyCall) -> Result<ProxyOutput, Error> {
-        if call.is_change() && !self.is_writable {
+        if call.is_change() && !self.grants.is_connection_writable {
             return Err(match call {
                 // A submission through another mount may have been applied.
                 ProxyCall::Submit(_) => {
@@ -156,6 +157,9 @@ impl<'a> Executor<'a> {
             }
             ProxyCall::Walk { directory, names } => {
                 ProxyOutput::Directories(walk_directories(client, directory, names).await?)
+            }
+            ProxyCall::TakeDirectory(inode) => {
+                ProxyOutput::Directories(vec![self.grants.take_grant(inode)?])
             }
             ProxyCall::Open { number, file, mut options } => {
                 if options.execute {

@@ -4,6 +4,7 @@
 //! their calls on its own client, with the credentials that they had when they connected.
 
 mod authority;
+mod directory_grants;
 mod executor;
 mod file_table;
 mod scope;

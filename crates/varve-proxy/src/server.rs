@@ -1,6 +1,6 @@
 //! The mount's end of the socket.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -24,8 +24,9 @@ use varve_client::proxy::{
 use varve_client::{Client, Connector, Error};
 use varve_net::FrameDecoder;
 use varve_proto::codec::decode_value;
-use varve_proto::{Credentials, Errno, InodeId};
+use varve_proto::{Credentials, DirectoryHandle, Errno, InodeId};
 
+use crate::directory_grants::DirectoryGrants;
 use crate::executor::Executor;
 use crate::scope::Scope;
 use crate::user_limits::UserLimits;
@@ -70,6 +71,8 @@ pub struct ProxyServer {
     pub(crate) request_authority: RequestAuthority,
     pub(crate) write_listener: WriteListener,
     users: Mutex<FxHashMap<u32, Arc<UserLimits>>>,
+    /// By the user and the token of each connection.
+    directory_grants: Mutex<HashMap<(u32, u128), Arc<DirectoryGrants>>>,
 }
 
 impl ProxyServer {
@@ -80,8 +83,15 @@ impl ProxyServer {
         write_listener: WriteListener,
     ) -> io::Result<Arc<Self>> {
         let request_authority = RequestAuthority::load_key(connector.get_cluster_config())?;
-        let users = Mutex::default();
-        Ok(Arc::new(Self { client, connector, request_authority, write_listener, users }))
+        let (users, directory_grants) = Default::default();
+        Ok(Arc::new(Self {
+            client,
+            connector,
+            request_authority,
+            write_listener,
+            users,
+            directory_grants,
+        }))
     }
 
     /// Sends the first message on `stream`, which is connected to the socket of `request`, and then
@@ -106,16 +116,33 @@ impl ProxyServer {
         append_message(&self.describe_cluster(credentials.clone(), request.token), &mut output);
         stream.write_all(&output).await.map_err(|_| Errno::EIO)?;
         let server = self.clone();
+        let (key, grants) =
+            ((credentials.uid, request.token), Arc::new(DirectoryGrants::new(is_writable)));
+        if request.snapshot.is_none() {
+            self.directory_grants.lock().insert(key, grants.clone());
+        }
         tokio::spawn(async move {
             let _permit = permit;
             let uid = credentials.uid;
             let client = client.with_credentials(credentials);
-            let executor = Executor::new(client, &server, scope, is_writable, &limits);
+            let executor = Executor::new(client, &server, scope, &grants, &limits);
             if let Err(error) = serve_calls(stream, &executor, &limits).await {
                 tracing::debug!(uid, %error, "proxy connection ended");
             }
+            server.directory_grants.lock().remove(&key);
         });
         Ok(())
+    }
+
+    /// Lets the connection that `uid` has requested with `token` take `directory`.
+    pub fn grant_directory(
+        &self,
+        (uid, token): (u32, u128),
+        directory: DirectoryHandle,
+        is_writable: bool,
+    ) -> Result<(), Errno> {
+        let grants = self.directory_grants.lock().get(&(uid, token)).cloned();
+        grants.ok_or(Errno::EACCES)?.add_grant(directory, is_writable)
     }
 
     pub fn has_connection(&self) -> bool {
@@ -198,10 +225,10 @@ async fn serve_calls(
     let (mut reader, mut writer) = stream.split();
     let mut output = Vec::new();
     let mut calls = FuturesUnordered::new();
-    // Each keeps the permit of its call, which bounds their memory.
-    let mut waiting_replies = VecDeque::new();
+    // Each has a permit, which bounds their memory.
+    let mut waiting_replies = VecDeque::<(Vec<u8>, _)>::new();
     // The peer chooses the tags, so the hasher must resist collisions.
-    let mut abort_handles = std::collections::HashMap::<u64, futures::future::AbortHandle>::new();
+    let mut abort_handles = HashMap::<u64, futures::future::AbortHandle>::new();
     loop {
         while let Some(frame) = decoder.pop_frame()? {
             match decode_value::<ProxyRequest>(frame).map_err(io::Error::other)? {
@@ -237,7 +264,11 @@ async fn serve_calls(
         while output.len() < MAX_OUTPUT_BYTES
             && let Some((reply, _permit)) = waiting_replies.pop_front()
         {
-            append_message(&reply, &mut output);
+            if output.is_empty() {
+                output = reply;
+            } else {
+                output.extend_from_slice(&reply);
+            }
         }
         let has_space = output.len() < MAX_OUTPUT_BYTES;
         // Results come first, so that one write carries all that are ready. Calls run even while the
@@ -247,7 +278,14 @@ async fn serve_calls(
             Some((result, permit)) = calls.next() => {
                 if let Ok(reply) = result {
                     abort_handles.remove(&reply.tag);
-                    waiting_replies.push_back((reply, permit));
+                    if has_space {
+                        append_message(&reply, &mut output);
+                    } else {
+                        let mut bytes = Vec::new();
+                        append_message(&reply, &mut bytes);
+                        let permit = limits.exchange_call_permit(permit, bytes.capacity());
+                        waiting_replies.push_back((bytes, permit));
+                    }
                 }
             }
             byte_count = writer.write(&output), if !output.is_empty() => {

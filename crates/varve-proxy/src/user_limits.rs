@@ -20,6 +20,9 @@ const MIN_FILE_CALL_BYTES: usize = 16 << 10;
 const LARGE_REPLY_WEIGHT: u32 = 32;
 /// A call counts once for each this many bytes of its request.
 const SMALL_CALL_BYTES: usize = 2048;
+/// Replies that processes have not read, as while they are stopped. Further ones count as calls.
+const MAX_UNREAD_BYTES: usize = 256 << 20;
+const REPLY_OVERHEAD_BYTES: usize = 128;
 /// Further snapshots are released at once, and their readers take new ones.
 const MAX_SNAPSHOT_COUNT: usize = 1024;
 /// Unacknowledged saved requests in one `SESSION_DURATION`.
@@ -32,6 +35,7 @@ pub(crate) struct UserLimits {
     pub(crate) snapshot_permits: Semaphore,
     pub(crate) file_permits: Semaphore,
     transfer_permits: Semaphore,
+    unread_permits: Semaphore,
     /// Indexed by shard.
     call_permits: [Semaphore; MAX_SHARD_COUNT],
     sessions: Mutex<Option<Arc<RequestSessions>>>,
@@ -52,6 +56,7 @@ impl Default for UserLimits {
             snapshot_permits: Semaphore::new(MAX_SNAPSHOT_COUNT),
             file_permits: Semaphore::new(MAX_FILE_COUNT),
             transfer_permits: Semaphore::new(MAX_TRANSFER_BYTES),
+            unread_permits: Semaphore::new(MAX_UNREAD_BYTES),
             call_permits: std::array::from_fn(|_| Semaphore::new(MAX_CALL_COUNT)),
             sessions: Mutex::default(),
         }
@@ -83,6 +88,16 @@ impl UserLimits {
         let request_weight = request_bytes.div_ceil(SMALL_CALL_BYTES) as u32;
         let weight = request_weight.max(if has_large_reply { LARGE_REPLY_WEIGHT } else { 1 });
         self.call_permits.get(call.get_shard().to_index())?.try_acquire_many(weight).ok()
+    }
+
+    /// Returns the permit that a finished call holds until its reply of `reply_bytes` is sent.
+    pub(crate) fn exchange_call_permit<'a>(
+        &'a self,
+        call_permit: SemaphorePermit<'a>,
+        reply_bytes: usize,
+    ) -> SemaphorePermit<'a> {
+        let byte_count = u32::try_from(reply_bytes + REPLY_OVERHEAD_BYTES).unwrap_or(u32::MAX);
+        self.unread_permits.try_acquire_many(byte_count).unwrap_or(call_permit)
     }
 
     pub(crate) async fn prepare_request(

@@ -5,6 +5,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use pyo3::pybacked::PyBackedBytes;
 use rustc_hash::FxHashMap;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, Statx};
 use varve_client::proxy::{get_descriptor_path, read_file_identity};
 use varve_client::{Client, ClientOptions, Error, MountConnector};
 use varve_cluster::read_mount_table;
@@ -88,11 +89,18 @@ fn split_path(path: &[u8]) -> (&[u8], &[u8]) {
     }
 }
 
+fn open_descriptor(path: &[u8]) -> io::Result<(OwnedFd, Statx)> {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let descriptor = rustix::fs::open(OsStr::from_bytes(path), flags, Mode::empty())?;
+    read_file_identity(&descriptor, Path::new("")).map(|status| (descriptor, status))
+}
+
 /// A directory as the kernel has resolved it.
 struct LocalDirectory {
     mount: Arc<Mount>,
     path: PathBuf,
     inode_number: u64,
+    mount_id: u64,
 }
 
 pub(crate) struct Locator {
@@ -124,14 +132,16 @@ impl Locator {
     }
 
     fn open_directory(&mut self, path: &[u8]) -> Result<LocalDirectory, Failure> {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let descriptor = rustix::fs::open(OsStr::from_bytes(path), flags, Mode::empty())
-            .map_err(io::Error::from)?;
-        let status = read_file_identity(&descriptor, Path::new(""))?;
+        let (descriptor, status) = open_descriptor(path)?;
         let path = std::fs::read_link(get_descriptor_path(&descriptor))?;
         let open_mount = || Self::open_mount(self.timeout, status.stx_mnt_id);
         let mount = self.mounts.entry(status.stx_mnt_id).or_insert_with(open_mount).clone()?;
-        Ok(LocalDirectory { mount, path, inode_number: status.stx_ino })
+        Ok(LocalDirectory {
+            mount,
+            path,
+            inode_number: status.stx_ino,
+            mount_id: status.stx_mnt_id,
+        })
     }
 
     /// Resolves all directories before it returns, so that no change of the call affects another's path.
@@ -140,7 +150,7 @@ impl Locator {
         for (directory, _) in paths.iter().map(|path| split_path(path)) {
             if !indexes.contains_key(directory) {
                 indexes.insert(directory, lookups.len());
-                lookups.push(resolve_directory(self.open_directory(directory)));
+                lookups.push(resolve_directory(directory, self.open_directory(directory)));
                 // The caller checks for signals only between polls.
                 tokio::task::coop::consume_budget().await;
             }
@@ -158,21 +168,43 @@ impl Locator {
     }
 }
 
+impl LocalDirectory {
+    /// Looks the directory up from the root, which the mount's cache usually answers. If that finds
+    /// another or none, it passes the mount a new descriptor of `operand_path`.
+    async fn resolve_handle(&self, operand_path: &[u8]) -> Result<DirectoryHandle, Failure> {
+        let Mount { client, mount_point, root, .. } = &*self.mount;
+        let mut failure = Failure::new(Errno::ESTALE, "The directory was moved or removed");
+        if let Ok(suffix) = self.path.strip_prefix(mount_point) {
+            match client.resolve_directory(root.join(suffix).as_os_str().as_bytes()).await {
+                Ok(handle) if convert_inode(handle.inode) == self.inode_number => {
+                    return Ok(handle);
+                }
+                Ok(_) | Err(Error::Errno(Errno::ENOENT | Errno::ENOTDIR)) => {}
+                Err(Error::Errno(errno)) => failure = errno.into(),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let (descriptor, status) = open_descriptor(operand_path)?;
+        if (status.stx_mnt_id, status.stx_ino) != (self.mount_id, self.inode_number) {
+            return Err(failure);
+        }
+        match client.resolve_open_directory(descriptor, InodeId(self.inode_number)).await {
+            Err(Error::Errno(_)) => Err(failure),
+            result => Ok(result?),
+        }
+    }
+}
+
 async fn resolve_directory(
+    operand_path: &[u8],
     local: Result<LocalDirectory, Failure>,
 ) -> Result<Arc<Directory>, Failure> {
-    let LocalDirectory { mount, path: local_path, inode_number } = local?;
-    if is_snapshot_inode_number(inode_number) {
+    let local = local?;
+    if is_snapshot_inode_number(local.inode_number) {
         return Err(Errno::EROFS.into());
     }
-    let create_failure = || Failure::new(Errno::ESTALE, "The directory was moved or removed");
-    let path =
-        mount.root.join(local_path.strip_prefix(&mount.mount_point).map_err(|_| create_failure())?);
-    let handle = match mount.client.resolve_directory(path.as_os_str().as_bytes()).await {
-        Ok(handle) if convert_inode(handle.inode) == inode_number => handle,
-        Ok(_) | Err(Error::Errno(Errno::ENOENT | Errno::ENOTDIR)) => return Err(create_failure()),
-        Err(error) => return Err(error.into()),
-    };
+    let handle = local.resolve_handle(operand_path).await?;
+    let LocalDirectory { mount, path: local_path, .. } = local;
     let mount_points = mount.mount_points.iter().filter(|it| it.parent() == Some(&local_path));
     let covered_names =
         mount_points.filter_map(|it| Some(it.file_name()?.as_bytes().into())).collect();

@@ -172,6 +172,20 @@ class Operations(MountTest):
         self.assertEqual(os.stat("own").st_uid, USER_ID)
         self.assertRaises(PermissionError, varve.unlink_many, ["files/0"])
 
+    def test_relative_path_needs_no_search_permission_above_it(self) -> None:
+        os.makedirs("private/shared/child")
+        os.chmod("private", 0o700)
+        os.chmod("private/shared", 0o777)
+        absolute_path = Path.cwd() / "private/shared/other"
+        os.chdir("private/shared/child")
+        os.seteuid(USER_ID)
+        self.addCleanup(os.seteuid, 0)
+        varve.mkdir("../own")
+        varve.rename("../own/", "../renamed")
+        self.assertEqual(sorted(os.listdir("..")), ["child", "renamed"])
+        for path in ["new", "../../new", absolute_path]:
+            self.assertRaises(PermissionError, varve.mkdir, path)
+
     def test_children_of_a_fork_work_while_a_thread_is_in_a_call(self) -> None:
         paths = create_files("files", 10)
         is_done = threading.Event()

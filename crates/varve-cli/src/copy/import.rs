@@ -123,6 +123,12 @@ pub(super) fn import_trees(
                 }
             }
         }
+        for &source in sources.iter().filter(|_| options.delete && target_directory.is_some()) {
+            ensure!(
+                !resolver.is_overlay_of_cluster(client, source)?,
+                "cannot tell whether {source:?} overlaps the target, because an overlay shows this cluster's files there: omit --delete"
+            );
+        }
         let importer = Importer::new(clients, resolver.clone(), options, descriptor_limit);
         for (&source, path) in sources.iter().zip(paths) {
             let result =
@@ -211,7 +217,7 @@ async fn copy_operand(
     ensure!(is_directory || !path.text.0.ends_with(b"/"), Errno::ENOTDIR);
     if is_directory && is_target_operand && path.resolve_directory(client).await == Ok(root) {
         importer.copy_entries(&source, create_top(client, path.clone(), root).await?, true).await?;
-        return importer.finish_directory(&source, root, true, false).await;
+        return importer.finish_directory(client, &source, root, true, false).await;
     }
     let parent_path = path.get_parent().filter(|_| path.text.0.ends_with(b"/."));
     let target = find_target(client, parent_path.as_ref().unwrap_or(path)).await?;
@@ -239,7 +245,7 @@ async fn copy_operand(
     importer
         .copy_entries(&source, target.parent.create_child(target.name, directory), has_existed)
         .await?;
-    importer.finish_directory(&source, directory, has_existed, true).await?;
+    importer.finish_directory(client, &source, directory, has_existed, true).await?;
     if importer.failures.get_exit_code() == ExitCode::SUCCESS {
         marker::remove_marker(client, directory).await?;
     }

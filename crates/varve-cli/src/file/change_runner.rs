@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anyhow::ensure;
 use serde::Serialize;
 use varve_client::{Client, Error};
-use varve_proto::{Change, ChangeOutput, Errno, Node, Permissions};
+use varve_proto::{Change, ChangeOutput, Errno, LinkSource, Node, Permissions};
 
 use super::request_file::{RequestFile, Step};
 use crate::client::{ClientArgs, Failures, find_client_error};
@@ -151,21 +152,51 @@ impl StepRunner<'_> {
 async fn apply_saved_change(
     client: &Client,
     request_file: &mut RequestFile,
-    key: String,
+    mut key: String,
     plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
 ) -> anyhow::Result<ChangeOutput> {
-    let step = match request_file.get_step(&key) {
-        Some(step) => step,
-        None => {
-            let step = create_step(client, plan().await).await?;
-            request_file.save_step(key, step.clone())?;
-            step
+    let mut failed_change = None;
+    loop {
+        let step = match request_file.get_step(&key) {
+            Some(step) => step,
+            None => {
+                let step =
+                    create_step(client, plan_other_change(&plan, &failed_change).await).await?;
+                request_file.save_step(key.clone(), step.clone())?;
+                step
+            }
+        };
+        let request = match step {
+            Step::Request(request) => request,
+            Step::Finished(result) => {
+                return Ok(result.map(|()| ChangeOutput::Done).map_err(Error::from)?);
+            }
+        };
+        match client.submit_request(&request).await {
+            // That result is final, so another request cannot apply the step twice.
+            Err(Error::Errno(Errno::ENOENT)) if has_inode_operand(&request.change) => {
+                failed_change = Some(request.change);
+                key.push('+');
+            }
+            result => return Ok(result?.output),
         }
-    };
-    Ok(match step {
-        Step::Request(request) => client.submit_request(&request).await?.output,
-        Step::Finished(result) => result.map(|()| ChangeOutput::Done).map_err(Error::from)?,
-    })
+    }
+}
+
+/// A rename may replace that inode after its lookup, while the path exists.
+fn has_inode_operand(change: &Change) -> bool {
+    change.list_entries().next().is_none()
+        || matches!(change, Change::Link { source: LinkSource::File(_), .. })
+}
+
+/// Gives `ENOENT` if `plan` repeats `failed_change`, which has had that result.
+async fn plan_other_change(
+    plan: &impl AsyncFn() -> anyhow::Result<Option<Change>>,
+    failed_change: &Option<Change>,
+) -> anyhow::Result<Option<Change>> {
+    let change = plan().await?;
+    ensure!(change.is_none() || change != *failed_change, Error::from(Errno::ENOENT));
+    Ok(change)
 }
 
 async fn create_step(
@@ -187,10 +218,7 @@ async fn apply_unsaved_change(
     plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
 ) -> anyhow::Result<ChangeOutput> {
     let mut failed_change = None;
-    while let Some(change) = plan().await? {
-        if failed_change.as_ref() == Some(&change) {
-            return Err(Error::from(Errno::ENOENT).into());
-        }
+    while let Some(change) = plan_other_change(&plan, &failed_change).await? {
         match client.change(change.clone()).await {
             // A rename may have replaced an inode after its lookup, while the path existed.
             // A tree that has taken the name of a removed one is not removed too.

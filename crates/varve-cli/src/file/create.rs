@@ -7,8 +7,8 @@ use serde::Serialize;
 use varve_client::{Client, Error, PathChange, Symlinks};
 use varve_proto::limits::{MAX_SHARD_COUNT, MAX_SYMLINK_DEPTH};
 use varve_proto::{
-    AttributeChanges, Change, Errno, FileKind, LayoutRequest, MODE_SETGID, MODE_SETUID, NewFile,
-    Node, ShardId, ShardSet, TimeChange,
+    AttributeChanges, Change, Errno, FileKind, LayoutRequest, MODE_SETGID, NewFile, Node, ShardId,
+    ShardSet, TimeChange,
 };
 
 use super::change_runner::{ChangeArgs, StepRunner};
@@ -104,7 +104,7 @@ async fn make_directory(
     }
     result?;
 
-    // As in Linux, mkdir itself ignores the set-ID bits, and inherits the set-group-ID bit.
+    // As in Linux, mkdir itself ignores the set-ID bits, inherits the set-group-ID bit, and applies a default ACL.
     let Some(((node, permissions), mode_change)) = step.created_node.zip(args.mode.as_ref()) else {
         return Ok(());
     };
@@ -113,10 +113,10 @@ async fn make_directory(
         ModeChange::Octal(_) => mode | inherited_bit,
         _ => mode_change.compute_mode(0o777 | inherited_bit, true, umask),
     };
-    if (mode ^ permissions.mode) & (MODE_SETUID | MODE_SETGID) != 0 {
+    if mode != permissions.mode {
         let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
         let result = step.apply_change(async || Ok(Some(Change::SetAttributes { node, changes })));
-        result.await.context("it was created, but may lack the set-ID bits of its mode")?;
+        result.await.context("it was created, but may lack bits of its mode")?;
     }
     Ok(())
 }

@@ -30,7 +30,7 @@ struct Contents {
     /// The command's name and arguments, without the connection options.
     command: Value,
     /// The key is the index of the operand, a dot, and the index of the step. A preparatory change
-    /// adds a dot and its own index.
+    /// adds a dot and its own index, and each repetition after `ENOENT` a plus sign.
     steps: BTreeMap<String, Step>,
 }
 

@@ -48,7 +48,7 @@ impl OperandResolver {
         let mut nodes = Vec::from_iter(node);
         for _ in 0..MAX_SYMLINK_DEPTH {
             let Some(path) = link_path.take() else { break };
-            let mut walk = Walk::from_local_root(client, &self.mounts);
+            let mut walk = Walk::from_local_root(client, self);
             ignore_unresolvable(walk.follow_path(&path.0, Symlinks::Follow).await)?;
             if walk.has_entered_varve || walk.local_path.exists() {
                 nodes.extend(walk.get_level().get_node());

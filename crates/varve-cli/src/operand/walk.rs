@@ -11,11 +11,13 @@ use varve_client::proxy::read_file_identity;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::limits::MAX_SYMLINK_DEPTH;
 use varve_proto::{
-    DirectoryHandle, Errno, FileHandle, FileKind, Name, Node, PathEntry, Permissions,
+    DirectoryHandle, Errno, FileHandle, FileKind, InodeId, Name, Node, PathEntry, Permissions,
 };
 
-use super::{ClusterPath, Mount};
+use super::{ClusterPath, Mount, OperandResolver};
 use crate::client::find_client_error;
+use crate::file::ignore_unresolvable;
+use crate::mount_identity::Membership;
 use crate::text::VarvePath;
 
 /// Each attempt to resolve the working directory fails only if it has been moved again.
@@ -34,12 +36,17 @@ pub(super) struct Level {
 impl Level {
     /// Returns `None` outside the cluster, and for a name that is missing or was not looked up.
     pub(super) fn get_node(&self) -> Option<Node> {
-        self.cluster_path.as_ref()?.get_resolved_node()?.ok()
+        self.get_lookup_result()?.ok()
+    }
+
+    fn get_lookup_result(&self) -> Option<Result<Node, Errno>> {
+        self.cluster_path.as_ref()?.get_resolved_node()
     }
 }
 
 pub(super) struct Walk<'a> {
-    mounts: &'a [Mount],
+    /// `None` for a walk from the cluster's root, which enters no mount.
+    resolver: Option<&'a OperandResolver>,
     client: &'a Client,
     /// Without symbolic links.
     pub local_path: PathBuf,
@@ -60,12 +67,21 @@ fn push_components(path: &[u8], stack: &mut Vec<Vec<u8>>) {
 }
 
 impl<'a> Walk<'a> {
-    pub(super) fn from_local_root(client: &'a Client, mounts: &'a [Mount]) -> Self {
+    pub(super) fn from_local_root(client: &'a Client, resolver: &'a OperandResolver) -> Self {
         Self {
-            mounts,
+            resolver: Some(resolver),
+            levels: vec![Level::default()],
+            ..Self::from_cluster_root(client)
+        }
+    }
+
+    pub(super) fn from_cluster_root(client: &'a Client) -> Self {
+        let cluster_path = Some(ClusterPath::create_root(client));
+        Self {
+            resolver: None,
             client,
             local_path: "/".into(),
-            levels: vec![Level::default()],
+            levels: vec![Level { cluster_path, ..Level::default() }],
             has_entered_varve: false,
             absolute_link_path: None,
             has_dangling_link: false,
@@ -75,11 +91,11 @@ impl<'a> Walk<'a> {
 
     pub(super) async fn from_working_directory(
         client: &'a Client,
-        mounts: &'a [Mount],
+        resolver: &'a OperandResolver,
     ) -> anyhow::Result<Self> {
         let mut attempt_count = 1;
         loop {
-            let mut walk = Self::from_local_root(client, mounts);
+            let mut walk = Self::from_local_root(client, resolver);
             match walk.follow_working_directory().await {
                 Err(error)
                     if attempt_count < MAX_ATTEMPT_COUNT && find_client_error(&error).is_none() =>
@@ -96,15 +112,26 @@ impl<'a> Walk<'a> {
     async fn follow_working_directory(&mut self) -> anyhow::Result<()> {
         let directory = std::env::current_dir().context("the working directory has no path")?;
         self.follow_path(directory.as_os_str().as_bytes(), Symlinks::Follow).await?;
+        ignore_unresolvable(self.pass_unsearchable_ancestor().await)?;
         self.check_same_directory(Path::new("."))
     }
 
-    pub(super) fn from_cluster_root(client: &'a Client) -> Self {
-        let cluster_path = Some(ClusterPath::create_root(client));
-        Self {
-            levels: vec![Level { cluster_path, ..Level::default() }],
-            ..Self::from_local_root(client, &[])
-        }
+    /// If an ancestor has refused a lookup on the way to the working directory, this reaches that
+    /// ancestor's child from below, as the kernel does.
+    async fn pass_unsearchable_ancestor(&mut self) -> anyhow::Result<()> {
+        let is_refused = |level: &Level| level.get_lookup_result() == Some(Err(Errno::EACCES));
+        let Some(index) = self.levels.iter().position(is_refused) else { return Ok(()) };
+        let path = self.local_path.clone();
+        let names = Vec::from_iter(path.iter().skip(index).map(OsStr::as_bytes));
+        let child_path = format!(".{}", "/..".repeat(names.len() - 1));
+        let Ok(child) = open(child_path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
+            return Ok(());
+        };
+        let inode = InodeId(read_file_identity(&child, Path::new(""))?.stx_ino);
+        let directory = self.client.resolve_open_directory(child, inode).await?;
+        names.iter().for_each(|_| self.leave_level());
+        self.enter_resolved_directory(names[0], directory);
+        self.follow_path(&names[1..].join(&b'/'), Symlinks::Follow).await
     }
 
     pub(super) fn get_level(&self) -> &Level {
@@ -129,9 +156,8 @@ impl<'a> Walk<'a> {
                 let is_followed = !names.is_empty() || symlinks == Symlinks::Follow;
                 let Some(target) = self.enter_level(&name, is_followed, names.is_empty()).await?
                 else {
-                    let path = self.get_level().cluster_path.as_ref().filter(|_| is_from_link);
-                    self.has_dangling_link |=
-                        path.and_then(ClusterPath::get_resolved_node) == Some(Err(Errno::ENOENT));
+                    self.has_dangling_link |= is_from_link
+                        && self.get_level().get_lookup_result() == Some(Err(Errno::ENOENT));
                     continue;
                 };
                 if target.starts_with(b"/") && self.absolute_link_path.is_none() {
@@ -201,9 +227,11 @@ impl<'a> Walk<'a> {
         is_trailing: bool,
     ) -> anyhow::Result<Option<Vec<u8>>> {
         self.local_path.push(OsStr::from_bytes(name));
-        if let Some(mount) = self.mounts.iter().rfind(|mount| mount.mount_point == self.local_path)
+        if let Some(resolver) = self.resolver
+            && let Some(mount) =
+                resolver.mounts.iter().rfind(|it| it.mount_point == self.local_path)
         {
-            self.enter_mount(mount).await?;
+            self.enter_mount(mount, resolver.classify_mount(self.client, mount)?).await?;
             return Ok(None);
         }
         let parent = self.get_level().get_node().filter(|_| is_followed);
@@ -233,14 +261,14 @@ impl<'a> Walk<'a> {
         self.levels.push(Level { cluster_path, ..*self.get_level() });
     }
 
-    async fn enter_mount(&mut self, mount: &Mount) -> anyhow::Result<()> {
+    async fn enter_mount(&mut self, mount: &Mount, membership: Membership) -> anyhow::Result<()> {
         self.has_entered_varve |= mount.is_varve;
-        let Some(root) = &mount.cluster_root else {
+        if membership != Membership::Own {
             self.levels.push(Level::default());
             return Ok(());
-        };
+        }
         let mut path = ClusterPath::create_root(self.client);
-        for name in root.iter().skip(1) {
+        for name in mount.root.iter().skip(1) {
             path.resolve_directory(self.client).await?;
             path = path.join_name(name.as_bytes());
             path.record_lookup(Ok(path.resolve_node(self.client, Symlinks::NoFollow).await?));

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use varve_client::{Client, Error};
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
 use varve_proto::{DirectoryHandle, Errno, Name, Node, PathEntry};
@@ -36,7 +36,9 @@ impl Tree {
         let checks = Vec::from_iter(self.path_entries.iter().rev().map(|(parent, name)| {
             check_entry(client, *parent, name, std::mem::replace(&mut child, *parent))
         }));
-        try_join_all(checks).await.map(drop)
+        // A working directory's ancestor may be unsearchable. The changes require its entry anyway.
+        let results = join_all(checks).await.into_iter();
+        results.filter(|result| *result != Err(Errno::EACCES.into())).collect()
     }
 }
 

@@ -4,12 +4,14 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use varve_cluster::testing::require_root;
+use varve_client::PathChange;
+use varve_cluster::testing::{TestCluster, require_root};
 
 use crate::import::run_script;
 use crate::mount_table::run_in_namespace;
 use crate::operands::{assert_tree, run_in_directory, start_mounted_cluster};
-use crate::support::{run_line, run_lines};
+use crate::support::{PROGRAM, run_line, run_lines};
+use crate::trees::run_with_client;
 
 #[test]
 fn forced_symbolic_link_never_replaces_the_file_that_its_source_names() {
@@ -42,6 +44,33 @@ fn link_that_was_made_on_a_mount_never_replaces_its_target() {
     run_lines(&cluster, &["touch /keep", "mv /absolute /keep", "touch /output/result"]);
     symlink("/not/mounted/here/project/output/result", mount.join("other")).unwrap();
     run_lines(&cluster, &["mv /other /output/result"]);
+}
+
+#[test]
+fn saved_link_whose_source_has_been_replaced_links_the_new_file_once() {
+    let cluster = TestCluster::start(PROGRAM, 2, 0);
+    let request_path = cluster.get_scratch_path("request");
+    let line = format!("ln varve:/latest varve:/link --request-file {}", request_path.display());
+    run_lines(&cluster, &["touch /latest", &line, "rm /link"]);
+    // The file now has a request that was saved but not sent, as if the command had been killed.
+    let mut contents: serde_json::Value =
+        serde_json::from_slice(&fs::read(&request_path).unwrap()).unwrap();
+    run_with_client(&cluster, async |client| {
+        let link = client.resolve_change(PathChange::Link { source: b"/latest", target: b"/link" });
+        let request = client.prepare_request(link.await.unwrap()).await.unwrap();
+        contents["steps"]["0.0"]["request"] = serde_json::to_value(request).unwrap();
+    });
+    fs::write(&request_path, contents.to_string()).unwrap();
+    run_lines(&cluster, &["touch /new", "mv /new /latest", &line, "rm /link", &line]);
+    assert_tree(&cluster, "/ /latest");
+}
+
+#[test]
+fn explicit_mode_of_a_new_directory_overrides_a_default_acl() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    run_script(&mount, "setfacl -d -m g::rx,o::- project");
+    run_lines(&cluster, &["mkdir -m 775 /project/new"]);
+    assert_eq!(run_line(&cluster, "stat -c %a /project/new").expect_success(), "775\n");
 }
 
 #[test]

@@ -120,3 +120,46 @@ fn file_that_another_mount_shows_is_neither_truncated_nor_replaced() {
             .expect_failure(1, &[expected_message]);
     }
 }
+
+#[test]
+fn mount_whose_cluster_file_is_now_another_clusters_changes_neither() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    let (other_cluster, _) = start_mounted_cluster().unwrap();
+    let replacement =
+        format!("mount --bind {:?} {:?}", other_cluster.get_directory(), cluster.get_directory());
+    for (script, exit_code, expected_message) in [
+        ("$0 rm -r output", 1, "not in a mount of this cluster"),
+        ("unset VARVE_CONFIG; $0 rm -r output", 2, "now another cluster's"),
+        ("unset VARVE_CONFIG; $0 rm -r varve:/output", 2, "now another cluster's"),
+    ] {
+        run_in_namespace(&cluster, &mount, &format!("{replacement}; {script}"))
+            .expect_failure(exit_code, &[expected_message]);
+    }
+    assert_tree(&cluster, INITIAL_TREE);
+    assert_tree(&other_cluster, INITIAL_TREE);
+}
+
+#[test]
+fn import_never_deletes_a_source_that_the_mount_table_hides() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    let hidden_file = format!(
+        "mkdir copy; cp {0:?}/cluster.toml {0:?}/client.pem copy; export VARVE_CONFIG=$PWD/copy/cluster.toml
+        mount -t tmpfs none {0:?}; cd mount/project/output",
+        cluster.get_directory()
+    );
+    let overlay = "mkdir -p lower/project/output merged; mount -t overlay none -o lowerdir=lower:mount merged";
+    for (script, expected_message) in [
+        (&*hidden_file, "is inside the target"),
+        ("top=$PWD; cd mount/project/output; umount --lazy $top/mount", "cannot tell whether"),
+        (
+            "top=$PWD; cd mount/project/output; mount -t tmpfs none $top/mount",
+            "cannot tell whether",
+        ),
+        (&format!("{overlay}; cd merged/project/output"), "cannot tell whether"),
+    ] {
+        let script = format!("{script}; $0 cp -aT --delete . varve:/project");
+        run_in_namespace(&cluster, mount.parent().unwrap(), &script)
+            .expect_failure(1, &[expected_message]);
+    }
+    assert_tree(&cluster, INITIAL_TREE);
+}

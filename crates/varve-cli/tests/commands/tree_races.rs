@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
-use varve_client::Error;
-use varve_cluster::testing::{TestCluster, require_root, wait_until};
+use varve_client::{Error, PathChange};
+use varve_cluster::testing::{TestCluster, expect_failure, require_root, wait_until};
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
 use varve_proto::{
     AttributeChanges, Change, Errno, LayoutRequest, MetadataServerId, Name, Node, Preconditions,
@@ -294,7 +294,16 @@ fn update_in_progress_spares_a_file_whose_ancestor_moves() {
         ["stat -c %a,%u", "project show"]
             .map(|line| run_line(&cluster, &format!("{line} {path}")).expect_success())
     };
-    for line in ["chmod -R 700", "chown -R 1234", "project set 7"] {
+    let source = cluster.get_scratch_path("source");
+    std::fs::create_dir_all(source.join("run/output")).unwrap();
+    crate::import::run_script(&source, "cd run/output; touch first file; chmod 700 *");
+    let import = format!("cp -aT {}", source.display());
+    for (line, expected_error) in [
+        ("chmod -R 700", "ESTALE"),
+        ("chown -R 1234", "ESTALE"),
+        ("project set 7", "ESTALE"),
+        (&import, "moved"),
+    ] {
         run_lines(
             &cluster,
             &[
@@ -315,10 +324,45 @@ fn update_in_progress_spares_a_file_whose_ancestor_moves() {
         });
         run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
         cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
-        command.wait_for_output().expect_failure(1, &["/scratch/run/output/file", "ESTALE"]);
+        command.wait_for_output().expect_failure(1, &["/run/output/file", expected_error]);
         assert_eq!(describe_file("/remote/file"), expected, "{line}");
         run_lines(&cluster, &["rm -rf varve:/scratch varve:/archive"]);
     }
+}
+
+#[test]
+fn find_skips_a_directory_that_moves_within_its_tree() {
+    let cluster = start_cluster();
+    run_lines(
+        &cluster,
+        &[
+            "mkdir --servers 0 /tree /tree/late",
+            "mv /tree/late /remote",
+            "mv /remote /tree",
+            "mkdir --servers 0 /tree/remote/late/moved",
+        ],
+    );
+    let mut output = String::new();
+    run_with_client(&cluster, async |client| {
+        let rename = PathChange::Rename {
+            source: b"/tree/remote/late/moved",
+            target: b"/tree/moved",
+            no_replace: true,
+        };
+        let rename = client.resolve_change(rename).await.unwrap();
+        cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
+        let mut command = BackgroundCommand::spawn_line(&cluster, "find /tree --timeout 300");
+        let mut lines =
+            BufReader::new(command.get_child().stdout.take().unwrap()).lines().map(Result::unwrap);
+        assert!(lines.any(|line| line == "/tree/remote"));
+        client.change(rename).await.unwrap();
+        cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
+        output = lines.chain([command.wait_for_output().stderr]).collect();
+    });
+    expect_failure("moved-subtree", || {
+        anyhow::ensure!(output.contains("moved"), "the directory is neither printed nor reported");
+        Ok(())
+    });
 }
 
 /// Creates `/d/d/...` with `depth` components.

@@ -7,13 +7,14 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 use varve_client::{Client, Error, OpenOptions, PathChange, Request};
 use varve_cluster::testing::CommandOutput;
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
 use varve_proto::{
     AttributeChanges, Credentials, Errno, LayoutRequest, MetadataServerId, Name, Node, ShardId,
+    XattrChange,
 };
 
 use crate::fixture::{MountedCluster, generate_bytes, get_errno, list_names};
@@ -182,6 +183,24 @@ fn saved_request_has_an_unknown_outcome_where_it_cannot_be_submitted() {
 }
 
 #[test]
+fn relative_operand_needs_no_search_permission_above_it() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let program = env!("CARGO_BIN_EXE_varve");
+    let commands = "$LOCAL/varve mkdir -p ../run/output; $LOCAL/varve ls ../run; $LOCAL/varve rm -r ../run; ls ..";
+    let output = mounts.run_script(&format!(
+        r#"install {program} "$LOCAL"; mkdir -p private/shared/child; chmod 700 private; chmod 777 private/shared
+        cd private/shared/child; {NON_MEMBER} sh -ec '{commands}'"#
+    ));
+    assert_eq!(output, "output\nchild\n");
+    expect_denial(
+        &mounts,
+        NON_MEMBER,
+        "$LOCAL/varve mkdir private/shared/new",
+        "Permission denied",
+    );
+}
+
+#[test]
 fn command_is_retryable_while_its_mount_has_crashed() {
     let Some(mounts) = start_accessible_mounts() else { return };
     let script = format!(
@@ -219,6 +238,23 @@ fn connection_ends_although_a_child_has_inherited_its_descriptor() {
 #[test]
 fn expected_path_of_the_greatest_size_passes_the_socket() {
     let Some(mounts) = MountedCluster::start() else { return };
+    run_with_client(&mounts.first, async |client| {
+        assert_eq!(run_largest_change(&client).await, Err(Errno::ENOENT.into()));
+    });
+}
+
+#[test]
+fn unread_replies_take_no_share_from_other_processes_of_their_user() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (root, stopped_client) = runtime.block_on(async {
+        let client = Client::from_mount(&mounts.first).unwrap();
+        client.change_xattr("/", "user.large", XattrChange::Set(vec![1; 60_000])).await.unwrap();
+        (Node::Directory(client.get_root()), client)
+    });
+    let reads = (0..32).map(|_| stopped_client.get_xattr_of(root, b"user.large"));
+    // The runtime runs only until the first reply, so afterwards the client is as if stopped.
+    let (_, _, _pending_reads) = runtime.block_on(select_all(reads.map(Box::pin)));
     run_with_client(&mounts.first, async |client| {
         assert_eq!(run_largest_change(&client).await, Err(Errno::ENOENT.into()));
     });

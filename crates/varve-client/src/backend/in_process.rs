@@ -33,6 +33,15 @@ impl Backend for InProcess {
         Ok(CallHandle::Engine(index))
     }
 
+    async fn resolve_open_directory(
+        &self,
+        client: &Client,
+        _: std::os::fd::OwnedFd,
+        inode: varve_proto::InodeId,
+    ) -> Result<DirectoryHandle, Error> {
+        Ok(client.locate_directory(inode).await?.0)
+    }
+
     fn close_listing(&self, client: &Client, listing: ListingId) {
         client
             .get_engine()

@@ -1,17 +1,19 @@
 //! Runs a client's calls in a mount's process.
 
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use varve_proto::{
-    Attributes, Change, ChangeReply, DataServerStatus, DirectoryHandle, Errno, FileHandle,
+    Attributes, Change, ChangeReply, DataServerStatus, DirectoryHandle, Errno, FileHandle, InodeId,
     ListingId, MonotonicTime, Name, SnapshotEpoch,
 };
 
 use super::connection::ProxyConnection;
+use super::connector::{get_descriptor_path, send_request};
 use super::file::ProxiedFile;
-use super::{MAX_WALK_NAME_COUNT, ProxyCall, ProxyOutput};
+use super::{ConnectionRequest, MAX_WALK_NAME_COUNT, ProxyCall, ProxyOutput};
 use crate::backend::{Backend, CallHandle};
 use crate::engine::{CallRequest, CallResponse};
 use crate::{Client, Error, File, MountConnector, OpenOptions, Request};
@@ -92,6 +94,21 @@ impl Backend for Proxied {
                 output => Err(Error::from_unexpected_reply(output)),
             }
         }))
+    }
+
+    async fn resolve_open_directory(
+        &self,
+        client: &Client,
+        directory: OwnedFd,
+        inode: InodeId,
+    ) -> Result<DirectoryHandle, Error> {
+        let request = ConnectionRequest::create_directory_grant(self.0.token);
+        send_request(&get_descriptor_path(&directory), &request).map_err(|_| Errno::EOPNOTSUPP)?;
+        drop(directory);
+        match self.0.run_call(client, ProxyCall::TakeDirectory(inode)).await? {
+            ProxyOutput::Directories(directories) if directories.len() == 1 => Ok(directories[0]),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
     }
 
     fn close_listing(&self, _: &Client, listing: ListingId) {

@@ -16,8 +16,8 @@ use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{Credentials, Errno, InodeId, ListingId, MonotonicTime, Node};
 
 use super::message::{
-    MAX_CALL_COUNT, MAX_METADATA_REQUEST_BYTES, Proof, ProxyCall, ProxyOutput, ProxyReply,
-    ProxyRequest, append_message,
+    ClusterDescription, MAX_CALL_COUNT, MAX_METADATA_REQUEST_BYTES, Proof, ProxyCall, ProxyOutput,
+    ProxyReply, ProxyRequest, append_message,
 };
 use crate::engine::Clock;
 use crate::error::MOUNT_DISCONNECTION_MESSAGE;
@@ -35,6 +35,8 @@ type ReplySender = oneshot::Sender<Option<Result<ProxyOutput, Error>>>;
 pub(super) struct ProxyConnection {
     /// What the kernel reported to the mount.
     credentials: Credentials,
+    /// That of the connection's request.
+    pub(super) token: u128,
     state: Mutex<State>,
     output_signal: Notify,
     /// Indexed by shard. Calls beyond the mount's limit wait here, because a refused call must poll.
@@ -110,9 +112,10 @@ impl Drop for OwnedStream {
 }
 
 impl ProxyConnection {
-    pub(super) fn start(stream: UnixStream, credentials: Credentials) -> Arc<Self> {
+    pub(super) fn start(stream: UnixStream, cluster: &ClusterDescription) -> Arc<Self> {
         let connection = Arc::new(Self {
-            credentials,
+            credentials: cluster.credentials.clone(),
+            token: cluster.token,
             state: Mutex::default(),
             output_signal: Notify::new(),
             call_permits: std::array::from_fn(|_| Semaphore::new(MAX_CALL_COUNT)),

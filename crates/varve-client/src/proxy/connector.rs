@@ -1,7 +1,7 @@
 //! Finds a mount's socket, and creates clients that use it.
 
 use std::io::{self, Read};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
@@ -10,13 +10,16 @@ use ring::rand::SystemRandom;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, XattrFlags, open, statx};
 use varve_net::FrameDecoder;
 use varve_proto::codec::decode_value;
-use varve_proto::{SnapshotEpoch, VersionRange, WIRE_VERSIONS};
+use varve_proto::{DirectoryHandle, InodeId, SnapshotEpoch, VersionRange, WIRE_VERSIONS};
 
 use super::backend::Proxied;
 use super::connection::ProxyConnection;
 use super::message::{ClusterDescription, ConnectionRequest, SOCKET_XATTR_NAME};
 use crate::engine::{Engine, EngineConfig};
-use crate::{BootClock, Client, ClientOptions};
+use crate::{BootClock, Client, ClientOptions, Error};
+
+/// On each file of a mount: the cluster's ID, in decimal.
+pub const CLUSTER_XATTR_NAME: &str = "system.varve.cluster";
 
 /// A mount's second node numbers of an inode start here. No inode number reaches this: it would take
 /// 2^49 transactions on one server.
@@ -51,6 +54,17 @@ impl Client {
     /// Returns a client of the mount that contains `path`. See [`MountConnector::create_client`].
     pub fn from_mount(path: impl AsRef<Path>) -> io::Result<Self> {
         MountConnector::find_mount(path)?.create_client(ClientOptions::default())
+    }
+
+    /// Returns the handle of `directory`, which is open in this client's mount, or with credentials in any of its cluster, and has
+    /// `inode`. It needs no path, and on a mount's socket gives `EOPNOTSUPP` before wire version 6.
+    #[doc(hidden)]
+    pub async fn resolve_open_directory(
+        &self,
+        directory: OwnedFd,
+        inode: InodeId,
+    ) -> Result<DirectoryHandle, Error> {
+        self.shared.backend.resolve_open_directory(self, directory, inode).await
     }
 }
 
@@ -126,7 +140,7 @@ impl MountConnector {
         };
         // The engine has no driver. It supplies the configuration and the clock.
         let engine = Engine::new(config, BootClock);
-        let connection = ProxyConnection::start(stream.try_into()?, cluster.credentials.clone());
+        let connection = ProxyConnection::start(stream.try_into()?, &cluster);
         Ok(Client::from_backend(engine, Proxied(connection, self.clone()))
             .with_credentials(cluster.credentials))
     }
@@ -169,7 +183,7 @@ impl MountConnector {
 }
 
 /// Sends `request` to the mount of `directory`.
-fn send_request(directory: &Path, request: &ConnectionRequest) -> io::Result<()> {
+pub(super) fn send_request(directory: &Path, request: &ConnectionRequest) -> io::Result<()> {
     let name = request.get_xattr_name();
     Ok(match rustix::fs::setxattr(directory, &name, &[], XattrFlags::empty()) {
         Err(rustix::io::Errno::ROFS) => {

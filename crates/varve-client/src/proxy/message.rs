@@ -45,6 +45,16 @@ pub struct ConnectionRequest {
 }
 
 impl ConnectionRequest {
+    /// Returns the request that lets the connection with `token` take the directory on which it is
+    /// made. A mount of wire version 5 refuses it, because no such socket exists.
+    pub(super) fn create_directory_grant(token: u128) -> Self {
+        Self { socket_id: 0, token, job_id: 0, snapshot: None }
+    }
+
+    pub fn is_directory_grant(&self) -> bool {
+        self.socket_id == 0
+    }
+
     pub fn get_xattr_name(&self) -> String {
         let Self { socket_id, token, job_id, snapshot } = self;
         let snapshot = snapshot.map_or(String::new(), |epoch| epoch.0.to_string());
@@ -148,6 +158,8 @@ pub enum ProxyCall {
     GetDataServerStatuses,
     /// Commits the buffered writes to the files that this connection has written.
     SyncWrittenFiles,
+    /// Returns the handle of a directory after [`ConnectionRequest::is_directory_grant`].
+    TakeDirectory(InodeId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -237,6 +249,7 @@ impl ProxyCall {
             Self::Submit(request) | Self::Acknowledge(request) => request.change.get_coordinator(),
             Self::Query(query) => query.get_shards().get_first().unwrap_or_default(),
             Self::Probe(shard) => *shard,
+            Self::TakeDirectory(inode) => inode.get_owner_shard(),
             Self::Open { file, .. } => file.inode.get_owner_shard(),
             Self::Create { parent, name, .. } => parent.get_entry_shard(name),
             Self::File { .. } | Self::GetDataServerStatuses | Self::SyncWrittenFiles => ShardId(0),
@@ -277,7 +290,9 @@ impl ProxyCall {
             Self::File { call, .. } => {
                 (call.get_byte_count() <= MAX_DATA_BYTES).then(NodeList::new)
             }
-            Self::GetDataServerStatuses | Self::SyncWrittenFiles => Some(NodeList::new()),
+            Self::GetDataServerStatuses | Self::SyncWrittenFiles | Self::TakeDirectory(_) => {
+                Some(NodeList::new())
+            }
             // A saved request's signature covers its handles.
             Self::Probe(_) | Self::Submit(_) | Self::Acknowledge(_) => Some(NodeList::new()),
         }

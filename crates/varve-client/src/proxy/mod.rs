@@ -10,6 +10,8 @@ mod file;
 mod message;
 pub(crate) mod request_authority;
 
-pub use connector::{FIRST_ALIAS_NUMBER, get_descriptor_path, read_file_identity};
+pub use connector::{
+    CLUSTER_XATTR_NAME, FIRST_ALIAS_NUMBER, get_descriptor_path, read_file_identity,
+};
 pub use message::*;
 pub use request_authority::RequestAuthority;

@@ -14,7 +14,7 @@ use std::ffi::OsStr;
 use std::fs::DirBuilder;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -275,8 +275,7 @@ pub(crate) fn run_backup(args: BackupArgs) -> Result<ExitCode> {
         let open_directory = async {
             let absolute_path = std::path::absolute(path)?;
             let existing_path = absolute_path.ancestors().find(|it| it.exists()).unwrap_or(path);
-            let is_in_cluster =
-                resolver.is_own_cluster(existing_path.metadata()?.dev())? == Some(true);
+            let is_in_cluster = resolver.classify_file(client, existing_path)?.may_be_own();
             ensure!(!is_in_cluster, "it is in the cluster that it would back up");
             let directory = BackupDirectory::open(path)?;
             let source = format!("{source_path:?} of cluster {cluster_id}");

@@ -128,6 +128,8 @@ impl Importer {
         let has_old_directory = target.old_node.is_some_and(|node| node.is_directory());
         if source.is_directory {
             let directory = target.ensure_directory(client, source).await?;
+            let client =
+                &if has_old_directory { target.require_old_node(client) } else { client.clone() };
             // The entries inherit it, and are copied also if it is refused.
             let policy_result = source.copy_data_policy(client, Node::Directory(directory)).await;
             self.copy_entries(
@@ -136,8 +138,14 @@ impl Importer {
                 has_old_directory,
             )
             .await?;
-            self.finish_directory(source, directory, has_old_directory, target.may_inherit_acl)
-                .await?;
+            self.finish_directory(
+                client,
+                source,
+                directory,
+                has_old_directory,
+                target.may_inherit_acl,
+            )
+            .await?;
             return policy_result.context("the copy is complete except for its data layout");
         }
         if let (Some(NewFile::Symlink { target: contents }), Some(_)) =
@@ -187,12 +195,13 @@ impl Importer {
 
     pub(super) async fn finish_directory(
         &self,
+        client: &Client,
         source: &Source,
         directory: DirectoryHandle,
         has_existed: bool,
         may_inherit_acl: bool,
     ) -> anyhow::Result<()> {
-        let (client, node) = (self.select_client(), Node::Directory(directory));
+        let node = Node::Directory(directory);
         let attributes =
             if has_existed { Some(client.get_attributes_of(node).await?) } else { None };
         self.check_omissions(
@@ -213,21 +222,30 @@ impl Importer {
         source: &Source,
         target: &Target,
     ) -> anyhow::Result<(FileHandle, Omissions)> {
-        let copy_attributes = |file, old_attributes| {
-            source.copy_attributes(client, Node::File(file), old_attributes, target.may_inherit_acl)
-        };
         if let Some(attributes) = target.read_old_attributes(client).await?
             && let Node::File(file) = attributes.node
             && is_equal_copy(client, source, &attributes, self.options.quick).await?
             && (attributes.link_count == 1 || self.claimed_inodes.lock().insert(file.inode))
         {
-            return Ok((file, copy_attributes(file, Some(attributes)).await?));
+            let client = &target.require_old_node(client);
+            let omissions = source.copy_attributes(
+                client,
+                attributes.node,
+                Some(attributes),
+                target.may_inherit_acl,
+            );
+            return Ok((file, omissions.await?));
         }
         let created_file = &OnceLock::new();
         let create_file = |name| async move {
             let file =
                 create_copy(client, source, target.parent.handle, name, created_file).await?;
-            Ok((file, copy_attributes(file, None).await?))
+            Ok((
+                file,
+                source
+                    .copy_attributes(client, Node::File(file), None, target.may_inherit_acl)
+                    .await?,
+            ))
         };
         target.replace_file(client, created_file, create_file).await
     }
@@ -240,7 +258,8 @@ impl Importer {
             let top = target.parent.create_child(target.name.clone(), directory);
             let grant_access = async {
                 top.check_location(client).await?;
-                grant_owner_access(client, Node::Directory(directory)).await
+                grant_owner_access(&target.require_old_node(client), Node::Directory(directory))
+                    .await
             };
             match grant_access.await {
                 Ok(()) => self.remover.walk_directory(top).await?,

@@ -112,6 +112,12 @@ impl Target {
         }
     }
 
+    /// Returns a handle whose changes of the old node's attributes give `ENOENT` once that has left
+    /// the target tree.
+    pub(super) fn require_old_node(&self, client: &Client) -> Client {
+        self.parent.require_entry(client, &self.name)
+    }
+
     pub(super) async fn read_old_attributes(
         &self,
         client: &Client,
@@ -153,7 +159,7 @@ impl Target {
         let mode = old.mode & (allowed_bits | !0o077) | owner_bits;
         if mode != old.mode {
             let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
-            client.set_attributes_of(node, changes).await?;
+            self.require_old_node(client).set_attributes_of(node, changes).await?;
         }
         Ok(directory)
     }
