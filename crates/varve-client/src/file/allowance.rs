@@ -66,6 +66,13 @@ impl OpenFile {
             && self.get_time() < allowance.expiry_time
     }
 
+    /// Returns whether the shard may count more than the file's size for this client.
+    pub(super) fn has_unused_allowance(&self) -> bool {
+        let state = self.state.lock();
+        state.allowance.generation == state.get_data().lease.generation
+            && state.allowance.size > state.get_size()
+    }
+
     /// Obtains the allowance for a write of `length` bytes at `offset`, or at the end of the file, or
     /// gives `EDQUOT`. Returns false after a query, during which the file's state may have changed.
     pub(super) async fn request_allowance(

@@ -95,6 +95,7 @@ impl<'a> SharedWrite<'a> {
         offset: u64,
         order: &mut Option<MutexGuard<'a, ()>>,
     ) -> Result<(), Error> {
+        let length = self.bytes.len();
         loop {
             if data.lease.sharing == Sharing::SharedAppend && order.is_none() {
                 *order = Some(self.file.lock_appends(self.deadline).await?);
@@ -109,7 +110,8 @@ impl<'a> SharedWrite<'a> {
                 && data.get_unfenced_writes().is_some()
             {
                 self.wait_for_fence(&data).await?;
-            } else if self.reserve_range(&data, offset).await?
+            } else if self.file.request_allowance(self.client, Some(offset), length).await?
+                && self.reserve_range(&data, offset).await?
                 && self.try_write(&data, offset).await?
             {
                 return Ok(());
@@ -190,16 +192,19 @@ impl<'a> SharedWrite<'a> {
     }
 
     /// If the file has become immutable, the end of its write-sharing has fenced the earlier attempts at
-    /// `start`, and has committed those that had arrived. The write has then succeeded if all its units have its IDs.
+    /// `start`, and has committed those that had arrived. So has the barrier that has ended their
+    /// allowance. The write has then succeeded if all its units have its IDs.
     async fn resolve_refusal(
         &mut self,
         result: Result<(), Error>,
         start: u64,
     ) -> Result<(), Error> {
-        if result != Err(Errno::EPERM.into()) || self.unit_writes.is_empty() {
-            return result;
+        match result {
+            _ if self.unit_writes.is_empty() => return result,
+            Err(Error::Errno(Errno::EPERM)) => self.abandonment = Abandonment::default(),
+            Err(Error::Errno(Errno::EDQUOT)) => self.abandonment.raises_epoch = false,
+            _ => return result,
         }
-        self.abandonment = Abandonment::default();
         let units = split_into_units(start, start + self.bytes.len() as u64);
         for (position, (offset, _)) in units.enumerate() {
             self.written_bytes = (offset - start) as usize;
@@ -370,8 +375,12 @@ impl<'a> SharedWrite<'a> {
                 }
                 Err(error) if !error.is_retryable() => {
                     // The units before the refused one are written. Only an earlier attempt can
-                    // have written others, or have left a request running.
-                    if self.is_repeated || !self.commit_writes(commit).await? {
+                    // have written others, or have left a request running. Only a barrier returns
+                    // the allowance.
+                    if self.is_repeated
+                        || self.file.has_unused_allowance()
+                        || !self.commit_writes(commit).await?
+                    {
                         self.run_barrier().await?;
                     }
                     self.abandonment.raises_epoch = false;

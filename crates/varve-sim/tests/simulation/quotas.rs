@@ -350,6 +350,32 @@ fn try_create_sparse_file(cluster: &mut Cluster, size: u64) -> Result<(), Error>
 }
 
 #[test]
+fn shared_write_needs_quota_again_after_another_nodes_truncation() {
+    let (mut cluster, [first_file, second_file]) = share_sparse_file();
+    cluster.run_task(0, async move |_| first_file.truncate(0).await.unwrap());
+    try_create_sparse_file(&mut cluster, 9 * MIB).unwrap();
+    let result = cluster.run_task(1, async move |_| second_file.write_at(9 * MIB - 1, b"x").await);
+    assert_eq!(result, Err(Errno::EDQUOT.into()));
+    assert_eq!(read_usage(&mut cluster, ROOT_USER).0, 9 * MIB);
+}
+
+#[test]
+fn shared_write_of_a_paused_node_keeps_its_quota() {
+    for delay in (0..40).map(|step| Duration::from_micros(100 * step)) {
+        let (mut cluster, [_, file]) = share_sparse_file();
+        let write = cluster.spawn_task(1, async move |_| file.write_at(10 * MIB - 1, b"x").await);
+        cluster.run_for(delay);
+        cluster.apply_fault(Fault::PauseClient(1));
+        cluster.run_for(20 * SECOND);
+        let is_created = try_create_sparse_file(&mut cluster, MIB).is_ok();
+        cluster.apply_fault(Fault::ResumeClient(1));
+        let result = cluster.finish_task(&write);
+        assert_eq!(result.err(), is_created.then_some(Errno::EDQUOT.into()), "{delay:?}");
+        assert_eq!(read_usage(&mut cluster, ROOT_USER).0, 10 * MIB, "{delay:?}");
+    }
+}
+
+#[test]
 fn removed_write_shared_file_counts_only_while_it_is_extended() {
     let (mut cluster, [_, file]) = share_sparse_file();
     cluster.run_task(1, async move |client| {
