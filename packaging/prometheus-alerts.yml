@@ -13,7 +13,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} servers cannot reach metadata server {{ $labels.peer }}"
+          summary: "{{ $value }} servers cannot reach the leader of shard {{ $labels.peer }}"
       - alert: VarveShardsDegraded
         expr: max(varve_mds_degraded_shards) > 0
         for: 2m

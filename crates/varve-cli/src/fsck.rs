@@ -87,6 +87,12 @@ pub(crate) fn run_replace_disk(args: ReplaceDiskArgs) -> Result<()> {
     let redundancy =
         runtime.block_on(varve_cluster::Redundancy::fetch_reports(&config, &credentials));
     anyhow::ensure!(
+        redundancy.as_ref().is_none_or(|it| it.map.replica_count > 1),
+        "the cluster has had replicas, so it cannot use replace-disk. If the disk of metadata server \
+         {server} is intact, start the server. Only if it is lost, run `varve format` on an empty one, \
+         start the server, and give up its shards with `varve recover`"
+    );
+    anyhow::ensure!(
         config.replica_count == 1 && redundancy.is_none(),
         "the cluster keeps replicas, so it needs no replace-disk. If the disk of metadata server \
          {server} is intact, start the server. Only if it is lost, run `varve format` on an empty one, \
@@ -324,6 +330,9 @@ async fn check_and_repair(
         scrub_data_servers(client).await?;
     }
     let mut cluster = Cluster::connect_shards(config, ShardSet::EMPTY, args.client.timeout).await?;
+    // A reply tells the client the version.
+    client.get_cluster_status().await;
+    cluster.active_version = client.get_active_version();
     let show_progress = &mut |progress| output.show_progress(progress);
     let mut report = cluster.check_namespace(max_fault_count, show_progress).await?;
     let (mut consequences, mut repair_count) = (RepairSummary::default(), 0);

@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use varve_client::Client;
+use varve_client::{ClientOptions, Connector};
 use varve_net::{
     AdminConnection, AdminRequest, ClusterConfig, Role, ServerAddress, ServerKind, ServerTable,
 };
 use varve_proto::MetadataServerId;
 
+use crate::replication::is_refusing;
 use crate::setup::create_entry;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -17,7 +18,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("servers").required(true).multiple(true))]
 pub(crate) struct GrowArgs {
-    /// The cluster file to extend
+    /// The cluster file to extend. The command needs the server credentials
     #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
     config: PathBuf,
     /// Addresses of the new metadata servers. DOMAIN names a failure domain, such as a rack
@@ -47,10 +48,22 @@ pub(crate) fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
 
 /// An outdated cluster file would give a new server the index of an existing one.
 async fn check_file_is_current(path: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
-    let table = ServerTable::new(config.clone(), config.load_credentials(Role::Client)?);
-    let running = table.refresh_config(Duration::ZERO).await;
+    // The shared client credentials may be revoked.
+    let connector = Connector::with_role(config.clone(), Role::Server)?;
+    let running = connector.get_server_table().refresh_config(Duration::ZERO).await;
     // Addresses come from one server's memory. All servers report a count, and it is durable.
-    let status_count = Client::from_cluster_file(path)?.get_cluster_status().await.len();
+    let statuses = connector.create_client(ClientOptions::default()).get_cluster_status().await;
+    let status_count = statuses.len();
+    if statuses.iter().all(Result::is_err) {
+        let servers = (0..).map(MetadataServerId).zip(&config.metadata_servers);
+        for (server, _) in servers.filter(|(_, entry)| !entry.is_removed) {
+            ensure!(
+                is_refusing(config, server).await,
+                "cannot check that {} is current: no shard responds, and metadata server {server} is not known to be stopped",
+                path.display()
+            );
+        }
+    }
     ensure!(
         config.replica_count == 1
             || *running != *config

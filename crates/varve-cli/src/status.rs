@@ -10,7 +10,9 @@ use indicatif::{BinaryBytes, HumanCount};
 use serde::Serialize;
 use varve_client::{Cause, Client, Connector, Error};
 use varve_cluster::{Redundancy, ShardRedundancy};
-use varve_net::{ServerAddress, ServerEntry, ServerKind};
+use varve_net::{
+    AccessConnection, ClusterConfig, Role, ServerAddress, ServerEntry, ServerKind, TlsCredentials,
+};
 use varve_proto::{AwaitedClient, DataServerId, DataServerStatus, ShardStatus};
 
 use crate::client::ClientArgs;
@@ -159,8 +161,42 @@ async fn collect_report(connector: &Connector, client: &Client) -> Report {
     if let Some(redundancy) = &redundancy {
         redundancy::find_problems(&mut report, redundancy);
     }
+    if client.get_active_version() >= 6 {
+        find_waiting_data_servers(&mut report, &config, table.get_credentials()).await;
+    }
     report.healthy = report.problems.is_empty();
     report
+}
+
+/// A data server that reaches no metadata server answers server credentials, but no node.
+async fn find_waiting_data_servers(
+    report: &mut Report,
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+) {
+    if Role::from_certificate(credentials.get_file().get_identity()) != Role::Server {
+        return;
+    }
+    let find_waiting_row = async |row: &Row<DataServerStatus>| {
+        let request = async {
+            let server = ServerAddress { kind: ServerKind::Data, index: row.index };
+            let connection = AccessConnection::connect_server(config, credentials, server).await;
+            connection.ok()?.check_list_is_current().await.ok()
+        };
+        let is_current = tokio::time::timeout(2 * REFRESH_TIMEOUT, request).await.ok()??;
+        (!is_current).then_some(row.index)
+    };
+    let rows = report.data_servers.iter().filter(|row| row.state == "up");
+    for index in futures::future::join_all(rows.map(find_waiting_row)).await.into_iter().flatten() {
+        let details = "it serves no node, because it reaches no metadata server: check its network, \
+                       or restart it with the current cluster file";
+        let row = &mut report.data_servers[usize::from(index)];
+        row.record_conditions(
+            ServerKind::Data,
+            vec![("cut off", details.into())],
+            &mut report.problems,
+        );
+    }
 }
 
 fn create_rows<Status>(

@@ -144,6 +144,18 @@ fn grow_refuses_an_outdated_file_when_no_server_has_the_added_address() {
 }
 
 #[test]
+fn grow_refuses_an_outdated_file_after_the_revocation_of_the_shared_credentials() {
+    let cluster = TestCluster::start(VARVE, 1, 1);
+    let old_path = cluster.get_directory().join("old.toml");
+    std::fs::copy(cluster.get_config_path(), &old_path).unwrap();
+    cluster.grow_cluster(2, 1).unwrap();
+    cluster.run_successfully(["credentials", "revoke", "client"]);
+    let arguments =
+        ["grow", "--data-servers", "127.0.0.1:1", "--config", old_path.to_str().unwrap()];
+    cluster.run_command(arguments).expect_failure(1, &["is outdated"]);
+}
+
+#[test]
 fn running_client_stores_new_files_on_an_added_data_server() {
     let (cluster, runtime) = (TestCluster::start(VARVE, 1, 1), Runtime::new().unwrap());
     let [writer, reader] = [(); 2].map(|()| create_client(&runtime, &cluster.get_config_path()));

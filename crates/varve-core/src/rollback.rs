@@ -67,6 +67,13 @@ impl Replay {
         records
     }
 
+    /// Returns the shards that have served beside this one.
+    pub fn list_seen_peers(&self) -> ShardSet {
+        let incarnations = self.context.membership.get_incarnations();
+        let shards = ShardSet::from_count(incarnations.get_seen_shard_count());
+        shards.iter().filter(|peer| incarnations.get_peer_version(*peer).is_some()).collect()
+    }
+
     /// An unreadable key shows nothing.
     pub fn find_evidence(
         &mut self,

@@ -12,12 +12,12 @@ use varve_net::{
     AdminConnection, AdminRequest, AdminResponse, ClusterConfig, ClusterId, Role, TlsCredentials,
 };
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{DirectoryHandle, MetadataServerId, ShardId, ShardSet};
+use varve_proto::{DirectoryHandle, MIN_ACTIVE_VERSION, MetadataServerId, ShardId, ShardSet};
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, ScanRequest, ScanResponse};
 
 use self::leaders::Leaders;
 use crate::driver::{FsckReport, Progress, check_namespace};
-use crate::shards::{ScanConnection, create_response_error};
+use crate::shards::{ScanConnection, Shards, create_response_error};
 
 const SNAPSHOT_ATTEMPT_COUNT: usize = 20;
 const MAX_RECONNECTION_COUNT: usize = 50;
@@ -88,6 +88,8 @@ pub struct Cluster {
     /// The leaders before the connections were made. No connection is to an earlier one.
     leaders: Leaders,
     reconnection_count: usize,
+    /// The cluster's format version, which the caller sets if it is later than the earliest.
+    pub active_version: u32,
 }
 
 impl Cluster {
@@ -107,6 +109,7 @@ impl Cluster {
             leaders: Leaders::fetch_leaders(config, &credentials).await,
             credentials,
             reconnection_count: 0,
+            active_version: MIN_ACTIVE_VERSION,
         };
         if let Err(error) = cluster.connect_leaders().await {
             cluster.reconnect_after_failover(error).await?;
@@ -251,7 +254,9 @@ impl Cluster {
         report_progress: &mut dyn FnMut(Progress),
     ) -> Result<FsckReport> {
         self.take_snapshots().await?;
-        self.repeat_after_failover(async |Self { connections, root, .. }| {
+        self.repeat_after_failover(async |Self { connections, root, active_version, .. }| {
+            let request = (*active_version >= 6).then_some(ScanRequest::ComparePolicies);
+            Shards(connections).send_requests(|_| request.clone()).await?;
             check_namespace(connections, *root, max_fault_count, report_progress).await
         })
         .await

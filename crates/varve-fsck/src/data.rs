@@ -17,6 +17,7 @@ use varve_maintenance::{CopyChecker, CopyReport, ObjectClient, Readability};
 use varve_proto::{
     Change, CopyId, DataChange, DataEpoch, DataServerId, DataServerStatus, DataSettings, DataState,
     Errno, FileState, InodeId, InodeRole, OBJECT_BUCKET_COUNT, ObjectSummary, Sharing,
+    SnapshotEpoch,
 };
 use varve_scan::{Fault, MAX_BATCH_LENGTH};
 
@@ -24,6 +25,7 @@ use crate::cluster::{Cluster, ShardConnection};
 use crate::driver::{Finding, FsckReport};
 use crate::file_paths::locate_files;
 use crate::shards::{Shards, read_files};
+use crate::snapshots::{find_unlinked_epochs, list_snapshot_epochs};
 
 /// Queries in flight for one data server.
 const QUERY_COUNT: usize = 1024;
@@ -86,6 +88,7 @@ struct Checker<'a> {
     shard_count: usize,
     statuses: &'a [Result<DataServerStatus, varve_client::Error>],
     down_servers: &'a BTreeSet<DataServerId>,
+    snapshot_epochs: Vec<SnapshotEpoch>,
     options: DataCheckOptions,
 }
 
@@ -115,7 +118,9 @@ impl Cluster {
         let servers = (0..statuses.len() as u16).map(DataServerId);
         let (up_servers, down_servers) = &servers.partition(|it| statuses[it.to_index()].is_ok());
         let shard_count = self.connections.len();
-        let checker = &Checker { client, shard_count, statuses, down_servers, options };
+        let snapshot_epochs = list_snapshot_epochs(&mut self.connections).await?;
+        let checker =
+            &Checker { client, shard_count, statuses, down_servers, snapshot_epochs, options };
         let inode_checks = self.connections.iter_mut().map(|it| checker.check_inodes(it));
         let mut parts = try_join_all(inode_checks).await?;
         // The snapshots are used first, before a long listing lets their connections go idle.
@@ -232,7 +237,12 @@ impl Checker<'_> {
             let Self { client, down_servers, options, .. } = *self;
             let checker =
                 CopyChecker { client, down_servers, compares_bytes: options.compares_bytes };
-            let files = page.files.into_iter().filter(|(_, state)| !state.is_temporary());
+            let is_in_snapshot = |state: &FileState| {
+                let epochs = find_unlinked_epochs(state);
+                self.snapshot_epochs.iter().any(|epoch| epochs.contains(epoch))
+            };
+            let files = page.files.into_iter();
+            let files = files.filter(|(_, state)| !state.is_temporary() || is_in_snapshot(state));
             let checks = files.map(|(inode, state)| async move {
                 (inode, checker.check_file(inode, state.data.unwrap_or_default()).await)
             });

@@ -47,7 +47,7 @@ pub use cluster::Cluster;
 pub use data::{DataCheckOptions, DataCounts, ObjectAction, ObjectActionKind};
 
 pub use driver::{Finding, FsckReport, Progress};
-pub use outcomes::decide_in_doubt;
+pub use outcomes::{decide_in_doubt, list_seen_shards};
 pub use repair::{RepairReport, RepairSummary, repair_cluster};
 pub use replacement::{retire_disk, settle_without_shards};
 use shards::ScanConnection;
@@ -68,6 +68,7 @@ pub fn check_stores(stores: &[&dyn StoreReader], root: DirectoryHandle) -> Resul
     let mut scanners: Vec<_> = stores.iter().copied().enumerate().map(create_scanner).collect();
     let mut ignore_progress = |_| {};
     let check = async {
+        shards::Shards(&mut scanners).send_requests(|_| [ScanRequest::ComparePolicies]).await?;
         let mut report =
             driver::check_namespace(&mut scanners, root, usize::MAX, &mut ignore_progress).await?;
         snapshots::check_snapshots(&mut scanners, root, &mut report).await.map(|()| report)

@@ -97,3 +97,21 @@ pub async fn decide_in_doubt(
     };
     Ok(records.into_iter().map(decide_record).collect())
 }
+
+/// Returns the shards that have served beside any shard but `down_shards`. It needs format 6.
+pub async fn list_seen_shards(config: &ClusterConfig, down_shards: ShardSet) -> Result<ShardSet> {
+    let list_peers = async |shard| match inspect_shard(
+        config,
+        &BTreeMap::new(),
+        shard,
+        InspectionRequest::ListPeers,
+    )
+    .await?
+    {
+        InspectionResponse::Peers(peers) => Ok(peers),
+        _ => Err(create_response_error()),
+    };
+    let shards = ShardSet::from_count(config.get_shard_count()) - down_shards;
+    let peer_sets = try_join_all(shards.iter().map(list_peers)).await?;
+    Ok(peer_sets.into_iter().fold(ShardSet::EMPTY, |all, peers| all | peers))
+}

@@ -9,8 +9,8 @@
 //! | `dangling_entry` | The entry's inode does not exist | Removes the entry |
 //! | `orphan` | No entry names the file or directory | Adds it to `/lost+found` as `#INODE` |
 //! | `wrong_link_count` | A file's link count differs from its entries | Sets the count |
-//! | `missing_stripe` | A server lacks its stripe of a directory, or its copy of the root | Creates it empty, with the other stripes' owner and mode |
-//! | `stripes_differ` | Owner, mode, ACLs or default stripe count differ; for the root, also extended attributes | Copies those of the owner shard |
+//! | `missing_stripe` | A server lacks its stripe of a directory, or its copy of the root | Creates it empty, with the other stripes' attributes |
+//! | `stripes_differ` | Owner, mode, ACLs, default stripe count or data policy differ; for the root, also extended attributes | Copies those of the owner shard |
 //! | `root_copies_differ` | One copy of the root lacks an entry | Adds it. If the copies give one name to two inodes, server 0 wins |
 //! | `cycle` | Directories contain each other | Moves one of them to `/lost+found` |
 //! | `wrong_parent` | A directory's recorded parent does not hold its entry | Sets the parent |

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use anyhow::Result;
 use varve_proto::{
-    CATALOG_SHARD, DirectoryHandle, InodeId, InodeRole, ShardSet, SnapshotEpoch, SnapshotName,
+    CATALOG_SHARD, DirectoryHandle, FileState, InodeId, InodeRole, ShardSet, SnapshotEpoch,
+    SnapshotName,
 };
 use varve_scan::{Fault, ScanRequest, ScanResponse, SnapshotScanRequest};
 
@@ -59,6 +60,27 @@ async fn list_whole_snapshots(
     Ok(whole_snapshots)
 }
 
+pub(crate) async fn list_snapshot_epochs(
+    connections: &mut [impl ScanConnection],
+) -> Result<Vec<SnapshotEpoch>> {
+    let snapshots = list_whole_snapshots(connections, &mut FsckReport::default()).await?;
+    Ok(snapshots.into_iter().map(|(epoch, _)| epoch).collect())
+}
+
+/// Returns the epochs of the snapshots that may use the objects of an inode without links.
+pub(crate) fn find_unlinked_epochs(state: &FileState) -> Range<SnapshotEpoch> {
+    let data = state.data.as_ref().filter(|data| state.link_count == 0 && !data.is_reclaiming);
+    let Some(data) = data else { return Range::default() };
+    match data.get_role() {
+        InodeRole::Retained(epochs) => epochs.clone(),
+        InodeRole::UnfinishedClone => Range::default(),
+        InodeRole::File => {
+            let frozen = data.snapshots.frozen.as_ref().filter(|frozen| frozen.size > 0);
+            frozen.map_or(data.snapshots.epoch, |it| it.first_epoch)..data.snapshots.unlink_epoch
+        }
+    }
+}
+
 /// Returns each use by snapshots of one of `inodes` that has no links: the file that the snapshots have,
 /// their epochs, and that inode, which is the file itself or its clone.
 async fn list_retained_uses(
@@ -72,13 +94,9 @@ async fn list_retained_uses(
             let page = read_files(&mut connections[shard.to_index()], start).await?;
             next_inode = page.next_inode;
             for (file, state) in page.files {
-                let Some(frozen) = state.data.and_then(|data| data.snapshots.frozen) else {
-                    continue;
-                };
+                uses.push((file, find_unlinked_epochs(&state), file));
+                let frozen = state.data.and_then(|data| data.snapshots.frozen).unwrap_or_default();
                 uses.extend(frozen.clones.into_iter().map(|it| (file, it.epochs, it.inode)));
-                if let InodeRole::Retained(epochs) = frozen.role {
-                    uses.push((file, epochs, file));
-                }
             }
             uses.retain(|(.., inode)| inodes.contains(inode));
         }

@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 
 use varve_client::data_engine::convert_data_error;
-use varve_client::internal::{OwnerShard, clone_contents, confirm_copy, fetch_statuses, get_data};
+use varve_client::internal::{
+    OwnerShard, clone_contents, confirm_copy, fetch_settings, fetch_statuses, get_data,
+};
 use varve_client::{Client, Error};
 use varve_proto::{
     ALL_OFFSETS, CloneMethod, CopyChange, CopyId, DataChange, DataEpoch, DataError, DataOutput,
     DataRequest, DataServerId, DataSettings, DiskVersion, Errno, InodeId, ObjectId,
     ObjectReference, ObjectSummary,
 };
-
-use crate::repair::fetch_settings;
 
 /// Sends requests to data servers, with the timeout of a client.
 #[derive(Debug, Clone, Copy)]

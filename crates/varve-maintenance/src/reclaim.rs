@@ -7,13 +7,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use varve_client::data_engine::DataEngine;
 use varve_client::internal::{
-    HolderWait, OwnerShard, confirm_epoch, delete_objects, list_object_ids, stat_file,
+    HolderWait, OwnerShard, confirm_epoch, delete_objects, fetch_settings, list_object_ids,
+    stat_file,
 };
 use varve_client::{Client, Error};
 use varve_proto::{CopyId, DataSettings, DataState, HoldClock, InodeId, QueueReason, ReclaimStep};
 
 use crate::ShardAccess;
-use crate::repair::fetch_settings;
 
 /// Queue entries that one pass holds in memory.
 const MAX_PASS_ENTRY_COUNT: usize = 4 << 20;

@@ -53,7 +53,7 @@ use self::additions::RecentAdditions;
 use self::compare::{Throttle, VerifiedUnits};
 use self::queue::QueueCounts;
 use self::scan::ScanCounts;
-pub(super) use self::servers::{ServerView, fetch_settings};
+pub(super) use self::servers::ServerView;
 use crate::ShardAccess;
 
 /// How often the worker reads the data servers' latest heartbeats.

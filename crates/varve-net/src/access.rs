@@ -63,6 +63,8 @@ pub struct AccessControl {
     stored_digest: Arc<tokio::sync::Mutex<u64>>,
     server_config: Mutex<Option<CachedConfig>>,
     connections: Mutex<ConnectionTable>,
+    /// Until when the list of a data server is current.
+    follower_expiry: std::sync::OnceLock<watch::Receiver<tokio::time::Instant>>,
 }
 
 /// The file has the encoded list and a checksum, which tells damage from a later version.
@@ -105,6 +107,7 @@ impl AccessControl {
             stored_digest: Arc::new(current.digest.into()),
             current: watch::Sender::new(current),
             path,
+            follower_expiry: Default::default(),
             server_config: Mutex::default(),
             connections: Mutex::default(),
         });

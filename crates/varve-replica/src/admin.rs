@@ -106,7 +106,9 @@ impl ClusterMap {
             let remaining_servers = self.iterate_active_servers().filter(|other| *other != server);
             self.check_capacity(self.replica_count, remaining_servers.count())?;
         }
-        if state == ServerState::Removed && self.involves_server(server) {
+        let is_drained =
+            self.servers[server.to_index()] != ServerState::Active && !self.involves_server(server);
+        if state == ServerState::Removed && !is_drained {
             return Err(format!("metadata server {server} has not been drained"));
         }
         Ok(MapChange::ServerState { version: self.policy_version + 1, server, state })

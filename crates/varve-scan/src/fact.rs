@@ -25,7 +25,8 @@ pub struct SharedAttributes {
     pub permissions: Permissions,
     pub default_stripe_count: i16,
     pub fields: Option<Box<ReservedFields>>,
-    /// Set for the root only. Other directories keep theirs on the owner shard.
+    /// All of the root's. Another directory has only its data policy on each stripe, which needs
+    /// `ScanRequest::ComparePolicies`.
     pub xattrs: Option<Xattrs>,
 }
 

@@ -7,7 +7,7 @@ use varve_namespace::{
     Inode, StoreKey, StoreReader, Stripe, StripeCounts, UsageRecord, UsageSums, decode_stored_value,
 };
 use varve_proto::codec::encode_value;
-use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, ShardId};
+use varve_proto::{DataPolicy, DirectoryEntry, FileHandle, InodeId, Name, Node, ShardId};
 
 use crate::fact::{Fact, SharedAttributes, StoredEntry, StoredStripe};
 use crate::fault::Fault;
@@ -41,6 +41,7 @@ pub(crate) struct Pass {
     entry_range: Option<EntryRange>,
     /// The revision of the usage counters, and the sums that become their errors.
     pub(crate) usage: Option<(u64, UsageSums)>,
+    pub(crate) compares_policies: bool,
     step: PassStep,
     buffer: Vec<u8>,
 }
@@ -79,6 +80,7 @@ impl Pass {
             output,
             ranges,
             usage: None,
+            compares_policies: false,
             entry_range: None,
             step: PassStep::default(),
             buffer: Vec::new(),
@@ -295,7 +297,10 @@ impl Pass {
                 self.step.rank_bounds.push(RankBound { parent, bound, child: directory.inode });
             }
         }
-        self.add_fact(Fact::Stripe(summarize_stripe(shard, stripe)));
+        let policy = DataPolicy::from_xattrs(&stripe.xattrs);
+        let mut summary = summarize_stripe(shard, stripe);
+        summary.attributes.xattrs = self.compares_policies.then(|| policy.to_xattrs());
+        self.add_fact(Fact::Stripe(summary));
         Ok(())
     }
 }

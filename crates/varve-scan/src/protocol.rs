@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use varve_core::{Evidence, LostPeerStatus, Replacement, RootCopy, TransactionRecord};
 use varve_namespace::Action;
 use varve_proto::{
-    DirectoryHandle, FilePage, InodeId, Name, ShardId, Snapshot, SnapshotEpoch, TransactionId,
+    DirectoryHandle, FilePage, InodeId, Name, ShardId, ShardSet, Snapshot, SnapshotEpoch,
+    TransactionId,
 };
 
 use crate::fact::{Fact, StoredEntry, StoredStripe};
@@ -38,6 +39,8 @@ pub enum ScanRequest {
         after: Option<Name>,
     },
     Snapshots(SnapshotScanRequest),
+    /// From format 6: makes later passes compare the stripes' data policies. Answered by `Done`.
+    ComparePolicies,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,10 +161,13 @@ pub enum InspectionRequest {
     ListInDoubt { after: Option<TransactionId> },
     /// Answered by `Evidence`, with one element for each record.
     FindEvidence(Vec<TransactionRecord>),
+    /// Lists the shards that have ever served beside this one. Answered by `Peers`.
+    ListPeers,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InspectionResponse {
     InDoubt(Vec<TransactionRecord>),
     Evidence(Vec<Evidence>),
+    Peers(ShardSet),
 }

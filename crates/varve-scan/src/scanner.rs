@@ -24,11 +24,13 @@ pub struct Scanner {
     writes: Writes,
     pass: Option<Pass>,
     snapshots: SnapshotScanner,
+    compares_policies: bool,
 }
 
 impl Scanner {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, writes: Writes::new(), pass: None, snapshots: SnapshotScanner::default() }
+        let (writes, snapshots) = Default::default();
+        Self { shard, writes, pass: None, snapshots, compares_policies: false }
     }
 
     /// `snapshot` must be the same in all calls. A call may read from disk for a while.
@@ -43,6 +45,10 @@ impl Scanner {
         Ok(match request {
             ScanRequest::Snapshots(request) => {
                 self.snapshots.handle_request(self.shard, snapshot, request)?
+            }
+            ScanRequest::ComparePolicies => {
+                self.compares_policies = true;
+                ScanResponse::Done
             }
             ScanRequest::ReadCheckpoint => {
                 let summary =
@@ -63,6 +69,7 @@ impl Scanner {
             }
             ScanRequest::StartPass { bucket_count, selected_buckets } => {
                 let mut pass = Pass::new(self.shard, bucket_count, selected_buckets.as_deref());
+                pass.compares_policies = self.compares_policies;
                 if selected_buckets.is_none() {
                     pass.usage = self.start_recount(snapshot)?;
                 }

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use varve_cluster::Redundancy;
+use varve_fsck::list_seen_shards;
 use varve_net::{ClusterConfig, ClusterId};
 use varve_proto::limits::MAX_SHARD_COUNT;
-use varve_proto::{MetadataServerId, MetadataServerSet, ShardId, ShardSet};
+use varve_proto::{LeaderEpoch, MetadataServerId, MetadataServerSet, ShardId, ShardSet};
 use varve_replica::{
     GroupEntry, GroupId, RecoverySource, ReplicaRole, ReplicaStatus, ReplicationRequest,
 };
@@ -160,6 +161,56 @@ pub(super) async fn recover_shards(
         recoveries.len()
     );
     Ok(())
+}
+
+/// Starts elsewhere, empty, the shards that `server` was to lead first, if it is down and they have never
+/// served. Nothing else would replace it as their only member.
+pub(super) async fn move_unstarted_shards(
+    operator: &Operator,
+    server: MetadataServerId,
+) -> anyhow::Result<()> {
+    let deadline = Instant::now() + MAP_CHANGE_TIMEOUT;
+    loop {
+        let recoveries = plan_unstarted_shards(operator, server).await?;
+        // A server refuses while the shard's entry is new, or after the drain has changed that.
+        match force_recoveries(operator, &Vec::from_iter(&recoveries)).await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
+async fn plan_unstarted_shards(
+    operator: &Operator,
+    server: MetadataServerId,
+) -> anyhow::Result<Vec<Recovery>> {
+    let redundancy = operator.fetch_redundancy().await?;
+    let map = &redundancy.map;
+    let unstarted_groups = map.iterate_groups().filter(|(_, it)| it.epoch == LeaderEpoch(0));
+    let unstarted_shards = ShardSet::from_iter(unstarted_groups.map(|(it, _)| ShardId(it.0 as u8)));
+    let is_led = |shard: &ShardId| map.groups[shard.to_index()].leader == server;
+    let shards = ShardSet::from_iter(unstarted_shards.iter().filter(is_led));
+    if shards.is_empty() || redundancy.find_status(server).is_some() {
+        return Ok(Vec::new());
+    }
+    // The map does not show whether a shard has served without replicas.
+    let mut config = operator.config.clone();
+    config.raise_shard_count(map.groups.len());
+    let used_shards = match map.active_version {
+        6.. => list_seen_shards(&config, unstarted_shards).await? | config.get_root().shards,
+        _ => shards,
+    };
+    let mut recoveries = Vec::new();
+    for shard in shards.iter() {
+        ensure!(
+            !used_shards.contains(shard),
+            "only metadata server {server} may have shard {shard}: start it, or see `varve recover`"
+        );
+        let server = choose_empty_server(&redundancy, GroupId(shard.0.into()))?;
+        let version = map.groups[shard.to_index()].version;
+        recoveries.push(Recovery { shard, server, version, source: None });
+    }
+    Ok(recoveries)
 }
 
 /// A server that is down may have an intact disk, so this advice precedes any that discards data.

@@ -96,6 +96,12 @@ pub(super) fn find_problems(report: &mut Report, redundancy: &Redundancy) {
             row.conditions.push("draining");
         }
     }
+    let unlisted_servers = redundancy.map.iterate_servers().skip(redundancy.statuses.len());
+    for (server, _) in unlisted_servers.filter(|(_, state)| *state != ServerState::Removed) {
+        report.problems.push(format!(
+            "metadata server {server} is down: neither the cluster file nor a running server has its address"
+        ));
+    }
     report.problems.extend(redundancy.describe_missing_quorum());
     let shards = report.shards.iter().filter(|_| redundancy.map.sequence > 0);
     report.problems.extend(shards.filter_map(|shard| describe_problem(shard, redundancy)));

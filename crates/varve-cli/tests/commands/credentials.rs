@@ -176,6 +176,29 @@ fn closed_client_that_is_not_dropped_does_not_block_a_rotation() {
 }
 
 #[test]
+fn disconnected_client_with_a_lease_blocks_a_rotation() {
+    let cluster = start_cluster();
+    let node = Machine::new(&cluster, "node", &[]);
+    node.install_credentials(cluster.run_successfully(["credentials", "issue", "node"]).trim());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (client, file) = runtime.block_on(async {
+        let client = node.create_client();
+        let file = client.create_and_open("/shared/file", 0o666).await.unwrap();
+        file.write_at(0, &vec![1; 1 << 20]).await.unwrap();
+        file.sync().await.unwrap();
+        (client, file)
+    });
+    // The connections end, and the exclusive lease stays.
+    drop(runtime);
+    std::mem::forget((client, file));
+    wait_until("the node is disconnected", || {
+        cluster.run_successfully(["clients"]).contains("disconnected")
+    });
+    cluster.run_successfully(["credentials", "rotate"]);
+    cluster.run_command(["credentials", "rotate", "--finish"]).expect_failure(75, &["node:"]);
+}
+
+#[test]
 fn interrupted_rotation_cannot_be_finished_until_it_is_repeated() {
     let cluster = start_cluster();
     let run_line = |line: &str| cluster.run_command(line.split(' '));

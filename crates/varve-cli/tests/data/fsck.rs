@@ -143,6 +143,26 @@ async fn object_of_an_unfinished_clone_is_no_fault() {
     assert_eq!(list_faults(&cluster, &["--repair"]), [""; 0]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_file_that_is_still_open_is_checked_only_for_its_snapshots() {
+    let cluster = start_cluster(1);
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/earlier", b"saved").await.unwrap();
+    client.create_snapshot(&"old".parse().unwrap()).await.unwrap();
+    write_file(&client, "/later", b"saved").await.unwrap();
+    let mut open_files = Vec::new();
+    for path in ["/earlier", "/later"] {
+        open_files.push(client.open(path, OpenOptions::READ).await.unwrap());
+        client.unlink(path).await.unwrap();
+    }
+    let server = get_data_server(0);
+    cluster.kill_server(server).unwrap();
+    fs::remove_dir_all(cluster.get_server_directory(server)).unwrap();
+    cluster.format_server(server).unwrap();
+    cluster.start_all().unwrap();
+    assert_eq!(list_faults(&cluster, &[]), ["damaged_snapshot /earlier", "lost_data -"]);
+}
+
 /// Copies the directory of data server 0.
 pub(crate) fn save_data_disk(cluster: &TestCluster) {
     let paths =

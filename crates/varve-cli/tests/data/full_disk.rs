@@ -16,7 +16,11 @@ const INODE_COUNT: usize = 400;
 
 /// Starts two data servers on small file systems, with two copies of each file.
 fn start_small_cluster() -> (TestCluster, [Mount; 2]) {
-    let cluster = create_mirrored_cluster(2);
+    start_on_small_volumes(create_mirrored_cluster(2))
+}
+
+/// Gives the first two data servers of `cluster` small file systems.
+fn start_on_small_volumes(cluster: TestCluster) -> (TestCluster, [Mount; 2]) {
     let mut config = cluster.load_config().unwrap();
     config.hold_term_seconds = None;
     config.save_file(&cluster.get_config_path()).unwrap();
@@ -161,4 +165,20 @@ async fn overwrite_without_space_for_its_clone_fails_and_changes_neither_version
     let can_overwrite = async || file.write_at(offset as u64, &[0]).await.is_ok();
     wait_until("an overwrite needs no clone", can_overwrite).await;
     file.close().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_cluster_gives_enospc_beside_a_removed_server() {
+    let (cluster, _volumes) = start_on_small_volumes(create_mirrored_cluster(3));
+    cluster.run_successfully(["remove-data-server", "2"]);
+    cluster.kill_server(get_data_server(2)).unwrap();
+    let client = create_client(&cluster);
+    let file = client.create_and_open("/large", 0o644).await.unwrap();
+    append_until_full(&file, &generate_bytes(1, MIB)).await;
+    file.close().await.unwrap();
+    let client = create_client(&cluster);
+    for index in 0..3 {
+        let result = write_file(&client, &format!("/{index}"), &generate_bytes(2, 8 * MIB)).await;
+        assert_eq!(result, Err(Errno::ENOSPC.into()));
+    }
 }

@@ -10,5 +10,6 @@ mod open_files;
 mod operations;
 mod placement;
 mod recovery;
+mod server_changes;
 mod stores;
 mod support;

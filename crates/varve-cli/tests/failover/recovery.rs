@@ -2,7 +2,7 @@
 
 use varve_cluster::testing::{TestCluster, expect_failure, wait_until};
 use varve_cluster::{ClusterSpecification, LocalCluster, Redundancy, Signal};
-use varve_proto::{MetadataServerId, MetadataServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet, ShardId};
 
 use crate::damaged_stores::{assert_files_exist, create_files, find_table, flip_bit, is_healthy};
 use crate::support::*;
@@ -356,23 +356,48 @@ fn lose_quorum_of_first_shard(cluster: &TestCluster) -> MetadataServerSet {
     members
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn recovery_that_ends_before_its_change_of_the_map_refuses_no_intact_copy() {
+/// Leaves the shards as after a `recover` that has sent the survivors its requests and was then killed, and
+/// starts all servers with intact disks. `needs_fence` stands for a transaction that the survivors cannot decide.
+fn interrupt_recovery(needs_fence: bool) -> TestCluster {
     let cluster = start_settled_cluster(6);
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
-    cluster.run_successfully(["touch", "/directory/first"]);
     wait_until("no transaction is unsettled", || {
         let status = cluster.run_command(["status", "--json"]).expect_json();
         status["servers"].as_array().unwrap().iter().all(|it| it["unsettled_count"] == 0)
     });
-    let members = tokio::task::block_in_place(|| lose_quorum_of_first_shard(&cluster));
+    let members = lose_quorum_of_first_shard(&cluster);
     let report = cluster.run_command(["recover"]).stdout;
     let numbers = report.lines().filter_map(|it| it.strip_prefix("Shard ")?.split(' ').next());
-    let lost_shards = numbers.map(|it| varve_proto::ShardId(it.parse().unwrap())).collect();
+    let lost_shards = numbers.map(|it| ShardId(it.parse().unwrap())).collect();
     let (config, timeout) = (cluster.load_config().unwrap(), std::time::Duration::from_secs(120));
-    varve_fsck::settle_without_shards(&config, lost_shards, timeout).await.unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        varve_fsck::settle_without_shards(&config, lost_shards, timeout).await.unwrap();
+        if needs_fence {
+            varve_fsck::retire_disk(&config, ShardId(0), lost_shards, timeout).await.unwrap();
+        }
+    });
+    members.iter().for_each(|server| cluster.launch_server(server.into()).unwrap());
+    cluster
+}
 
-    cluster.start_metadata_servers(members).unwrap();
-    let listing = cluster.run_successfully(["ls", "--timeout", "120", "/directory"]);
-    assert_eq!(listing, "first\nlater\n");
+#[test]
+fn recovery_that_ends_before_its_change_of_the_map_refuses_no_intact_copy() {
+    let cluster = interrupt_recovery(false);
+    assert_eq!(cluster.run_successfully(["ls", "--timeout", "120", "/directory"]), "later\n");
+}
+
+#[test]
+fn intact_copies_serve_after_a_recovery_that_ends_after_its_fence() {
+    expect_failure("operator-5", || {
+        let cluster = interrupt_recovery(true);
+        let output = cluster.run_command(["ls", "--timeout", "10", "/directory"]);
+        wait_until("all copies have responded", || {
+            let report = cluster.run_command(["recover"]).stdout;
+            report.matches("old copy, epoch").count() >= 3
+        });
+        run_recovery_until(&cluster, &[], "Recovered");
+        assert_eq!(cluster.run_successfully(["ls", "--timeout", "120", "/directory"]), "later\n");
+        anyhow::ensure!(output.exit_code == Some(0), "{}", output.stderr);
+        Ok(())
+    });
 }

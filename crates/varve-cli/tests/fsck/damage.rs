@@ -181,6 +181,25 @@ async fn missing_stripe() {
 }
 
 #[tokio::test]
+async fn repaired_stripes_have_the_data_policy_of_their_directory() {
+    let (fixture, policy) = (Fixture::start().await, DataPolicy { copy_count: 2, stripe_count: 3 });
+    let directory = fixture.get_inode("/all");
+    let [owner, outdated, missing] =
+        [0, 1, 2].map(|it| (directory.get_owner_shard().to_index() + it) % 3);
+    fixture.change_stores(|stores| {
+        stores.change_stripe(owner, "/all", |stripe| stripe.xattrs = policy.to_xattrs());
+        stores.delete_key(missing, &StoreKey::Stripe(directory));
+    });
+    let faults = list_faults(&run_fsck(&fixture.cluster, &[]));
+    assert_eq!(faults, ["missing_stripe /all", "stripes_differ /all"]);
+    repair_fixture(fixture).await.fixture.change_stores(|stores| {
+        for server in [owner, outdated, missing] {
+            stores.change_stripe(server, "/all", |it| assert_eq!(it.xattrs, policy.to_xattrs()));
+        }
+    });
+}
+
+#[tokio::test]
 async fn stripes_with_different_modes() {
     let plant = |stores: &Stores<'_>| {
         let server = (stores.fixture.get_inode("/all").get_owner_shard().to_index() + 1) % 3;

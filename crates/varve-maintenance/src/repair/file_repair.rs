@@ -12,8 +12,8 @@ use varve_client::internal::{
     list_object_ids,
 };
 use varve_proto::{
-    CopyChange, CopyId, CopyVersions, DataChange, DataError, DataServerStatus, DataState, Errno,
-    InodeId, InodeRole, QueueReason, RemovedCopy, Sharing,
+    CopyChange, CopyId, CopyVersions, DataChange, DataError, DataServerId, DataServerStatus,
+    DataState, Errno, InodeId, InodeRole, QueueReason, RemovedCopy, Sharing,
 };
 
 use super::Worker;
@@ -161,6 +161,13 @@ impl<'a> FileRepair<'a> {
         if let Some(copy_count) = find_new_default_count(data, servers) {
             self.owner_shard
                 .change_data(DataChange::SetCopyCount { copy_count, is_default: true })
+                .await?;
+            return Ok(None);
+        }
+        if let Some(copy_count) = find_attainable_count(data, servers) {
+            tracing::warn!(inode = %self.owner_shard.inode, copy_count, "too few data servers: lowering a file's count of copies");
+            self.owner_shard
+                .change_data(DataChange::SetCopyCount { copy_count, is_default: false })
                 .await?;
             return Ok(None);
         }
@@ -451,4 +458,22 @@ pub(super) fn find_new_default_count(data: &DataState, servers: &ServerView) -> 
         .copy_count
         .get_value()
         .filter(|count| follows_default && *count != layout.default_copy_count)
+}
+
+/// Returns a lower count for a file whose own count exceeds the cluster's data servers. Draining servers
+/// do not count for the contents of snapshots, whose count no user can lower.
+pub(super) fn find_attainable_count(data: &DataState, servers: &ServerView) -> Option<u8> {
+    let is_available = |server: &DataServerId| match data.is_retained() {
+        true => !servers.settings.is_draining(*server),
+        false => !servers.is_removed(*server),
+    };
+    if data.layout.policy.copy_count < 2 {
+        return None;
+    }
+    // The worker may not know all servers yet.
+    let copy_servers = data.layout.list_copies().map(|(_, copy)| copy.server);
+    let count =
+        BTreeSet::from_iter(servers.list_servers().chain(copy_servers).filter(is_available)).len();
+    let is_known = servers.list_servers().next().is_some() && !data.layout.is_empty();
+    (is_known && (1..data.layout.policy.copy_count.into()).contains(&count)).then_some(count as u8)
 }

@@ -15,7 +15,7 @@ use varve_proto::{
     InodeRole, ObjectId, ObjectSummary, QueueReason, Sharing,
 };
 
-use super::file_repair::{FileRepair, Scope, find_new_default_count};
+use super::file_repair::{FileRepair, Scope, find_attainable_count, find_new_default_count};
 use super::rebalance::rebalance_files;
 use super::servers::{Condition, ServerView};
 use super::{POLL_PERIOD, ShardAccess, Worker};
@@ -187,7 +187,7 @@ impl Scan<'_> {
         }
         let mut affected_inodes = Vec::new();
         for (inode, data) in files {
-            if data.layout.policy.copy_count > 0 && !data.layout.is_empty() {
+            if data.layout.policy.copy_count > 0 && !data.layout.is_empty() && !data.is_retained() {
                 let copy_count = Some((data.layout.policy.copy_count, inode));
                 self.counts.max_copy_count = self.counts.max_copy_count.max(copy_count);
             }
@@ -260,6 +260,7 @@ fn needs_change(data: &DataState, servers: &ServerView) -> bool {
         }
     };
     find_new_default_count(data, servers).is_some()
+        || find_attainable_count(data, servers).is_some()
         || data.layout.list_copies().any(is_affected)
         || lacks_domain(data, servers)
 }

@@ -3,15 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
 use varve_client::data_engine::DataEngine;
-use varve_client::internal::{Candidate, get_statuses};
+use varve_client::internal::{Candidate, fetch_settings, get_statuses};
 use varve_proto::{
-    DataOutput, DataRequest, DataServerId, DataServerStatus, DataSettings, MonotonicTime,
-    compute_server_digest,
+    DataServerId, DataServerStatus, DataSettings, MonotonicTime, compute_server_digest,
 };
-
-const SETTINGS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Condition {
@@ -129,7 +125,7 @@ impl ServerView {
             && count < self.count_domains(servers.chain(up_servers))
     }
 
-    fn list_servers(&self) -> impl Iterator<Item = DataServerId> {
+    pub(super) fn list_servers(&self) -> impl Iterator<Item = DataServerId> {
         (0..self.states.len() as u16).map(DataServerId)
     }
 
@@ -159,20 +155,4 @@ impl ServerView {
         self.compute_digest() != earlier.compute_digest()
             || self.list_conditions().ne(earlier.list_conditions())
     }
-}
-
-/// Exchanges `known` with the connected servers that have another version. Returns the merge of all.
-pub(crate) async fn fetch_settings(engine: &DataEngine, known: &DataSettings) -> DataSettings {
-    let deadline = engine.get_time() + SETTINGS_TIMEOUT;
-    let exchange_settings = |server| async move {
-        engine.get_status(server).ok().filter(|it| it.settings_version != known.get_version())?;
-        let request = DataRequest::ExchangeSettings(known.clone());
-        match engine.send_request(server, deadline, &request).await {
-            Ok(Ok((DataOutput::Settings(settings), _))) => Some(settings),
-            _ => None,
-        }
-    };
-    let servers = (0..engine.get_driver().get_server_count()).map(DataServerId);
-    let replies = join_all(servers.map(exchange_settings)).await;
-    replies.iter().flatten().fold(known.clone(), DataSettings::merge_settings)
 }

@@ -23,6 +23,7 @@ fn inspect_log(
                 replay.list_in_doubt().into_iter().filter(|it| Some(it.header.id) > after);
             InspectionResponse::InDoubt(records.take(MAX_INSPECTED_COUNT).collect())
         }
+        InspectionRequest::ListPeers => InspectionResponse::Peers(replay.list_seen_peers()),
         InspectionRequest::FindEvidence(records) => InspectionResponse::Evidence(
             records.iter().map(|record| replay.find_evidence(record, &snapshot)).collect(),
         ),

@@ -40,6 +40,7 @@ impl<E: AccessEnforcer> ListFollower<E> {
         enforcer: Arc<E>,
     ) -> Arc<Self> {
         let expiry = watch::Sender::new(Instant::now());
+        access.follower_expiry.set(expiry.subscribe()).expect("a server has one follower");
         let follower = Arc::new(Self { access, servers, enforcer, expiry });
         tokio::spawn(follower.clone().catch_up_after_pauses());
         tokio::spawn(follower.clone().poll_servers());
@@ -52,7 +53,7 @@ impl<E: AccessEnforcer> ListFollower<E> {
     }
 
     pub async fn wait_until_current(&self) {
-        let _ = self.expiry.subscribe().wait_for(|expiry| Instant::now() < *expiry).await;
+        self.access.wait_until_current().await
     }
 
     async fn catch_up_after_pauses(self: Arc<Self>) {

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{AccessList, AuthorityId, ClientId, Holdings, check_active_version};
 
@@ -14,6 +16,9 @@ use crate::{
     connect_listed_server,
 };
 
+/// A data server that has just started catches up within this time.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Each has the method of [`AccessConnection`] of its name. A reply is a `Result` whose error is text.
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -21,6 +26,7 @@ enum Request {
     ExtendList(AccessList),
     FetchReport,
     FindClosedConnections(BTreeSet<ClientId>),
+    CheckListIsCurrent,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +83,11 @@ impl AccessControl {
                     let result = self.enforce_list(&additions, enforcer).await;
                     encode_reply(result.and(self.store_list().await))
                 }
+                Request::CheckListIsCurrent => {
+                    encode_reply(Ok(timeout(CATCH_UP_TIMEOUT, self.wait_until_current())
+                        .await
+                        .is_ok()))
+                }
                 Request::FetchReport => encode_reply(self.create_report(enforcer).await),
                 Request::FindClosedConnections(clients) => encode_reply(Ok(self
                     .connections
@@ -86,6 +97,13 @@ impl AccessControl {
             connection.write_frame(&reply).await?;
         }
         Ok(())
+    }
+
+    /// Returns at once unless the server has a [`super::ListFollower`].
+    pub(super) async fn wait_until_current(&self) {
+        if let Some(mut expiry) = self.follower_expiry.get().cloned() {
+            let _ = expiry.wait_for(|expiry| Instant::now() < *expiry).await;
+        }
     }
 
     async fn create_report(&self, enforcer: &impl AccessEnforcer) -> io::Result<ServerReport> {
@@ -136,6 +154,11 @@ impl AccessConnection {
 
     pub async fn fetch_report(&mut self) -> io::Result<ServerReport> {
         self.send_request(Request::FetchReport).await
+    }
+
+    /// Returns false for a data server whose clients wait until it reaches a metadata server. It needs format 6.
+    pub async fn check_list_is_current(&mut self) -> io::Result<bool> {
+        self.send_request(Request::CheckListIsCurrent).await
     }
 
     /// Returns the connections of `clients` that have ended recently.

@@ -57,9 +57,9 @@ pub(super) async fn start_rotation(
 fn list_outdated_processes(inventory: &Inventory, authority: AuthorityId) -> Vec<String> {
     let unreachable = inventory.failures.keys().map(|server| format!("{server} (unreachable)"));
     let servers = inventory.reports.iter().filter(|(_, report)| report.authority != authority);
-    let clients = inventory.clients.values().filter(|client| {
-        client.is_connected && client.certificates.iter().all(|it| it.authority != authority)
-    });
+    // A disconnected client is listed while it has locks, buffered writes or open files.
+    let clients = inventory.clients.values();
+    let clients = clients.filter(|it| it.certificates.iter().all(|it| it.authority != authority));
     // The clients of one process share a name, and would displace others from the printed names.
     let clients = clients.map(|it| escape_bytes(it.get_name().as_bytes())).sorted().dedup();
     unreachable.chain(servers.map(|(server, _)| server.to_string())).chain(clients).collect()

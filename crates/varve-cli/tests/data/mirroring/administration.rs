@@ -279,3 +279,38 @@ async fn shard_that_has_reached_no_data_server_refuses_a_removed_one() {
     let result = create_with_layout(&create_client(&cluster), &[0], 1).await;
     assert_eq!(result.unwrap_err(), Errno::ESTALE);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn count_of_a_snapshots_clone_does_not_prevent_a_removal() {
+    let cluster = start_mirrored_cluster(3, 600);
+    let (client, name) = (connect_client(&cluster).await, "old".parse().unwrap());
+    write_file(&client, "/file", b"contents").await.unwrap();
+    cluster.run_successfully(["layout", "/file", "--set-data-replicas", "3"]);
+    wait_until("the file has its copies", async || count_copies(&cluster, "/file") == [3; 3]).await;
+    client.create_snapshot(&name).await.unwrap();
+    let file = client.open("/file", varve_client::OpenOptions::WRITE).await.unwrap();
+    file.write_at(0, b"new").await.unwrap();
+    file.close().await.unwrap();
+    cluster.run_successfully(["layout", "/file", "--set-data-replicas", "2"]);
+    cluster.run_successfully(["remove-data-server", "2"]);
+    cluster.kill_server(get_data_server(2)).unwrap();
+    let snapshot = client.open_snapshot(&name).await.unwrap();
+    assert_eq!(read_file(&snapshot, "/file").await.unwrap(), b"contents");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn count_above_the_data_servers_leaves_no_file_without_a_copy() {
+    let cluster = start_mirrored_cluster(2, 600);
+    let client = connect_client(&cluster).await;
+    let change = varve_proto::XattrChange::Set("3".into());
+    let root = varve_proto::Node::Directory(client.get_root());
+    client.change_xattr_of(root, varve_proto::COPY_COUNT_XATTR, change).await.unwrap();
+    write_file(&client, "/file", b"contents").await.unwrap();
+    let inode = client.stat("/file").await.unwrap().node.get_inode();
+    wait_until("the count is lowered, and the cluster is healthy", async || {
+        let layout = client.get_file_state(inode, 0).await.unwrap().data.unwrap().layout;
+        layout.get_copy_count() == 2
+            && cluster.run_command(["status", "--check"]).exit_code == Some(0)
+    })
+    .await;
+}

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_ok};
 use varve_proto::{
-    DataChange, DataLayout, DataRequest, DataServerId, DataServerStatus, DataState, Errno,
-    LayoutProposal, MonotonicTime,
+    DataChange, DataLayout, DataOutput, DataRequest, DataServerId, DataServerStatus, DataSettings,
+    DataState, Errno, LayoutProposal, MonotonicTime,
 };
 
 use super::server_choice::propose_layout;
@@ -59,13 +59,32 @@ async fn refresh_statuses(engine: &DataEngine, timeout: Duration) -> Option<Data
     join_all(servers.map(refresh_status)).await.into_iter().flatten().next()
 }
 
+/// Exchanges `known` with the connected servers that have another version. Returns the merge of all.
+pub async fn fetch_settings(engine: &DataEngine, known: &DataSettings) -> DataSettings {
+    let deadline = engine.get_time() + PROBE_TIMEOUT;
+    let exchange_settings = |server| async move {
+        engine.get_status(server).ok().filter(|it| it.settings_version != known.get_version())?;
+        let request = DataRequest::ExchangeSettings(known.clone());
+        match engine.send_request(server, deadline, &request).await {
+            Ok(Ok((DataOutput::Settings(settings), _))) => Some(settings),
+            _ => None,
+        }
+    };
+    let servers = (0..engine.get_driver().get_server_count()).map(DataServerId);
+    let replies = join_all(servers.map(exchange_settings)).await;
+    replies.iter().flatten().fold(known.clone(), DataSettings::merge_settings)
+}
+
 /// Chooses among the connected servers that have space. Gives `ENOSPC` only from current statuses.
 pub(crate) async fn choose_layout(engine: &DataEngine) -> Result<LayoutProposal, Error> {
-    if let Ok(layout) = select_servers(engine).await {
+    if let Ok(layout) = select_servers(engine, &DataSettings::default()).await {
         return Ok(layout);
     }
     let unresponsive_server = refresh_statuses(engine, PROBE_TIMEOUT).await;
-    select_servers(engine).await.map_err(|error| match unresponsive_server {
+    // Only the other servers can tell that a stopped one was removed.
+    let settings = &Box::pin(fetch_settings(engine, &DataSettings::default())).await;
+    let unresponsive_server = unresponsive_server.filter(|server| !settings.is_removed(*server));
+    select_servers(engine, settings).await.map_err(|error| match unresponsive_server {
         Some(server) => Error::DataUnavailable { server, cause: Cause::Timeout },
         None => error,
     })
@@ -116,7 +135,7 @@ pub(crate) async fn plan_segment(
     let fullest = statuses
         .filter(DataServerStatus::is_nearly_full)
         .min_by_key(|status| (!status.is_full(), status.free_bytes))?;
-    let segment = select_servers(engine).await.ok()?;
+    let segment = select_servers(engine, &DataSettings::default()).await.ok()?;
     // A clear improvement is required, or a cluster of nearly full servers would never settle.
     let is_better = |status: DataServerStatus| {
         fullest.is_full() || !status.is_nearly_full() || status.free_bytes / 2 > fullest.free_bytes
@@ -153,8 +172,12 @@ async fn wait_for_reconnections(engine: &DataEngine) {
         .await;
 }
 
-/// A file gets too few copies only if servers are down, never because they are full.
-async fn select_servers(engine: &DataEngine) -> Result<LayoutProposal, Error> {
+/// A file gets too few copies only if servers are down, never because they are full. A server that
+/// `settings` have as removed is never the cause of an error.
+async fn select_servers(
+    engine: &DataEngine,
+    settings: &DataSettings,
+) -> Result<LayoutProposal, Error> {
     let count_usable = |statuses: &[Result<DataServerStatus, _>]| {
         statuses.iter().flatten().filter(|it| !it.is_draining && !it.is_stalled).count()
     };
@@ -173,6 +196,7 @@ async fn select_servers(engine: &DataEngine) -> Result<LayoutProposal, Error> {
     for (server, status) in (0..).map(DataServerId).zip(statuses) {
         match status {
             Ok(status) => servers.push((server, status)),
+            Err(_) if settings.is_removed(server) => {}
             Err(cause) => error = cause,
         }
     }
