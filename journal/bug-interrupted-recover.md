@@ -31,4 +31,6 @@ needs a durable state between two recoveries, and rejects the intact copies earl
 
 **Tests.** `simulation/rollback.rs`, `recovery_that_ends_before_its_change_of_the_map_refuses_no_intact_copy`, and `old_copy_with_followers_on_new_disks_is_recovered`, which is restored to its first form.
 
-**Cost.** Only in `recover`: each participant of a transaction in doubt replays its log once for every 1,024 of them.
+**Cost.** A source that crashes between the change of the map and its first record needs another `recover`, even if its copy was complete, because the map does not record which kind of recovery it was.
+That made administration seed 1250000000041 hang once: its phase requested a recovery, and cut the power without waiting for the shard, as the command does. `simulation/rollback.rs` covers that crash.
+Otherwise only in `recover`: each participant of a transaction in doubt replays its log once for every 1,024 of them.

@@ -11,5 +11,7 @@ Model testers of the operator's tools and of programs found these. The tests are
 | `status --check --admin` succeeded while a data server served no node | Server credentials skip the wait for the access list | `status` asks for that wait (format 6). The server still needs a metadata server of its cluster file, and no metric shows the wait | `status_of_an_administrator_names_a_data_server_that_serves_no_node` |
 | `status` omitted a server that was down | It listed only servers with an address | It also lists the map's | `status_names_a_server_that_only_the_map_has` |
 | `replace-disk` advised a format that left the shard without a leader | It ignored the map's count of 1 | It refers to `recover` | `replace_disk_refers_to_recover_after_the_count_was_lowered_to_one` |
+| Servers that were formatted at new addresses, as the runbook allows, never rejoined | Peers dialled the address from their start | A server that dials rereads its cluster file's addresses, but no added server. Data servers still need a restart | `running_servers_find_lost_ones_at_new_addresses` |
+| `drain-server` made the cluster expect a removed server again | It set any state to `Draining` | It leaves a removed server alone | `server_that_has_never_run_is_removed` |
 | A user's count of 3 copies on 2 data servers failed `status --check` for good, and a snapshot's clone blocked a removal | Nothing bounded a file's own count, and no name leads to a clone | The repair worker lowers such a count. A shard does not know the data servers, so a new file still lacks a copy until the worker's next pass | Two tests at the end of `data/mirroring/administration.rs` |
 | A full cluster waited for a removed data server instead of giving `ENOSPC` | Only that server's own status said that it was removed | Before it gives up, a client reads the settings from the others. That costs one request per server, only when no layout has space and a setting was ever changed | `full_cluster_gives_enospc_beside_a_removed_server` in `data/full_disk.rs` |

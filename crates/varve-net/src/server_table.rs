@@ -106,6 +106,23 @@ fn merge_file(
     has_changed
 }
 
+/// Returns whether `current` has changed.
+fn merge_addresses(
+    current: &mut Arc<ClusterConfig>,
+    previous_file: &ClusterConfig,
+    file: &ClusterConfig,
+) -> bool {
+    let mut has_changed = false;
+    let entries = previous_file.metadata_servers.iter().zip(&file.metadata_servers);
+    for (index, (previous, entry)) in entries.enumerate().take(current.metadata_servers.len()) {
+        if previous.address != entry.address {
+            Arc::make_mut(current).metadata_servers[index].address.clone_from(&entry.address);
+            has_changed = true;
+        }
+    }
+    has_changed
+}
+
 impl ServerTable {
     pub fn new(config: ClusterConfig, credentials: TlsCredentials) -> Arc<Self> {
         let current = watch::Sender::new(Arc::new(config.clone()));
@@ -239,6 +256,19 @@ impl ServerTable {
     /// Adopts the entries of the cluster file that are new or changed since it was last read. A file
     /// that is unreadable, or that describes another cluster, changes nothing.
     async fn reload_file(&self) {
+        self.merge_latest_file(merge_file).await
+    }
+
+    /// Like [`Self::reload_file`], for the addresses of known metadata servers alone. A server must not
+    /// learn of an added one from the file, because that one may not run yet.
+    pub async fn reload_addresses(&self) {
+        self.merge_latest_file(merge_addresses).await
+    }
+
+    async fn merge_latest_file(
+        &self,
+        merge: fn(&mut Arc<ClusterConfig>, &ClusterConfig, &ClusterConfig) -> bool,
+    ) {
         let Some(path) = self.file.file_path.clone() else { return };
         let (latest_file, current) = (self.latest_file.clone(), self.current.clone());
         let cluster_id = self.file.cluster_id;
@@ -247,7 +277,7 @@ impl ServerTable {
                 && file.cluster_id == cluster_id
             {
                 let previous_file = latest_file.send_replace(file.clone());
-                current.send_if_modified(|current| merge_file(current, &previous_file, &file));
+                current.send_if_modified(|current| merge(current, &previous_file, &file));
             }
         };
         self.read_limiter.run_if_due(read_file).await;

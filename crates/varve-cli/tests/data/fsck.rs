@@ -120,13 +120,10 @@ async fn fsck_is_clean_while_files_are_written_truncated_and_reclaimed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn object_of_an_unfinished_clone_is_no_fault() {
-    let cluster = create_cluster(1);
-    let mut config = cluster.load_config().unwrap();
-    config.hold_term_seconds = None;
-    config.save_file(&cluster.get_config_path()).unwrap();
-    cluster.start_all().unwrap();
+    // The default open lease term keeps the clone.
+    let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 2, 1);
     let client = connect_client(&cluster).await;
-    write_file(&client, "/file", b"saved").await.unwrap();
+    write_file(&client, "/file", &generate_bytes(1, 100_001)).await.unwrap();
     client.create_snapshot(&"old".parse().unwrap()).await.unwrap();
     let inode = client.stat("/file").await.unwrap().node.get_inode();
     let (holder, method) = (client.get_client_id(), CloneMethod::Copy);
@@ -137,7 +134,7 @@ async fn object_of_an_unfinished_clone_is_no_fault() {
     // A server that crashes during the clone leaves whole blocks.
     for bucket in fs::read_dir(list_object_paths(&cluster)[0].ancestors().nth(2).unwrap()).unwrap()
     {
-        fs::write(bucket.unwrap().path().join(&name), [0; 4096]).unwrap();
+        fs::write(bucket.unwrap().path().join(&name), [0; 102_400]).unwrap();
     }
     assert_eq!(list_faults(&cluster, &[]), [""; 0]);
     assert_eq!(list_faults(&cluster, &["--repair"]), [""; 0]);

@@ -27,6 +27,8 @@ fn server_that_has_never_run_is_removed() {
             && shards.iter().rev().skip(1).all(|it| it.leader.is_some())
     });
     cluster.run_successfully(["remove-server", "5"]);
+    cluster.run_successfully(["drain-server", "5"]);
+    assert_eq!(fetch_redundancy(&cluster).map.servers[5], ServerState::Removed);
     cluster.run_successfully(["mkdir", "--stripe-count=-1", "/striped"]);
     cluster.run_successfully(["fsck"]);
 }
@@ -110,4 +112,20 @@ fn replace_disk_refers_to_recover_after_the_count_was_lowered_to_one() {
     cluster
         .run_command(["replace-disk", "--server", "2", "--dir", directory.to_str().unwrap()])
         .expect_failure(1, &["`varve recover`"]);
+}
+
+#[test]
+fn running_servers_find_lost_ones_at_new_addresses() {
+    let cluster = start_cluster(4);
+    cluster.run_successfully(["mkdir", "/directory"]);
+    wait_for_redundancy(&cluster, "all copies exist", Redundancy::is_settled);
+    let server = MetadataServerId(0);
+    cluster.kill_server(server).unwrap();
+    let mut config = cluster.load_config().unwrap();
+    config.metadata_servers[0].address = format!("127.0.0.1:{}", cluster.get_spare_port(0));
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.erase_disk(server).unwrap();
+    cluster.launch_server(server.into()).unwrap();
+    wait_until_healthy(&cluster);
+    assert_eq!(cluster.run_successfully(["ls", "/"]), "directory\n");
 }

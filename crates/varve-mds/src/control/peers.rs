@@ -181,6 +181,9 @@ impl Control {
     }
 
     async fn connect_socket(&self, peer: MetadataServerId) -> io::Result<TcpStream> {
+        // A lost peer may have been replaced at another address.
+        let servers = self.servers.clone();
+        tokio::spawn(async move { servers.reload_addresses().await });
         let config = self.servers.get_config();
         let address = &config.metadata_servers[peer.to_index()].address;
         let link = &self.links[peer.to_index()];
