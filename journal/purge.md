@@ -45,7 +45,7 @@ What remains unproven: a node that crashes, or stays silent for the term, loses 
 The plan scanned all inodes, and joined the matches with all entries. But most matches are in the archive, which is old and outside PATH, so the set of matches is nearly all 2 billion inodes. A purge of one user's directory would cost as much as one of everything.
 The walk costs in proportion to PATH, prunes excluded and moved trees, and works for ordinary users. Only `varve usage` scans sequentially.
 
-The reference model has no times that shards choose, so it does not cover `unused_since`. The simulator's `purge::*` does, with random faults.
+The reference model has no times that shards choose, so it does not cover `unused_since`. The simulator's `purge::*` does, with random faults and [steps of clocks](bug-purge-trusts-wall-clocks.md).
 
 ## Figures before 0.3.0
 

@@ -82,8 +82,8 @@ counts once.";
 
 pub(crate) const PURGE: &str = "\
 It has the caller's permissions, and treats errors and signals as find --delete does. It prints each
-removed path, a directory's with a trailing slash. Ages count from its start, by the earliest of the
-servers' clocks. It waits up to the open lease term for a node that does not answer.
+removed path, a directory's with a trailing slash. Ages count from its start, by the time for which the
+servers have run. It waits up to the open lease term for a node that does not answer.
 
 A use may be recorded as later than it was, by a sixteenth of the time since the file's ctime and at
 most an hour. It changes no attribute. O_PATH opens do not count, nor does a purge's removal of another

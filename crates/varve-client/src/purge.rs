@@ -5,24 +5,29 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use varve_proto::{
-    FileHandle, FileTotals, Node, PurgeOutput, PurgeQuery, Query, QueryOutput, ShardId, Timestamp,
-    UsageGroup, UsageGrouping, UsageScanRequest,
+    DirectoryHandle, FileHandle, FileTotals, Node, PastClock, PurgeOutput, PurgeQuery, Query,
+    QueryOutput, ShardId, Timestamp, UsageGroup, UsageGrouping, UsageScanRequest,
 };
 
 use crate::{Client, Error};
 
 /// What the shards' clocks allow to conclude about ages.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct UseClock {
     /// The earliest of the shards' times. The caller's clock is not involved.
     pub time: Timestamp,
     /// All shards have recorded uses from this time on. It is `i64::MIN` unless one was upgraded.
     pub recording_start: Timestamp,
+    past_clocks: Vec<PastClock>,
 }
 
 impl UseClock {
+    /// Returns a lower bound on each time that a shard has issued within `age`, whatever its wall clock did.
     pub fn subtract_age(&self, age: Duration) -> Timestamp {
-        self.time.add_nanoseconds(-i64::try_from(age.as_nanos()).unwrap_or(i64::MAX))
+        let past_times = self.past_clocks.iter().filter(|it| it.age <= age).map(|it| it.time);
+        past_times
+            .fold(self.time, Timestamp::min)
+            .add_nanoseconds(-i64::try_from(age.as_nanos()).unwrap_or(i64::MAX))
     }
 }
 
@@ -37,17 +42,40 @@ impl Client {
     /// Needs all shards.
     pub async fn read_use_clock(&self) -> Result<UseClock, Error> {
         let shards = self.fetch_all_shards().await?;
-        let queries = shards.iter().map(|shard| self.query_purge(shard, PurgeQuery::GetClock));
-        let mut clock =
-            UseClock { time: Timestamp(i64::MAX), recording_start: Timestamp(i64::MIN) };
+        let query = match self.get_active_version() {
+            6.. => PurgeQuery::GetClockHistory,
+            _ => PurgeQuery::GetClock,
+        };
+        let queries = shards.iter().map(|shard| self.query_purge(shard, query.clone()));
+        let (time, recording_start) = (Timestamp(i64::MAX), Timestamp(i64::MIN));
+        let mut clock = UseClock { time, recording_start, past_clocks: Vec::new() };
         for output in try_join_all(queries).await? {
-            let PurgeOutput::Clock { time, recording_start } = output else {
-                return Err(Error::from_unexpected_reply(output));
+            let (past_clocks, recording_start) = match output {
+                PurgeOutput::Clock { time, recording_start } => {
+                    (vec![PastClock { age: Duration::ZERO, time }], recording_start)
+                }
+                PurgeOutput::ClockHistory { past_clocks, recording_start } => {
+                    (past_clocks, recording_start)
+                }
+                output => return Err(Error::from_unexpected_reply(output)),
             };
-            clock.time = clock.time.min(time);
+            clock.time = past_clocks.last().map_or(clock.time, |it| it.time.min(clock.time));
             clock.recording_start = clock.recording_start.max(recording_start);
+            clock.past_clocks.extend(past_clocks);
         }
         Ok(clock)
+    }
+
+    /// Returns whether only purges have changed `directory` from `since` on. Requires version 6.
+    pub async fn is_directory_unchanged(
+        &self,
+        directory: DirectoryHandle,
+        since: Timestamp,
+    ) -> Result<bool, Error> {
+        let query = PurgeQuery::SelectUnchanged { directory, since };
+        let queries = directory.shards.iter().map(|shard| self.query_purge(shard, query.clone()));
+        let outputs = try_join_all(queries).await?;
+        Ok(outputs.iter().all(|it| *it == PurgeOutput::Selection(vec![true])))
     }
 
     /// See [`PurgeQuery::SelectUnused`]. `shard` is the owner shard of all `nodes`.

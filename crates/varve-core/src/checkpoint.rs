@@ -162,6 +162,9 @@ impl Checkpoint {
         if let Some(time) = namespace.recording_start {
             append_encoded(&LogRecord::RecordingStart(time), &mut records);
         }
+        if let Some(record) = context.clock_recorder.export_record(context.active_version) {
+            append_encoded(&record, &mut records);
+        }
         context.quotas.limits.export_record(&mut records);
         let files = namespace.file_writers.export_files();
         if !files.is_empty() {

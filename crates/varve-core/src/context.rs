@@ -35,6 +35,7 @@ pub(crate) struct Context {
     pub(crate) active_version: u32,
     pub(crate) settings: Settings,
     pub(crate) now: Now,
+    pub(crate) clock_recorder: crate::clock_history::ClockRecorder,
     pub(crate) database: Database,
     pub(crate) discarded_ranges: DiscardedRanges,
     pub(crate) membership: Membership,

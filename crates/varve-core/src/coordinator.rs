@@ -488,6 +488,7 @@ impl Coordinator {
         let plan_context = PlanContext {
             id: context.database.engine.get_next_id(),
             time: context.now.wall,
+            active_version: context.active_version,
             validation: ValidationContext {
                 caller: &task.body.credentials,
                 is_full: context.membership.is_full(context.id),

@@ -11,6 +11,7 @@ mod admission;
 mod awaited_clients;
 mod caller;
 mod checkpoint;
+mod clock_history;
 mod cluster_snapshot;
 mod congestion;
 mod context;
@@ -58,6 +59,7 @@ mod watch;
 
 pub use admission::AdmissionSettings;
 pub use checkpoint::{Checkpoint, ShardState, create_initial_writes, create_replacement_writes};
+pub use clock_history::ClockHistory;
 pub use cluster_snapshot::{CheckpointSummary, ClusterSnapshotState};
 pub use context::Now;
 pub use digest::compute_state_digest;

@@ -9,7 +9,9 @@
 //! | 1. Select | The command lists the tree, and sends its inode numbers to their owner shards in batches. Those read them from their stores |
 //! | 2. Mark | A shard revokes the leases of each match and grants no new one. So each open reaches it, and drops the mark |
 //! | 3. Collect | Each shard asks every client for its open files and unreported opens. For one that does not answer, and after a failover, it waits the open lease term |
-//! | 4. Remove | A second walk removes up to 64 files per transaction. That checks their marks and times, their whole path, and that no directory of the path was moved |
+//! | 4. Remove | A second walk removes up to 64 files per transaction. That checks their marks and times, their whole path, and that no directory of the path was moved. An emptied directory must have had no other change |
+//!
+//! The cutoff of the times comes from the shards' [`crate::ClockHistory`], and is read again after step 3.
 //!
 //! A shard holds up to 1.8 million marks, in 34 MiB, and loses them in a failover. The steps repeat
 //! until no match remains. A dry run performs steps 3 and 1. A server scans on at most four threads of
@@ -18,7 +20,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use varve_namespace::{Action, Step, StoreKey};
+use varve_namespace::{Action, ReadError, Step, StoreKey};
+use varve_proto::limits::{get_renewal_check_period, get_renewal_period};
 use varve_proto::{
     ClientId, Errno, InodeId, LeaseKey, MAX_PURGE_NODE_COUNT, MAX_RENEWAL_INODE_COUNT,
     MonotonicTime, Notice, PurgeOutput, PurgeQuery, Query, QueryOutput, ShardMessage, Timestamp,
@@ -94,6 +97,15 @@ pub(crate) fn record_open(context: &mut Context, inode: InodeId) -> Result<(), R
     Ok(())
 }
 
+/// Records that `inodes` are open until their next renewal is due, because their client may crash
+/// before it. The renewal waits for no load: the next one records an inode that was not cached.
+pub(crate) fn record_renewal(context: &mut Context, inodes: &[InodeId]) {
+    let term = context.settings.open_lease_term;
+    let period = get_renewal_period(term) + get_renewal_check_period(term);
+    let time = context.now.wall.add_nanoseconds(period.as_nanos() as i64);
+    record_uses(context, inodes.iter().map(|&inode| (inode, time)));
+}
+
 /// `task` has a `Query::ReportUses`.
 pub(crate) fn answer_report(context: &mut Context, task: QueryTask) {
     let Query::ReportUses { holder, uses, tag, .. } = &task.query else {
@@ -123,7 +135,7 @@ pub(crate) fn answer_purge_query(context: &mut Context, listings: &mut Listings,
     let Query::Purge { query, .. } = &task.query else {
         unreachable!("the caller has matched the query")
     };
-    let Context { database, leases, outbox, now, purges, .. } = context;
+    let Context { clock_recorder, database, leases, outbox, now, purges, .. } = context;
     let namespace = &mut database.namespace;
     purges.last_query_time = now.monotonic;
     let result = match &**query {
@@ -131,7 +143,20 @@ pub(crate) fn answer_purge_query(context: &mut Context, listings: &mut Listings,
             time: now.wall,
             recording_start: namespace.get_recording_start(),
         }),
+        PurgeQuery::GetClockHistory => Ok(PurgeOutput::ClockHistory {
+            past_clocks: clock_recorder.history.list_past_clocks(),
+            recording_start: namespace.get_recording_start(),
+        }),
+        PurgeQuery::SelectUnchanged { directory, since } => {
+            match namespace.validate_unchanged(directory.inode, *since) {
+                Err(ReadError::Miss(key)) => {
+                    return context.wait_for_load(Task::Query(Box::new(task)), key);
+                }
+                result => Ok(PurgeOutput::Selection(vec![result.is_ok()])),
+            }
+        }
         PurgeQuery::SelectUnused { nodes, since } if nodes.len() <= MAX_PURGE_NODE_COUNT => {
+            namespace.purge_marks.record_cutoff(*since);
             let query = StoreQuery::Unused(namespace.start_selection(nodes, *since));
             return listings.start_query(context, task.origin, query);
         }

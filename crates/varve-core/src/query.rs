@@ -407,9 +407,8 @@ impl Reads {
                 return Ok(QueryStep::Delegated);
             }
             Query::RenewOpenLeases { holder, inodes, .. } => {
-                let namespace = &mut context.database.namespace;
-                namespace.holds.renew_open_leases(*holder, inodes);
-                inodes.iter().for_each(|inode| namespace.purge_marks.remove_mark(*inode));
+                context.database.namespace.holds.renew_open_leases(*holder, inodes);
+                crate::purge::record_renewal(context, inodes);
                 self.recalls.resend_notices(context, *holder);
                 QueryOutput::Done
             }

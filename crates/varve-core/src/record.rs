@@ -155,4 +155,6 @@ pub enum LogRecord {
     FileWriters(Vec<(varve_proto::InodeId, SnapshotEpoch)>),
     /// The shard records the uses of files and the renames of directories from this time on.
     RecordingStart(Timestamp),
+    /// Since version 6. It replaces the previous one.
+    ClockHistory(crate::ClockHistory),
 }

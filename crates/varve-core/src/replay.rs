@@ -39,6 +39,7 @@ impl Replay {
             id: config.shard,
             active_version,
             now: Now::default(),
+            clock_recorder: Default::default(),
             database: Database::new(config.shard, counts, config.settings.engine.clone()),
             discarded_ranges: Default::default(),
             membership: Membership::new(&config, incarnations),
@@ -221,6 +222,7 @@ impl Replay {
                 self.context.subscription_log.apply_record(client, &inodes, is_added)
             }
             LogRecord::RecordingStart(time) => database.namespace.recording_start = Some(time),
+            LogRecord::ClockHistory(history) => self.context.clock_recorder.history = history,
             LogRecord::Usage(record) => database.namespace.usage.load_record(record),
             LogRecord::QuotaLimits(limits) => _ = self.context.quotas.limits.merge_entries(limits),
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),

@@ -26,6 +26,7 @@ use self::peer_input::PeerInput;
 use self::prefetch::Prefetcher;
 use self::stop::StopExchange;
 use crate::checkpoint::Checkpointer;
+use crate::clock_history::record_reading;
 use crate::cluster_snapshot::ClusterSnapshots;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
@@ -107,6 +108,7 @@ impl ShardStateMachine {
             context.leases.wait_for_earlier_leases(now);
         }
         context.membership.start_incarnation(incarnation, now, &mut context.outbox);
+        record_reading(&mut context);
         Self {
             executor: Executor {
                 coordinator,
@@ -132,6 +134,7 @@ impl ShardStateMachine {
     /// Begins an iteration.
     pub fn set_time(&mut self, now: Now) {
         self.context.set_time(now);
+        record_reading(&mut self.context);
         self.executor.coordinator.admission.start_iteration(&self.context);
         self.clients.queries.start_iteration();
     }

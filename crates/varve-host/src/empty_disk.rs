@@ -35,8 +35,9 @@ impl EmptyDisk {
 /// Returns whether the replica has never served. A start that a peer refused does not count.
 pub(crate) fn is_empty(replica: &RestoredReplica) -> bool {
     let has_only_starts = |mut records: &[u8]| {
-        std::iter::from_fn(|| (!records.is_empty()).then(|| decode_next(&mut records)))
-            .all(|record| matches!(record, Ok(LogRecord::Started { .. })))
+        std::iter::from_fn(|| (!records.is_empty()).then(|| decode_next(&mut records))).all(
+            |record| matches!(record, Ok(LogRecord::Started { .. } | LogRecord::ClockHistory(_))),
+        )
     };
     replica.base.point.position == LogPosition(0)
         && replica.batches.iter().all(|batch| has_only_starts(&batch.bytes))

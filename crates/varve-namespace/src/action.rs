@@ -156,6 +156,15 @@ pub enum Action {
         directories: Vec<InodeId>,
         since: Timestamp,
     },
+    /// Since version 6. The transaction's later changes of the stripe are a purge's.
+    RecordPurge {
+        directory: InodeId,
+    },
+    /// Since version 6. Requires that only purges have changed the stripe from `since` on.
+    RequireUnchanged {
+        directory: InodeId,
+        since: Timestamp,
+    },
 }
 
 /// An action, and the shards that each perform it on their own state.
@@ -239,6 +248,7 @@ impl Action {
             }
             Self::RequireEpoch(_) | Self::CorrectUsage(_) | Self::RecordUse { .. } => {}
             Self::Repair(repair) => locks.insert(get_inode_lock(repair.get_inode()), Exclusive),
+            Self::RecordPurge { directory } => locks.insert(get_inode_lock(*directory), Commute),
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
             Self::RaiseChangeTime { inode, is_directory: true } => {
                 locks.insert(get_inode_lock(*inode), Commute);
@@ -267,6 +277,7 @@ impl Action {
             | Self::RemoveDirectory { directory: DirectoryHandle { inode, .. } }
             | Self::SetDirectoryAttributes { directory: inode, .. }
             | Self::FoldTimeOffsets { directory: inode, .. }
+            | Self::RequireUnchanged { directory: inode, .. }
             | Self::SetDirectoryXattrs { directory: inode, .. } => {
                 locks.insert(get_inode_lock(*inode), Exclusive)
             }
@@ -297,6 +308,7 @@ impl Action {
                 Self::RequireOwner { .. }
                 | Self::RequirePath { .. }
                 | Self::RequireUnused { .. }
+                | Self::RequireUnchanged { .. }
                 | Self::RequireUnmoved { .. }
                 | Self::RequireAttributes { .. } => {}
                 Self::SetEntry { old, new, .. } if old == new => {}
@@ -343,6 +355,7 @@ impl Action {
             | Self::SetDirectoryFields { directory, .. }
             | Self::SetDirectoryAcls { directory, .. }
             | Self::FoldTimeOffsets { directory, .. }
+            | Self::RecordPurge { directory }
             | Self::SetDirectoryXattrs { directory, .. } => Some(StoreKey::Stripe(*directory)),
             Self::RaiseChangeTime { inode, is_directory: false } => Some(StoreKey::Inode(*inode)),
             Self::RaiseChangeTime { inode, is_directory: true } => Some(StoreKey::Stripe(*inode)),
@@ -361,6 +374,7 @@ impl Action {
             | Self::RequireOwner { .. }
             | Self::RequireAttributes { .. }
             | Self::RequireEpoch(_)
+            | Self::RequireUnchanged { .. }
             | Self::RequireUnmoved { .. }
             | Self::RequirePath { .. } => None,
         }

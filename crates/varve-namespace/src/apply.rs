@@ -41,6 +41,7 @@ impl Stripe {
     #[inline]
     pub(crate) fn record_change(&mut self, id: TransactionId, time: Timestamp) {
         self.advance_version(id, time);
+        self.last_use.iter_mut().for_each(|it| it.record_change(id, time));
         advance_time(&self.handle, &mut self.times.change, &mut self.time_offsets.change, time);
     }
 
@@ -98,6 +99,7 @@ impl Namespace {
     /// Applies an action of the committed transaction `id`. Its modified key must be cached.
     #[inline]
     pub fn apply_action(&mut self, action: &Action, id: TransactionId, time: Timestamp) {
+        self.purge_marks.record_time(time);
         match action {
             Action::SetEntry { old, new, .. } if old == new => {}
             Action::SetEntry { directory, name, old, new, .. } => {
@@ -182,7 +184,9 @@ impl Namespace {
             }
             Action::RecordUse { id, time } => self.record_use(*id, *time),
             Action::RequireUnused { file, .. } => self.record_purged_link(file.inode, time),
+            Action::RecordPurge { directory } => self.record_purge(*directory, id),
             Action::RequireOwner { .. }
+            | Action::RequireUnchanged { .. }
             | Action::RequireUnmoved { .. }
             | Action::RequireEpoch(_)
             | Action::RequirePath { .. }

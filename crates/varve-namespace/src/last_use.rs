@@ -1,11 +1,13 @@
-//! When a file was last used and a directory last renamed, and the preconditions of a purge.
+//! When a file was last used and a directory last changed or renamed, and the preconditions of a purge.
 //!
 //! A recorded use is hidden from `stat` and from snapshots. So it revokes no lease, and creates no
 //! history row.
 
 use std::io;
+use std::sync::Arc;
 
-use varve_proto::{Errno, FileHandle, FileKind, InodeId, Node, Timestamp};
+use serde::{Deserialize, Serialize};
+use varve_proto::{Errno, FileHandle, FileKind, InodeId, Node, Timestamp, TransactionId};
 
 use crate::cache::{InodeKey, StripeKey};
 use crate::{
@@ -19,6 +21,29 @@ const MAX_ROUNDING_NANOSECONDS: i64 = 3_600_000_000_000;
 
 /// The change time and the link count that a purge has left.
 pub type PurgedLink = (Timestamp, u32);
+
+/// The last change of a stripe from which a purge has removed entries, apart from such removals.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripeUse {
+    time: Timestamp,
+    /// The latest transaction of a purge.
+    purge_id: TransactionId,
+}
+
+impl StripeUse {
+    #[inline]
+    pub(crate) fn record_change(&mut self, id: TransactionId, time: Timestamp) {
+        if id != self.purge_id {
+            self.time = self.time.max(time);
+        }
+    }
+}
+
+impl Stripe {
+    fn get_last_use(&self) -> Timestamp {
+        self.last_use.as_ref().map_or(self.times.change, |it| it.time)
+    }
+}
 
 impl Inode {
     /// Returns an upper bound on the time of the last reported open, write or change.
@@ -48,6 +73,11 @@ impl Namespace {
     /// Returns the time from which uses and renames are recorded. Formats 1 to 4 have neither.
     pub fn get_recording_start(&self) -> Timestamp {
         self.recording_start.unwrap_or(Timestamp(i64::MAX))
+    }
+
+    /// Returns whether each use from `since` on has a recorded time from `since` on.
+    fn is_cutoff_proven(&self, since: Timestamp) -> bool {
+        since > self.get_recording_start() && self.purge_marks.is_cutoff_valid(since)
     }
 
     /// Returns the action that records a use of `id` at `time`, if that is needed, or the key to load.
@@ -81,6 +111,26 @@ impl Namespace {
         }
     }
 
+    /// See [`Action::RecordPurge`].
+    pub(crate) fn record_purge(&mut self, directory: InodeId, purge_id: TransactionId) {
+        let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
+        stripe.last_use = Some(StripeUse { time: stripe.get_last_use(), purge_id }.into());
+    }
+
+    /// See [`Action::RequireUnchanged`].
+    pub fn validate_unchanged(
+        &mut self,
+        directory: InodeId,
+        since: Timestamp,
+    ) -> Result<(), ReadError> {
+        let stripe = self.cache.get_value(StripeKey(directory))?.ok_or(Errno::ENOENT)?;
+        if stripe.get_last_use() < since && self.is_cutoff_proven(since) {
+            Ok(())
+        } else {
+            Err(Errno::ESTALE.into())
+        }
+    }
+
     /// See [`Action::RequireUnused`].
     pub(crate) fn validate_unused(
         &mut self,
@@ -89,7 +139,7 @@ impl Namespace {
     ) -> Result<(), ReadError> {
         if !self.get_inode(file)?.is_unused(since)
             || self.has_live_writer(file)?
-            || since <= self.get_recording_start()
+            || !self.is_cutoff_proven(since)
         {
             Err(Errno::ESTALE.into())
         } else if self.purge_marks.is_confirmed(file.inode) {
@@ -105,10 +155,10 @@ impl Namespace {
         directories: &[InodeId],
         since: Timestamp,
     ) -> Result<(), ReadError> {
-        let (shard, recording_start) = (self.shard, self.get_recording_start());
+        let (shard, is_proven) = (self.shard, self.is_cutoff_proven(since));
         for &directory in directories.iter().filter(|it| it.get_owner_shard() == shard) {
             let stripe = self.cache.get_value(StripeKey(directory))?.ok_or(Errno::ENOENT)?;
-            if since <= stripe.move_time.max(recording_start) {
+            if since <= stripe.move_time || !is_proven {
                 return Err(Errno::ESTALE.into());
             }
         }
@@ -119,7 +169,7 @@ impl Namespace {
     pub fn start_selection(&self, nodes: &[Node], since: Timestamp) -> UnusedSelection {
         let mut selection =
             UnusedSelection { since, flags: vec![false; nodes.len()], reads: Vec::new() };
-        if since <= self.get_recording_start() {
+        if !self.is_cutoff_proven(since) {
             return selection;
         }
         for (index, node) in nodes.iter().enumerate() {

@@ -32,6 +32,7 @@ impl Action {
             | Self::RequireAttributes { .. }
             | Self::RequireUnused { .. }
             | Self::RequireUnmoved { .. }
+            | Self::RecordPurge { .. }
             | Self::AddLink { .. }
             | Self::FoldTimeOffsets { .. }
             | Self::DropLink { .. } => false,
@@ -91,6 +92,8 @@ impl Action {
             | Self::RequireUnused { .. }
             | Self::RequireUnmoved { .. }
             | Self::RecordUse { .. }
+            | Self::RecordPurge { .. }
+            | Self::RequireUnchanged { .. }
             | Self::ChangeFileLocks { .. }
             | Self::SetQueueEntry { .. } => [None, None],
         }
@@ -157,8 +160,13 @@ impl Stripe {
         id: TransactionId,
         time: Timestamp,
     ) -> Grant {
-        let mut stripe =
-            Self { xattrs: Xattrs::default(), reserved: None, inline_entries: None, ..*self };
+        let mut stripe = Self {
+            xattrs: Xattrs::default(),
+            reserved: None,
+            last_use: None,
+            inline_entries: None,
+            ..*self
+        };
         let mut entries = Vec::new();
         for action in actions {
             match action {

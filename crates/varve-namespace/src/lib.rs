@@ -51,7 +51,7 @@ pub use history::{
 };
 pub use hold::OpenFileLeases;
 pub use key::StoreKey;
-pub use last_use::{PurgedLink, UnusedSelection};
+pub use last_use::{PurgedLink, StripeUse, UnusedSelection};
 pub use listing::StripeSnapshot;
 pub use name_filter::{FilterScan, NameFilter};
 pub use namespace::{InodeCounts, Namespace, ReadError};

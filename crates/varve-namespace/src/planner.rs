@@ -35,6 +35,8 @@ pub struct PlanContext<'a> {
     /// The ID that the transaction will have. New inodes take their number from it.
     pub id: TransactionId,
     pub time: Timestamp,
+    /// The format version of the steps.
+    pub active_version: u32,
     pub validation: ValidationContext<'a>,
     pub hints: &'a RemoteStateHints,
     pub placement: &'a mut dyn Placement,

@@ -3,12 +3,23 @@
 //! Marks are not durable. Their loss only delays a removal.
 
 use rustc_hash::FxHashMap;
-use varve_proto::InodeId;
+use varve_proto::{InodeId, Timestamp};
 
 /// Their table then has 34 MiB.
 const MAX_MARK_COUNT: usize = 7 << 18;
 /// A mark that has outlasted this many collections is of a purge that has ended, or has failed.
 const MAX_COLLECTION_COUNT: u64 = 4;
+/// A transaction may be applied this long after its time, without any step of a clock.
+const MAX_DELAY_NANOSECONDS: i64 = 2_000_000_000;
+
+/// The cutoffs of purges that were running when a clock fell from above `end` to `start`.
+#[derive(Clone, Copy)]
+struct InvalidCutoffs {
+    start: Timestamp,
+    end: Timestamp,
+    /// `started_count` at that time.
+    collection_count: u64,
+}
 
 #[derive(Default)]
 pub struct PurgeMarks {
@@ -17,6 +28,8 @@ pub struct PurgeMarks {
     /// Counts of the collections of the clients' uses. One runs at a time.
     started_count: u64,
     completed_count: u64,
+    highest_cutoff: Option<Timestamp>,
+    invalid_cutoffs: Option<InvalidCutoffs>,
 }
 
 impl PurgeMarks {
@@ -45,11 +58,35 @@ impl PurgeMarks {
     }
 
     pub fn clear_marks(&mut self) {
-        self.marks = FxHashMap::default();
+        (self.marks, self.highest_cutoff, self.invalid_cutoffs) = Default::default();
+    }
+
+    /// Records that a running purge takes each time before `cutoff` for old.
+    pub fn record_cutoff(&mut self, cutoff: Timestamp) {
+        self.highest_cutoff = self.highest_cutoff.max(Some(cutoff));
+    }
+
+    /// Records that a present use or change gets `time`.
+    #[inline]
+    pub fn record_time(&mut self, time: Timestamp) {
+        let is_passed = |it: &mut Timestamp| time.add_nanoseconds(MAX_DELAY_NANOSECONDS) < *it;
+        if let Some(cutoff) = self.highest_cutoff.take_if(is_passed) {
+            let (start, end) = (self.invalid_cutoffs)
+                .map_or((time, cutoff), |it| (it.start.min(time), it.end.max(cutoff)));
+            self.invalid_cutoffs =
+                Some(InvalidCutoffs { start, end, collection_count: self.started_count });
+        }
+    }
+
+    /// Returns false if a use or change has got a time before `cutoff` while its purge was running.
+    pub fn is_cutoff_valid(&self, cutoff: Timestamp) -> bool {
+        self.invalid_cutoffs.is_none_or(|it| cutoff <= it.start || it.end < cutoff)
     }
 
     pub fn start_collection(&mut self) {
         self.started_count += 1;
+        self.invalid_cutoffs
+            .take_if(|it| self.started_count - it.collection_count > MAX_COLLECTION_COUNT);
         if self.marks.len() > MAX_MARK_COUNT / 2 {
             self.marks.retain(|_, count| self.started_count - *count < MAX_COLLECTION_COUNT);
         }

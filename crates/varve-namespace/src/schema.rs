@@ -189,6 +189,7 @@ pub struct Stripe {
     pub position: Option<ParentLink>,
     /// On the owner shard only: the time of the last rename, or 0.
     pub move_time: Timestamp,
+    pub last_use: Option<Box<crate::StripeUse>>,
     /// On the owner shard only; for the root, on each replica.
     pub xattrs: Xattrs,
     pub reserved: Option<Box<ReservedFields>>,
@@ -211,6 +212,7 @@ impl Stripe {
             is_modify_time_explicit: false,
             position: None,
             move_time: Timestamp(0),
+            last_use: None,
             xattrs: Xattrs::default(),
             reserved: None,
             inline_entries: Some(Vec::new()),

@@ -169,6 +169,9 @@ impl Namespace {
                 self.validate_attributes(*file, filter)?
             }
             Action::RequireUnused { file, since } => self.validate_unused(*file, *since)?,
+            Action::RequireUnchanged { directory, since } => {
+                self.validate_unchanged(*directory, *since)?
+            }
             Action::RequireUnmoved { directories, since } => {
                 self.validate_unmoved(directories, *since)?
             }
@@ -194,6 +197,7 @@ impl Namespace {
             | Action::SetDirectoryFields { directory, .. }
             | Action::SetDirectoryAcls { directory, .. }
             | Action::FoldTimeOffsets { directory, .. }
+            | Action::RecordPurge { directory }
             | Action::SetDirectoryXattrs { directory, .. } => {
                 self.cache.get_value(StripeKey(*directory))?.ok_or(Errno::EIO)?;
             }

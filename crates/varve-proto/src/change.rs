@@ -169,6 +169,8 @@ pub enum Change {
         path: Vec<PathEntry>,
         /// Gives `ESTALE` unless [`crate::PurgeQuery::SelectUnused`] would select each file and each
         /// directory of its path, and `EBUSY` unless [`crate::PurgeQuery::MarkFiles`] would allow the removal.
+        /// Since version 6, a single name may then be that of an empty directory, which gives `ESTALE` unless
+        /// [`crate::PurgeQuery::SelectUnchanged`] would select it.
         unused_since: Option<Timestamp>,
     },
     /// From version 6 on. Applies `update` to `node`, or gives `ENOENT` unless the entries of `path`

@@ -1,9 +1,11 @@
 //! The queries with which a purge proves that files are unused.
 //! `varve-core/src/purge.rs` has the proof.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{FileHandle, Node, Timestamp};
+use crate::{DirectoryHandle, FileHandle, Node, Timestamp};
 
 /// The nodes or files in one [`PurgeQuery`].
 pub const MAX_PURGE_NODE_COUNT: usize = 1024;
@@ -21,6 +23,20 @@ pub enum PurgeQuery {
     /// Asks all clients for their open files and unreported uses. Returns `Collection`. The sender
     /// repeats it with the same random `id` until the collection is complete.
     CollectUses { id: u64 },
+    /// Since version 6. Returns `ClockHistory`.
+    GetClockHistory,
+    /// Since version 6. Returns a `Selection` with one flag: whether only purges have changed this
+    /// shard's stripe of `directory` from `since` on.
+    SelectUnchanged { directory: DirectoryHandle, since: Timestamp },
+}
+
+/// A setting that a shard's wall clock has had.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastClock {
+    /// A lower bound on the time since the setting ended.
+    pub age: Duration,
+    /// What the clock would read now with that setting.
+    pub time: Timestamp,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,5 +52,10 @@ pub enum PurgeOutput {
     Marks(Vec<bool>),
     Collection {
         is_complete: bool,
+    },
+    /// `past_clocks` has the present setting, and omits each that was ahead of a later one.
+    ClockHistory {
+        past_clocks: Vec<PastClock>,
+        recording_start: Timestamp,
     },
 }

@@ -28,7 +28,7 @@ use super::removal::group_into_batches;
 use super::visitor::Origin;
 use super::{Directory, Entry, TreeWalker, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
-use crate::operand::{Access, CLUSTER_PREFIX, Operand, OperandResolver, list_entries_from_root};
+use crate::operand::{Access, CLUSTER_PREFIX, Operand, OperandResolver};
 use crate::text::{VarvePath, append_record, format_time, print_diagnostic};
 
 /// The command's CPU time limits the rate of a walk. Only a large tree uses that many.
@@ -38,6 +38,8 @@ const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const COLLECTION_NOTICE_DELAY: Duration = Duration::from_secs(3);
 /// Walks in a row that may end with unconfirmed files and no removal. A failover drops a shard's marks.
 const MAX_IDLE_WALK_COUNT: u32 = 6;
+/// A cutoff that precedes the present time by this much more than the age is reported on stderr.
+const MAX_UNREPORTED_EXTENSION: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub(crate) struct PurgeArgs {
@@ -59,13 +61,13 @@ pub(crate) struct PurgeArgs {
     client: ClientArgs,
 }
 
+/// One walk.
 struct Purger {
     is_dry_run: bool,
     is_nul_terminated: bool,
-    exclusions: Exclusions,
+    exclusions: Arc<Exclusions>,
     selector: Selector,
     output: Arc<OutputQueue>,
-    /// Both count the files of the present walk.
     removed_count: AtomicU64,
     unconfirmed_count: AtomicU64,
 }
@@ -202,13 +204,17 @@ impl Visitor for Purger {
         directory: &Directory,
     ) -> Result<bool, Error> {
         let Origin::Listing(parent, name) = entry.origin else { return Ok(false) };
-        if !directory.has_removal.load(Relaxed) {
+        let since = self.selector.criteria.since;
+        // Format 5 cannot tell a job's changes of a directory from those of a purge.
+        if !directory.has_removal.load(Relaxed) || client.get_active_version() < 6 {
             return Ok(false);
         } else if !self.is_dry_run {
-            match entry.remove_name(client, Some(entry.node), None).await {
-                Err(Error::Errno(Errno::ENOTEMPTY)) => return Ok(false),
+            match parent.remove_files(client, &[(0, name)], Some(since)).await {
+                Err(Error::Errno(Errno::ENOTEMPTY | Errno::ESTALE)) => return Ok(false),
                 result => result?,
             }
+        } else if !client.is_directory_unchanged(directory.handle, since).await? {
+            return Ok(false);
         }
         self.record_removals(parent, [&[name.as_bytes(), b"/"].concat()[..]].into_iter());
         Ok(true)
@@ -239,41 +245,43 @@ async fn collect_uses(client: &Client) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the time from which a use spares a file.
-async fn compute_cutoff(client: &Client, age: Duration) -> anyhow::Result<Timestamp> {
+/// Returns the time from which a use spares a file, and the present time.
+async fn compute_cutoff(client: &Client, age: Duration) -> anyhow::Result<(Timestamp, Timestamp)> {
     let clock = client.read_use_clock().await.context("cannot read the servers' clocks")?;
     let cutoff = clock.subtract_age(age);
     ensure!(
         cutoff > clock.recording_start,
-        "reads are recorded only since the upgrade at {}, so no file is known to be unused for {}. Until then, `varve find --older-than AGE --delete` removes files regardless of reads",
+        "reads are recorded only since the upgrade, or a later step of a server's clock, at {}, so no file is known to be unused for {}. Until then, `varve find --older-than AGE --delete` removes files regardless of reads",
         format_time(clock.recording_start),
         humantime::format_duration(age),
     );
-    Ok(cutoff)
+    Ok((cutoff, clock.time))
 }
 
-/// Returns the path of `operand` in the cluster, without symbolic links, and its directories but the root.
 async fn resolve_directory(
     client: &Client,
     resolver: &OperandResolver,
     operand: &Operand,
-) -> anyhow::Result<(VarvePath, Vec<Node>)> {
-    let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
-    let handle = path.resolve_directory(client).await?;
-    let entries = list_entries_from_root(client, &path, handle).await?;
-    let path = entries
-        .iter()
-        .fold(VarvePath(b"/".into()), |path, (_, name)| path.join_name(name.as_bytes()));
-    let directories = entries.iter().map(|(parent, _)| *parent).chain([handle]).skip(1);
-    Ok((path, directories.map(Node::Directory).collect()))
+) -> anyhow::Result<Arc<Directory>> {
+    let resolved = resolver.resolve_inode(client, operand, Symlinks::Follow).await?;
+    let handle = resolved.path.resolve_directory(client).await?;
+    let mount_paths = resolver.list_inner_mount_points(&resolved);
+    Directory::from_operand(client, operand, handle, &resolved.path, &mount_paths).await
 }
 
-/// Returns the ways to write `operand`, whose path in the cluster is `cluster_path`.
+/// Returns the path of `directory` in the cluster, without symbolic links.
+fn create_cluster_path(directory: &Directory) -> VarvePath {
+    (directory.list_path_entries().iter())
+        .fold(VarvePath(b"/".into()), |path, (_, name)| path.join_name(name.as_bytes()))
+}
+
+/// Returns the ways to write `operand`, which leads to `directory`.
 fn list_equivalent_paths(
     resolver: &OperandResolver,
     operand: &Operand,
-    cluster_path: VarvePath,
+    directory: &Directory,
 ) -> Vec<Vec<u8>> {
+    let cluster_path = create_cluster_path(directory);
     let local_path = std::path::Path::new(std::ffi::OsStr::from_bytes(&operand.0.0));
     let mut paths = resolver.list_local_paths(&cluster_path);
     paths.extend([operand.0.0.clone(), [CLUSTER_PREFIX, &cluster_path.0].concat()]);
@@ -291,16 +299,26 @@ async fn purge_tree(
     output: Arc<OutputQueue>,
 ) -> anyhow::Result<ExitCode> {
     let (client, path) = (&workers[0].client, &args.path);
-    let (cluster_path, directories) = resolve_directory(client, resolver, path)
+    let top = resolve_directory(client, resolver, path)
         .await
         .with_context(|| format!("cannot access '{path}'"))?;
-    let top_paths = list_equivalent_paths(resolver, path, cluster_path);
+    let top_paths = list_equivalent_paths(resolver, path, &top);
     let exclusions =
-        Exclusions::resolve_patterns(client, resolver, &top_paths, &args.exclude).await?;
-    let since = compute_cutoff(client, args.older_than).await?;
+        Arc::new(Exclusions::resolve_patterns(client, resolver, &top_paths, &args.exclude).await?);
+    let (mut since, time) = compute_cutoff(client, args.older_than).await?;
+    if Duration::from_nanos(time.0.abs_diff(since.0)).saturating_sub(args.older_than)
+        > MAX_UNREPORTED_EXTENSION
+    {
+        print_diagnostic(format_args!(
+            "varve: a server was down or its clock has stepped within AGE, so all files with a use since {} remain",
+            format_time(since)
+        ));
+    }
+    let parents = top.list_path_entries().into_iter().map(|(parent, _)| parent);
+    let directories = parents.chain([top.handle]).skip(1);
     let selections = directories
-        .iter()
-        .map(|&node| client.select_unused(node.get_inode().get_owner_shard(), vec![node], since));
+        .map(Node::Directory)
+        .map(|node| client.select_unused(node.get_inode().get_owner_shard(), vec![node], since));
     let flags =
         try_join_all(selections).await.with_context(|| format!("cannot access '{path}'"))?;
     if exclusions.excludes_top() || flags.concat().contains(&false) {
@@ -310,35 +328,37 @@ async fn purge_tree(
         ));
         return Ok(ExitCode::SUCCESS);
     }
-    let purger = Arc::new(Purger {
-        is_dry_run: args.dry_run,
-        is_nul_terminated: args.print0,
-        exclusions,
-        selector: Selector::new(Criteria { since, marks_files: !args.dry_run }),
-        output,
-        removed_count: 0.into(),
-        unconfirmed_count: 0.into(),
-    });
     let failures = Arc::new(Failures::without_repetitions());
     let mut idle_walk_count = 0;
     if args.dry_run {
         collect_uses(client).await?;
     }
     loop {
+        let purger = Arc::new(Purger {
+            is_dry_run: args.dry_run,
+            is_nul_terminated: args.print0,
+            exclusions: exclusions.clone(),
+            selector: Selector::new(Criteria { since, marks_files: !args.dry_run }),
+            output: output.clone(),
+            removed_count: 0.into(),
+            unconfirmed_count: 0.into(),
+        });
         let walker = TreeWalker::new(workers, purger.clone(), failures.clone());
-        walker.walk_path(resolver, path, Symlinks::Follow).await?;
+        walker.walk_directory(top.clone()).await?;
         walker.progress.finish_and_clear();
-        let unconfirmed_count = purger.unconfirmed_count.swap(0, Relaxed);
+        let unconfirmed_count = purger.unconfirmed_count.load(Relaxed);
         if unconfirmed_count == 0 {
             return Ok(failures.get_exit_code());
         }
         idle_walk_count =
-            if purger.removed_count.swap(0, Relaxed) > 0 { 0 } else { idle_walk_count + 1 };
+            if purger.removed_count.load(Relaxed) > 0 { 0 } else { idle_walk_count + 1 };
         ensure!(
             idle_walk_count < MAX_IDLE_WALK_COUNT,
             "{unconfirmed_count} files remain, because their servers cannot confirm that they are unused"
         );
         collect_uses(client).await?;
+        // A clock may have stepped back since the previous reading.
+        since = since.min(compute_cutoff(client, args.older_than).await?.0);
     }
 }
 

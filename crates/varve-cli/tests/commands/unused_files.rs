@@ -105,6 +105,32 @@ fn purge_spares_what_is_open_or_is_used_between_its_walks() {
 }
 
 #[test]
+fn purge_keeps_an_emptied_directory_that_a_job_has_changed() {
+    let cluster = TestCluster::start(PROGRAM, 3, 1);
+    run_lines(
+        &cluster,
+        &[
+            "mkdir -p /scratch/idle /scratch/user/job",
+            "touch /scratch/idle/x /scratch/user/job/x /open",
+        ],
+    );
+    let output = run_with_client(&cluster, async |client| {
+        let file = client.open("/open", OpenOptions::READ).await.unwrap();
+        // The client answers no collection while this thread blocks.
+        let mut purge = BackgroundCommand::spawn_line(&cluster, PURGE_LINE);
+        let mut lines = BufReader::new(purge.get_child().stderr.as_mut().unwrap()).lines();
+        assert!(lines.next().unwrap().unwrap().contains("waiting for the nodes"));
+        run_lines(&cluster, &["touch /scratch/user/job/step", "rm /scratch/user/job/step"]);
+        let output = tokio::task::spawn_blocking(|| purge.wait_for_output()).await.unwrap();
+        file.close().await.unwrap();
+        output.expect_success()
+    });
+    let expected = ["idle/", "idle/x", "user/job/x"].map(|path| format!("varve:/scratch/{path}"));
+    assert_eq!(sort_lines(&output), expected);
+    assert_eq!(list_tree(&cluster), " /user /user/job");
+}
+
+#[test]
 fn bad_input_removes_nothing() {
     let cluster = TestCluster::start(PROGRAM, 1, 1);
     run_lines(&cluster, &["mkdir /scratch", "touch /scratch/file"]);

@@ -1,6 +1,7 @@
 //! Tells the owner shards which files this client has used, so that a purge spares them.
 //!
-//! An open may need no request, so the reports follow in batches, and no call waits for them.
+//! An open may need no request, so the reports follow in batches, and no call waits for them. While a
+//! file stays open, its shard takes each renewal of the open lease for a use.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,8 +16,6 @@ use crate::{Client, Error};
 
 /// A node that crashes loses the uses of this last period. It equals the delay of buffered writes.
 pub(super) const REPORT_PERIOD: Duration = Duration::from_secs(1);
-/// How often a file that stays open is reported. A purge asks for those files anyway.
-pub(super) const OPEN_FILE_REPORT_PERIOD: Duration = Duration::from_secs(3600);
 
 /// The time of each file's last use, by owner shard, until that shard has confirmed its report.
 #[derive(Default)]

@@ -271,7 +271,12 @@ impl ProxyCall {
                     nodes.extend_from_slice(selected)
                 }
                 PurgeQuery::MarkFiles(files) => nodes.extend(files.iter().copied().map(Node::File)),
-                PurgeQuery::GetClock | PurgeQuery::CollectUses { .. } => {}
+                PurgeQuery::SelectUnchanged { directory, .. } => {
+                    nodes.push(Node::Directory(*directory))
+                }
+                PurgeQuery::GetClock
+                | PurgeQuery::GetClockHistory
+                | PurgeQuery::CollectUses { .. } => {}
             }
         }
         Some(nodes)

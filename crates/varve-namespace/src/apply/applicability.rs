@@ -83,6 +83,7 @@ impl Namespace {
             Action::SetDirectoryAttributes { directory, .. }
             | Action::SetDirectoryFields { directory, .. }
             | Action::FoldTimeOffsets { directory, .. }
+            | Action::RecordPurge { directory }
             | Action::SetDirectoryXattrs { directory, .. } => {
                 self.require_stripe(*directory).map(drop)
             }

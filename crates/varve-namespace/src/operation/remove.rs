@@ -47,6 +47,10 @@ impl Planner<'_> {
             }
             nodes.push(node);
         }
+        if names.len() > 1 && nodes.iter().any(Node::is_directory) {
+            // Each step is validated alone, also against the count of subdirectories.
+            return Err(Errno::EISDIR.into());
+        }
         if self.namespace.get_stripe(parent)?.entry_count < names.len() as u64 {
             // A damaged count must not make a committed record inapplicable.
             return Err(Errno::EIO.into());
@@ -54,7 +58,9 @@ impl Planner<'_> {
         if let Some(since) = unused_since {
             self.require_unused(parent, &nodes, path, since)?;
         }
-        names.iter().try_fold(ChangeOutput::Done, |_, name| self.plan_remove(parent, name, false))
+        names.iter().zip(nodes).try_fold(ChangeOutput::Done, |_, (name, node)| {
+            self.plan_remove(parent, name, unused_since.is_some() && node.is_directory())
+        })
     }
 
     fn require_unused(
@@ -70,9 +76,20 @@ impl Planner<'_> {
             let shards = directories.iter().map(|inode| inode.get_owner_shard()).collect();
             self.add_step(shards, Action::RequireUnmoved { directories, since })?;
         }
+        let has_directory_uses = self.context.active_version >= 6;
+        // No purge removes the root, so its changes need no distinction.
+        if has_directory_uses && parent.inode != InodeId::ROOT {
+            self.add_step(
+                self.get_shard().into(),
+                Action::RecordPurge { directory: parent.inode },
+            )?;
+        }
         nodes.iter().try_for_each(|node| match *node {
             Node::File(file) => {
                 self.add_step(node.get_owner_shards(), Action::RequireUnused { file, since })
+            }
+            Node::Directory(DirectoryHandle { inode, shards, .. }) if has_directory_uses => {
+                self.add_step(shards, Action::RequireUnchanged { directory: inode, since })
             }
             Node::Directory(_) => Err(Errno::EISDIR.into()),
         })

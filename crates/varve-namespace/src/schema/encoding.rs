@@ -205,6 +205,8 @@ pub(super) enum StripeField<'a> {
     TimeOffsets(TimeOffsets),
     Reserved(ReservedField<'a>),
     MoveTime(Timestamp),
+    /// Since version 6.
+    LastUse(crate::StripeUse),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -240,6 +242,7 @@ impl Serialize for Stripe {
         if self.move_time != Timestamp(0) {
             fields.push(StripeField::MoveTime(self.move_time));
         }
+        fields.extend(self.last_use.as_deref().copied().map(StripeField::LastUse));
         let encoded = EncodedStripe {
             handle: self.handle,
             permissions: self.permissions,
@@ -270,6 +273,7 @@ impl<'de> Deserialize<'de> for Stripe {
             is_modify_time_explicit: false,
             position: None,
             move_time: Timestamp(0),
+            last_use: None,
             xattrs: Xattrs::default(),
             reserved: None,
             inline_entries: encoded.inline_entries.map(Cow::into_owned),
@@ -283,6 +287,7 @@ impl<'de> Deserialize<'de> for Stripe {
                 StripeField::TimeOffsets(offsets) => stripe.time_offsets = unwrap_offsets(offsets),
                 StripeField::ParentLink(position) => stripe.position = Some(position),
                 StripeField::MoveTime(time) => stripe.move_time = time,
+                StripeField::LastUse(last_use) => stripe.last_use = Some(last_use.into()),
                 StripeField::Xattrs(xattrs) => stripe.xattrs = xattrs.into_owned(),
             }
         }

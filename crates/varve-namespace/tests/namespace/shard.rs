@@ -138,6 +138,7 @@ impl Shard {
             let context = PlanContext {
                 id: self.get_next_id(),
                 time: self.get_time(),
+                active_version: varve_proto::DISK_VERSION,
                 validation: ValidationContext {
                     caller: &self.caller,
                     is_full: false,

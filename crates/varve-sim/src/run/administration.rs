@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use varve_proto::MetadataServerSet;
+use varve_proto::{MetadataServerSet, ShardSet};
 use varve_replica::{ClusterMap, ReplicationRequest, ServerState};
 use varve_txn::coverage::record_mark;
 
@@ -178,6 +178,12 @@ impl Run {
             }
         }
         self.run_late_operations(PROGRESS_TIMEOUT);
+        // A recovery that the following faults interrupt would need another command.
+        let shards = ShardSet::from_count(self.cluster.get_config().get_shard_count());
+        let is_serving = self.cluster.run_until(PROGRESS_TIMEOUT, |cluster| {
+            shards.iter().all(|id| cluster.get_state_machine(id).is_some_and(|it| it.is_serving()))
+        });
+        assert!(is_serving, "a recovered shard does not serve");
         self.restart_servers(dead_servers);
         self.run_faults()
     }

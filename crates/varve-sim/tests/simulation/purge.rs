@@ -1,5 +1,9 @@
 //! The record of files' uses, and the removals that require its absence.
 
+mod clocks;
+mod directories;
+mod random_faults;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -35,7 +39,11 @@ fn write_file(cluster: &mut Cluster, path: &str) -> FileHandle {
 
 /// Returns a cluster in which `PATH` is twice `AGE` old.
 fn start_with_old_file() -> (Cluster, FileHandle) {
-    let mut cluster = Cluster::start_cluster(create_config(1, 1, 1));
+    start_with_config(create_config(1, 1, 1))
+}
+
+fn start_with_config(config: ClusterConfig) -> (Cluster, FileHandle) {
+    let mut cluster = Cluster::start_cluster(config);
     cluster.create_directory("/scratch", &[0]);
     cluster.create_directory("/scratch/run", &[OWNER_SERVER.0]);
     let file = write_file(&mut cluster, PATH);
@@ -224,6 +232,23 @@ fn file_is_in_use_until_its_close() {
         close_file(&mut cluster, file);
         cluster.run_for(AGE - SECOND);
         assert_eq!(purge_file(&mut cluster, handle), Err(Errno::ESTALE.into()));
+    }
+}
+
+#[test]
+fn file_is_in_use_until_its_node_crashes() {
+    for is_owner_restarted in [false, true] {
+        let (mut cluster, handle) = start_with_old_file();
+        let _file = open_file(&mut cluster);
+        cluster.run_for(2 * AGE);
+        cluster.apply_fault(Fault::RestartClient(READER));
+        if is_owner_restarted {
+            restart_owner(&mut cluster);
+        }
+        cluster.run_for(AGE - SECOND);
+        assert!(!is_selected(&mut cluster, Node::File(handle)));
+        cluster.run_for(AGE);
+        assert_eq!(purge_file(&mut cluster, handle), Ok(()));
     }
 }
 

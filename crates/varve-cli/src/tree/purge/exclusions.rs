@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use anyhow::{Context, ensure};
 use varve_client::Client;
 
-use super::resolve_directory;
+use super::{create_cluster_path, resolve_directory};
 use crate::client::find_client_error;
 use crate::operand::{CLUSTER_PREFIX, Operand, OperandResolver};
 use crate::text::{VarvePath, escape_bytes};
@@ -60,10 +60,12 @@ async fn resolve_pattern(
         let below_top = tops.map(|top| VarvePath(top.clone()).join_name(prefix));
         for path in below_top.chain([VarvePath(prefix.into())]) {
             match resolve_directory(client, resolver, &Operand(path)).await {
-                Ok((path, _)) => patterns.extend(
-                    [remainder, &escape_pattern(remainder)]
-                        .map(|remainder| [&escape_pattern(&path.0), remainder].concat()),
-                ),
+                Ok(directory) => {
+                    let path = escape_pattern(&create_cluster_path(&directory).0);
+                    patterns.extend(
+                        [remainder, &escape_pattern(remainder)].map(|it| [&path, it].concat()),
+                    )
+                }
                 Err(error) if find_client_error(&error).is_some_and(|it| it.is_retryable()) => {
                     return Err(error);
                 }
