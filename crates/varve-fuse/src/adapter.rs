@@ -383,6 +383,7 @@ impl Filesystem for Adapter {
         if let Some(result) = answer_xattr(caller, &name) {
             return reply.send_result(MetadataRead, result.map_err(Into::into));
         } else if is_acl_xattr(&name) && client.get_config().has_kernel_acls {
+            self.file_system.files.page_cache.discard_kernel_acl(number);
             let find_error = || namespace.find_acl_error(caller, number, &name).map(|it| Err(it.into()));
             let Some(reply) = self.dispatcher.try_walk_step(request, reply, find_error) else { return };
             let classifier = &self.file_system.classifier;

@@ -62,11 +62,16 @@ pub(crate) async fn run_flag_command(
         return Err(Errno::EOPNOTSUPP.into());
     }
     let client = caller.create_client(client)?;
+    // The project ID can change only while the inode is mutable.
+    let will_be_immutable = flags & bits.immutable != 0;
+    if is_immutable && !will_be_immutable {
+        client.set_immutable(node, false).await?;
+    }
     if new_project_id != project_id {
         client.set_project_of(node, new_project_id).await?;
     }
-    if is_immutable != (flags & bits.immutable != 0) {
-        client.set_immutable(node, !is_immutable).await?;
+    if will_be_immutable && !is_immutable {
+        client.set_immutable(node, true).await?;
     }
     Ok(Vec::new())
 }

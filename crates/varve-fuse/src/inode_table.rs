@@ -39,6 +39,9 @@ struct CachedInode {
     #[serde(skip)]
     permissions_time: Option<Instant>,
     link_target: Option<Bytes>,
+    /// The latest reply with a directory's access control list, which is empty if it had none.
+    #[serde(default)]
+    access_acl: Option<Vec<u8>>,
     /// Since the latest read, a reply has repeated old permissions or a placeholder.
     has_unverified_reply: bool,
     pending_refresh: Option<Arc<PendingRefresh>>,
@@ -52,6 +55,7 @@ impl CachedInode {
             attributes: None,
             permissions_time: None,
             link_target: None,
+            access_acl: None,
             has_unverified_reply: false,
             pending_refresh: None,
         })
@@ -213,6 +217,16 @@ impl InodeTable {
         if let Some(inode) = self.inodes.get_mut(&number) {
             inode.pending_refresh.take_if(|it| Arc::ptr_eq(it, refresh));
         }
+    }
+
+    pub(crate) fn record_access_acl(&mut self, number: INodeNo, acl: &[u8]) {
+        if let Some(inode) = self.inodes.get_mut(&number) {
+            acl.clone_into(inode.access_acl.get_or_insert_default());
+        }
+    }
+
+    pub(crate) fn find_access_acl(&self, number: INodeNo) -> Option<Vec<u8>> {
+        self.inodes.get(&number)?.access_acl.clone()
     }
 
     pub(crate) fn find_link_target(&self, number: INodeNo) -> Option<Bytes> {

@@ -27,17 +27,24 @@ pub(crate) fn open_subdirectory(parent: &OwnedFd, name: &Name) -> Result<OwnedFd
     rustix::fs::openat2(parent, name.as_bytes(), WALK_FLAGS, Mode::empty(), resolve_flags)
 }
 
-fn walk_from(root: OwnedFd, names: &[Name], mut end_step: impl FnMut()) -> Result<OwnedFd, Errno> {
+/// Makes the kernel request the attributes of the open `directory`.
+pub(crate) fn force_attribute_request(directory: &OwnedFd) -> Result<(), Errno> {
+    let flags = AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH;
+    rustix::fs::statx(directory, "", flags, StatxFlags::MODE).map(drop)
+}
+
+fn walk_from(
+    root: OwnedFd,
+    names: &[Name],
+    open_step: impl Fn(&OwnedFd, &Name) -> Result<OwnedFd, Errno>,
+) -> Result<OwnedFd, Errno> {
     let (last_name, parent_names) = names.split_last().expect("the root has no dentry");
-    let parent = parent_names
-        .iter()
-        .try_fold(root, |parent, name| open_subdirectory(&parent, name).inspect(|_| end_step()))?;
-    match open_subdirectory(&parent, last_name) {
+    let parent = parent_names.iter().try_fold(root, |parent, name| open_step(&parent, name))?;
+    match open_step(&parent, last_name) {
         // The lookup has succeeded, and found a mount point.
-        Ok(_) | Err(Errno::XDEV) => end_step(),
-        Err(errno) => return Err(errno),
+        Ok(_) | Err(Errno::XDEV) => Ok(parent),
+        Err(errno) => Err(errno),
     }
-    Ok(parent)
 }
 
 /// Holds no descriptor, which would make `umount` fail with `EBUSY`.
@@ -104,29 +111,30 @@ impl MountPoint {
     /// A mount that is detached or covered must be of type `fuseblk`.
     pub(crate) fn request_attributes(&self, names: &[Name]) -> Result<(), Errno> {
         let root = match self.open_root() {
-            Ok(_) if !names.is_empty() => return self.walk_path(names, || {}).map(drop),
+            Ok(_) if !names.is_empty() => {
+                return self.walk_path(names, open_subdirectory).map(drop);
+            }
             Ok(root) => root,
             Err(errno) => {
                 remount_device(makedev(self.device.0, self.device.1)).map_err(|_| errno)?
             }
         };
         if !names.is_empty() {
-            return walk_from(root, names, || {}).map(drop);
+            return walk_from(root, names, open_subdirectory).map(drop);
         }
-        let flags = AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH;
-        rustix::fs::statx(root, "", flags, StatxFlags::MODE).map(drop)
+        force_attribute_request(&root)
     }
 
-    /// Makes the kernel look up the directories `names`, from the root of the mount. Calls
-    /// `end_step` after each, and returns the parent of the last.
+    /// Makes the kernel look up the directories `names`, from the root of the mount, each with
+    /// `open_step`, which acts like [`open_subdirectory`]. Returns the parent of the last.
     pub(crate) fn walk_path(
         &self,
         names: &[Name],
-        mut end_step: impl FnMut(),
+        open_step: impl Fn(&OwnedFd, &Name) -> Result<OwnedFd, Errno>,
     ) -> Result<OwnedFd, Errno> {
-        match walk_from(self.open_root()?, names, &mut end_step) {
+        match walk_from(self.open_root()?, names, &open_step) {
             // A copy of the mount has no other mounts on its directories.
-            Err(Errno::XDEV) => walk_from(self.clone_mount()?, names, end_step),
+            Err(Errno::XDEV) => walk_from(self.clone_mount()?, names, open_step),
             result => result,
         }
     }

@@ -1,5 +1,6 @@
 //! Requests on entries and attributes, and the kernel's references that result from them.
 
+mod acl_cache;
 mod acl_reads;
 mod attribute_reads;
 mod entry_changes;
@@ -25,9 +26,11 @@ use varve_proto::{
     MonotonicTime, NewFile, Node, Permissions,
 };
 
+use self::acl_cache::DirectoryHandleCounts;
 pub(crate) use self::acl_reads::create_acl_refusal;
 pub(crate) use self::owner_watch::OwnerWatch;
 pub(crate) use self::permission_refresh::PendingRefresh;
+pub(crate) use self::root_squash::{check_squashed_root, is_squashed_root};
 pub(crate) use self::saved::SavedNamespace;
 use crate::attributes::{
     ReplyAttributes, create_partial_attributes, create_placeholder, read_directory_permissions,
@@ -52,6 +55,7 @@ pub struct Namespace {
     classifier: Arc<dyn CallClassifier>,
     inodes: Arc<Mutex<InodeTable>>,
     recent_lookups: Mutex<RecentLookups>,
+    directory_handles: DirectoryHandleCounts,
     pub(crate) prefetcher: Prefetcher,
     /// Set once the file system is mounted.
     relocator: OnceLock<Arc<Relocator>>,
@@ -68,6 +72,7 @@ impl Namespace {
             classifier,
             inodes,
             recent_lookups: Mutex::default(),
+            directory_handles: DirectoryHandleCounts::default(),
             relocator: OnceLock::new(),
             notifier: OnceLock::new(),
             protects_dentries: AtomicBool::new(false),

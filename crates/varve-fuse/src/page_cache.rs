@@ -200,6 +200,9 @@ impl PageCache {
             state.inode.count_handle(kind, 1);
         });
         reference.handle = Some((kind, Arc::downgrade(file)));
+        if self.context.client.get_config().has_kernel_acls {
+            self.discard_kernel_acl(reference.file.number);
+        }
         self.context.inode_directory.hold_mount().await;
         reference
     }
@@ -210,6 +213,16 @@ impl PageCache {
 
     pub(crate) fn find_open_file(&self, number: INodeNo) -> Option<Arc<CachedFile>> {
         Some(self.table.lock().open_files.get(&number)?.0.clone())
+    }
+
+    /// If the regular file `number` is open, makes the kernel drop its access control list, and not cache
+    /// the reply to a pending GETXATTR of it. See `namespace/acl_cache.rs`.
+    pub(crate) fn discard_kernel_acl(&self, number: INodeNo) {
+        // `ClosedFiles` assumes that no notification discards a reply, so the table stays locked.
+        let table = self.table.lock();
+        if table.open_files.contains_key(&number) {
+            self.context.notifier.discard_pending_attributes(number);
+        }
     }
 
     /// Returns what the reply to `request` may carry, once the kernel is ready for it.

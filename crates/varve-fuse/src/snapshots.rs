@@ -34,7 +34,7 @@ use crate::convert::{convert_attributes, convert_name};
 use crate::directory::{DOT_OFFSET, ListedEntry, NAMES_OFFSET, OpenDirectories};
 use crate::file::convert_open_flags;
 use crate::handle_table::HandleTable;
-use crate::namespace::create_acl_refusal;
+use crate::namespace::{check_squashed_root, create_acl_refusal, is_squashed_root};
 use crate::reply::Opened;
 use crate::system_call::SystemCall;
 
@@ -169,6 +169,17 @@ impl SnapshotTrees {
             _ => false,
         };
         if is_refused { Err(Errno::EROFS) } else { Ok(()) }
+    }
+
+    /// Applies [`check_squashed_root`] to a GETATTR of `number`.
+    async fn refuse_squashed_root(&self, caller: Caller, number: INodeNo) -> Result<(), Error> {
+        if number == CATALOG_NUMBER || !is_squashed_root(&self.client, caller) {
+            return Ok(());
+        }
+        let SnapshotNode { view, node, .. } = self.nodes.get_node(number)?;
+        let client = caller.create_primary_client(&view.client);
+        let attributes = client.get_attributes_of(node).await?;
+        check_squashed_root(&StackClassifier, &client, caller, &attributes).await
     }
 
     fn get_directory(&self, number: INodeNo) -> Result<(Arc<View>, DirectoryHandle), Errno> {

@@ -26,7 +26,13 @@ bitflags::bitflags! {
         const FSETID = 1 << 4;
         const SYS_ADMIN = 1 << 21;
         const MKNOD = 1 << 27;
+        const _ = Self::LINUX_IMMUTABLE.bits();
     }
+}
+
+impl CapabilitySet {
+    /// It is an unnamed flag, so that its JSON is a number, which programs of format 5 can read.
+    pub const LINUX_IMMUTABLE: Self = Self::from_bits_retain(1 << 9);
 }
 
 /// Consecutive user or group IDs.

@@ -68,6 +68,8 @@ impl Model {
         errnos.insert_if(matches!(change, XattrChange::Create(_)), Errno::EEXIST);
         let (key, inode) =
             errnos.require_present(self.find_inode(node.get_inode())).ok_or(errnos)?;
+        let changes_project = name == PROJECT_XATTR && number != Some(inode.project_id);
+        errnos.insert_if(inode.is_immutable && changes_project, Errno::EPERM);
         errnos.into_result()?;
         let (mut inode, number) = (inode.clone(), number.unwrap_or_default());
         match name {

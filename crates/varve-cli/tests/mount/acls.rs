@@ -187,3 +187,61 @@ umask 077; touch plain/new; getfacl -cn "$FIRST/plain/new" | grep other
     let output = run_with_program(&mounts, &format!("USER='{NON_MEMBER}'{script}"));
     assert_eq!(output, "100100 unsupported\nother::r--\n");
 }
+
+/// Root does not own the inodes, so the check of each `open` reads the list before the descriptor exists.
+#[test]
+fn descriptor_returns_the_acl_that_another_node_has_set() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+import subprocess
+def read_acl(target, name):
+    try:
+        return os.getxattr(target, f"system.posix_acl_{name}")
+    except OSError as error:
+        assert error.errno == errno.ENODATA, error
+create_file("file"), os.mkdir("directory")
+commands = ["setfacl -m u:7:r,u:8:r", "setfacl -x u:7", "chmod g+w", "setfacl -b", "setfacl -m u:9:w"]
+for path, extra_commands in (("file", []), ("directory", ["setfacl -m d:u:7:r", "setfacl -x d:u:7", "setfacl -k"])):
+    os.chown(path, 1001, 1001)
+    descriptor = os.open(path, os.O_RDONLY)
+    for command in commands + extra_commands:
+        subprocess.run([*command.split(), f"{SECOND}/{path}"], check=True)
+        for name in ("access", "default"):
+            assert read_acl(descriptor, name) == read_acl(f"{SECOND}/{path}", name), (path, command, name)
+"#;
+    mounts.run_race(script);
+}
+
+#[test]
+fn removed_directory_keeps_its_acl() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script(
+        "install -d -o 1001 -m 700 shared; setfacl -m u:1002:rwx,d:u:1002:rx shared
+         mkdir shared/granted; mkdir -m 755 plain; chmod 777 .",
+    );
+    let script = r#"
+become_user()
+for path in ("shared/granted", "plain"):
+    os.chdir(f"{FIRST}/{path}"), os.stat("."), os.rmdir(f"{SECOND}/{path}")
+    print(capture_errno(os.stat, "file"), capture_errno(os.chdir, ".."))
+"#;
+    assert_eq!(mounts.run_race(script), "ENOENT ok\nENOENT ok\n");
+}
+
+#[test]
+fn walk_that_an_acl_permits_is_not_refused_beside_a_removal() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script("install -d -o 1001 -m 700 shared; setfacl -m u:1002:rx,d:u:1002:rx shared");
+    let script = r#"
+def walk_directory():
+    become_user()
+    for _ in iterate_rounds(20_000):
+        for function, path in ((os.stat, "shared/run/file"), (os.listdir, "shared/run")):
+            with contextlib.suppress(FileNotFoundError):
+                function(path)
+walk = Call(walk_directory)
+with repeat_in_background(lambda: (os.mkdir(f"{SECOND}/shared/run"), os.rmdir(f"{SECOND}/shared/run"))):
+    print(walk.wait_for_result())
+"#;
+    assert_eq!(mounts.run_race(script), "ok\n");
+}

@@ -80,3 +80,32 @@ fn only_root_sets_the_flag_or_the_project_and_other_flags_are_refused() {
     let script = format!("{NON_MEMBER} lsattr -dp directory directory/file | tr -d ' -'");
     assert_eq!(mounts.run_script(&script), "7Pdirectory\n7directory/file\n");
 }
+
+#[test]
+fn flag_needs_cap_linux_immutable_on_each_route() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script("touch file other; setpriv --bounding-set -sys_admin chattr +i file");
+    for command in [
+        "chattr -i file",
+        "setfattr -x system.varve.immutable file",
+        "setfattr -n system.varve.immutable -v 1 other",
+    ] {
+        let command = format!("setpriv --bounding-set -linux_immutable {command}");
+        expect_denial(&mounts, "", &command, "not permitted");
+    }
+    expect_denial(&mounts, "", "rm file", "not permitted");
+    mounts.run_script("setpriv --bounding-set -sys_admin chattr -i file; rm file other");
+}
+
+#[test]
+fn immutable_file_keeps_its_copies_and_its_project() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script("head -c 100000 /dev/urandom > file; chattr -p 7 file; chattr +i file");
+    let cluster = &mounts.cluster;
+    cluster
+        .run_command(["layout", "varve:/file", "--set-data-replicas", "1"])
+        .expect_failure(1, &["EPERM"]);
+    cluster.run_command(["project", "set", "8", "varve:/file"]).expect_failure(1, &["EPERM"]);
+    expect_denial(&mounts, "", "chattr -p 8 file", "not permitted");
+    assert_eq!(mounts.run_script("chattr -i -p 9 file; lsattr -p file | tr -d ' -'"), "9file\n");
+}

@@ -190,3 +190,16 @@ for create in (os.mknod, create_file):
 "#;
     assert_eq!(mounts.run_race(script), "{'ok'}\n{'ok'}\n");
 }
+
+#[test]
+fn attributes_of_a_directory_that_is_replaced_continually_can_be_set() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"
+os.mkdir("run"), os.mkdir("staging-0"), os.mkdir("staging-1")
+create_replacer = lambda path: lambda: (os.mkdir(path), os.rename(path, "run/current"))
+changes = [(os.chmod, 0o700), (os.utime, (1, 1))]
+with repeat_in_background(*(create_replacer(f"staging-{index}/new") for index in range(2))):
+    print({capture_errno(change, "run/current", value) for _ in iterate_rounds(300, seconds=3) for change, value in changes})
+"#;
+    assert_eq!(mounts.run_race(script), "{'ok'}\n");
+}

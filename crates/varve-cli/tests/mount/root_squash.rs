@@ -134,3 +134,16 @@ fn access_to_a_directory_is_granted_without_kernel_stacks() {
         Ok(())
     });
 }
+
+#[test]
+fn access_in_a_snapshot_reports_what_the_servers_permit() {
+    let script = r#"
+subprocess.run([VARVE, "snapshot", "create", "--admin", "--config", f"{os.environ['CLUSTER']}/cluster.toml", "daily"], check=True, stdout=subprocess.DEVNULL)
+os.chdir(f"{FIRST}/.snapshots/daily/home")
+paths = "file-600 file-644 directory-600 directory-711 directory-755 directory-711/file".split()
+print(*(os.access(path, os.R_OK) for path in paths), {capture_errno(os.stat, path) for path in paths})
+"#;
+    let script = format!("VARVE = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
+    let Some(output) = run_as_squashed_root(&script) else { return };
+    assert_eq!(output, "False True False False True True {'ok'}\n");
+}

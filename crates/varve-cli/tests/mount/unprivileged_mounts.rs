@@ -1,12 +1,20 @@
 //! Mounts that cannot inspect their callers: those of ordinary users, and those in containers.
 
+use varve_cluster::testing::expect_failure;
+
 use crate::fixture::MountedCluster;
 use crate::local_access::start_accessible_mounts;
+use crate::permissions::start_unreplicated_shared_mounts;
 
 /// Runs a Python `script` as an ordinary user, who has mounted the cluster on `MOUNT`.
 pub(crate) fn run_with_user_mount(mounts: &MountedCluster, script: &str) -> String {
-    let program = env!("CARGO_BIN_EXE_varve");
-    mounts.run_race(&format!("VARVE = {program:?}\n{}{script}", include_str!("user_mount.py")))
+    run_as_root_and_user(mounts, "", script)
+}
+
+/// Like [`run_with_user_mount`], after the same process has run `root_script` as root.
+fn run_as_root_and_user(mounts: &MountedCluster, root_script: &str, script: &str) -> String {
+    let (program, setup) = (env!("CARGO_BIN_EXE_varve"), include_str!("user_mount.py"));
+    mounts.run_race(&format!("VARVE = {program:?}\n{root_script}{setup}{script}"))
 }
 
 fn run_in_user_mount(mounts: &MountedCluster, script: &str) -> String {
@@ -103,10 +111,6 @@ os.mkdir(PAUSED_MOUNT := f"{LOCAL}/paused")
 subprocess.run([f"{LOCAL}/varve", "mount", "--config", f"{CLUSTER}/cluster.toml", PAUSED_MOUNT], check=True)
 atexit.register(subprocess.run, ["fusermount3", "-u", "-z", PAUSED_MOUNT], check=True)
 os.mkdir("new"), os.mkdir("target"), os.symlink(f"{MOUNT}/target", "link")
-def permit_tracing() -> None:
-    """Yama may hide a caller from all but its ancestors. Without Yama, this call fails."""
-    PR_SET_PTRACER, PR_SET_PTRACER_ANY = 0x59616D61, ctypes.c_ulong(-1)
-    LIBC.prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY)
 def measure_rename(index: int) -> float:
     os.makedirs(f"old/{index}"), create_file(f"old/{index}/file")
     descriptor = os.open(f"old/{index}", os.O_PATH)
@@ -180,4 +184,123 @@ print("Linux 6.16" in mount_for_writable_mappings(command))
     let script = format!("VARVE = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
     let is_refused = if crate::fixture::get_kernel_version() >= [6, 16] { "False" } else { "True" };
     assert_eq!(mounts.run_contents_script(&script), format!("True\ndata\n{is_refused}\n"));
+}
+
+#[test]
+fn working_directory_follows_a_move_below_directories_that_the_user_cannot_search() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script(
+        "install -d -m 777 archive/private/year run; touch archive/private/year/marker
+         chmod 750 archive; chmod 700 archive/private",
+    );
+    let archive_call = r#"
+def move_directory():
+    wait_until(lambda: os.path.exists(f"{SECOND}/run/started"))
+    os.rename(f"{SECOND}/run", f"{SECOND}/archive/private/year/run"), os.mkdir(f"{SECOND}/run")
+move = Call(move_directory)
+"#;
+    let script = r#"
+os.chdir(f"{MOUNT}/run"), create_file("started")
+assert move.wait_for_result() == "ok"
+print(capture_errno(os.stat, "../marker"))
+wait_for_working_directory(f"{MOUNT}/archive/private/year/run")
+print(capture_errno(os.chdir, f"{MOUNT}/archive"), os.stat(f"{MOUNT}/archive").st_uid)
+"#;
+    assert_eq!(run_as_root_and_user(&mounts, archive_call, script), "ok\nEACCES 0\n");
+}
+
+/// `split_directory(use_path)` returns whether a directory that another node has moved gets a second
+/// holder of its lock, if `use_path` is the first call on its new path.
+const SPLIT_DIRECTORY: &str = r#"
+permit_tracing()
+indexes = itertools.count()
+def split_directory(use_path, target="archive"):
+    index = next(indexes)
+    os.makedirs(f"{index}/scratch/run"), os.mkdir(f"{index}/archive")
+    fcntl.flock(os.open(f"{index}/scratch/run", os.O_RDONLY), fcntl.LOCK_EX)
+    path = f"{index}/{target}/moved"
+    os.rename(f"{SECOND}/{index}/scratch/run", f"{SECOND}/{path}")
+    use_path(path)
+    return capture_errno(fcntl.flock, os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB) != "EAGAIN"
+"#;
+
+#[test]
+fn moved_directory_keeps_its_lock_on_a_user_mount() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+calls = [os.stat, os.listdir, lambda path: os.mkdir(f"{path}/output"), lambda path: capture_errno(os.mkdir, path)]
+print({split_directory(call, target) for call in calls for target in ("scratch", "archive")})
+"#;
+    assert_eq!(run_in_user_mount(&mounts, &[SPLIT_DIRECTORY, script].concat()), "{False}\n");
+}
+
+#[test]
+fn working_directory_survives_a_lookup_of_its_new_path_on_a_user_mount() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+permit_tracing(), os.mkdir("archive")
+for index in range(5):
+    os.chdir(MOUNT), os.mkdir("run")
+    job, path = os.open("run", os.O_PATH), f"{MOUNT}/archive/{index}"
+    os.rename(f"{SECOND}/run", f"{SECOND}/archive/{index}")
+    os.stat(path)
+    other = subprocess.Popen(["cat"], cwd=path, stdin=subprocess.PIPE)
+    os.fchdir(job), os.stat("..")
+    other.communicate()
+    wait_for_working_directory(path)
+"#;
+    run_in_user_mount(&mounts, script);
+}
+
+#[test]
+fn untraceable_caller_splits_a_moved_directory() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = "set_traceable(False), print(split_directory(os.stat))";
+    let output = run_in_user_mount(&mounts, &[SPLIT_DIRECTORY, script].concat());
+    expect_failure("names-25", || {
+        anyhow::ensure!(output == "False\n", "two descriptors hold the directory's lock");
+        Ok(())
+    });
+}
+
+#[test]
+fn append_on_a_detached_user_mount_has_its_offset_after_a_truncation() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+write_file("log", b"x" * 20_000)
+log = os.open("log", os.O_WRONLY | os.O_APPEND)
+atexit.unregister(subprocess.run)
+subprocess.run(["fusermount3", "-u", "-z", MOUNT], check=True)
+os.truncate(f"{SECOND}/log", 100), os.write(log, b"y" * 10)
+print(os.lseek(log, 0, os.SEEK_CUR)), os.close(log)
+assert read_file(f"{SECOND}/log") == b"x" * 100 + b"y" * 10
+"#;
+    let output = run_contents_script(&mounts, script);
+    expect_failure("bytes-58", || {
+        anyhow::ensure!(output == "110\n", "the offset is {output}");
+        Ok(())
+    });
+}
+
+#[test]
+fn truncation_needs_no_shard_of_the_root_beside_a_reader() {
+    let Some(mounts) = start_unreplicated_shared_mounts() else { return };
+    mounts.cluster.run_successfully(["mkdir", "--servers", "2", "varve:/run"]);
+    let script = r#"
+write_file("run/log", b"x" * 6000)
+writer, reader = os.open("run/log", os.O_RDWR), os.open(f"{SECOND}/run/log", os.O_RDONLY)
+os.fsync(writer), os.read(reader, 9000)
+with pause_servers("mds-0", "mds-1"):
+    # The leases on the root expire.
+    time.sleep(4)
+    truncation = Call(os.ftruncate, writer, 100)
+    time.sleep(3)
+    print(os.waitid(os.P_PID, truncation.process_id, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None)
+assert truncation.wait_for_result() == "ok"
+"#;
+    let output = mounts.run_contents_script(script);
+    expect_failure("bytes-59", || {
+        anyhow::ensure!(output == "True\n", "`ftruncate` waits for the root's shards");
+        Ok(())
+    });
 }

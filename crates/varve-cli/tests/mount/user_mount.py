@@ -12,6 +12,12 @@ def set_traceable(is_traceable):
     assert LIBC.prctl(PR_SET_DUMPABLE, ctypes.c_ulong(is_traceable)) == 0
 
 
+def permit_tracing() -> None:
+    """Yama may hide a caller from all but its ancestors. Without Yama, this call fails."""
+    PR_SET_PTRACER, PR_SET_PTRACER_ANY = 0x59616D61, ctypes.c_ulong(-1)
+    LIBC.prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY)
+
+
 assert LIBC.unshare(CLONE_NEWNS) == 0
 subprocess.run(["mount", "--make-rslave", "/"], check=True)
 subprocess.run(["mount", "-t", "tmpfs", "none", LOCAL], check=True)

@@ -8,7 +8,7 @@ use std::sync::{LazyLock, Once};
 use fuser::INodeNo;
 use rustix::thread::{CapabilitySet, capabilities};
 use varve_client::{Client, Error};
-use varve_proto::{ACCESS_ACL_XATTR, Acl, Attributes, Errno, Permissions, Query};
+use varve_proto::{ACCESS_ACL_XATTR, Acl, Attributes, Errno, Node, Permissions, Query};
 
 use super::Namespace;
 use crate::caller::Caller;
@@ -61,6 +61,10 @@ pub(crate) fn create_acl_refusal() -> Error {
 }
 
 impl Namespace {
+    fn is_own_call(&self, caller: Caller) -> bool {
+        is_own_thread(caller.thread_id) || self.find_own_walk(caller).is_some()
+    }
+
     /// Returns the reply if it is an error that needs no server, as for an inode without a list.
     pub(crate) fn find_acl_error(
         &self,
@@ -70,12 +74,22 @@ impl Namespace {
     ) -> Option<Errno> {
         // The mount's own calls must not wait for a server. Their capability overrides this result,
         // and the kernel would give any other to its concurrent checks too.
-        let is_own_call = is_own_thread(caller.thread_id) || self.find_own_walk(caller).is_some();
-        if is_own_call && *OVERRIDES_PERMISSIONS {
+        if self.is_own_call(caller) && *OVERRIDES_PERMISSIONS {
             return Some(Errno::EACCES);
         }
-        let query = Query::GetXattr { node: self.get_node(number), name: name.into() };
-        self.client.query_cache(&query)?.err()
+        let node = self.get_node(number);
+        if self.is_open_directory(node) {
+            return None;
+        }
+        let errno = self.client.query_cache(&Query::GetXattr { node, name: name.into() })?.err()?;
+        if errno == Errno::ENODATA && node.is_directory() && name == ACCESS_ACL_XATTR {
+            self.inodes.lock().record_access_acl(number, &[]);
+        }
+        Some(errno)
+    }
+
+    fn is_open_directory(&self, node: Node) -> bool {
+        node.is_directory() && self.directory_handles.has_handle(node.get_inode())
     }
 
     /// Follows [`Self::find_acl_error`]. Both leave the record of the caller's walk as it is.
@@ -86,14 +100,64 @@ impl Namespace {
         name: Vec<u8>,
     ) -> Result<Vec<u8>, Error> {
         let client = caller.create_primary_client(&self.client);
-        match Box::pin(client.get_xattr_of(self.get_node(number), &name)).await {
-            Err(error) if error == Errno::ENOENT => {
+        let node = self.get_node(number);
+        if self.is_open_directory(node) {
+            self.discard_kernel_acls(number, !self.is_own_call(caller)).await;
+        }
+        let is_directory_acl = node.is_directory() && name == ACCESS_ACL_XATTR;
+        let result = Box::pin(client.get_xattr_of(node, &name)).await;
+        match &result {
+            Ok(acl) if is_directory_acl => self.inodes.lock().record_access_acl(number, acl),
+            Err(Error::Errno(Errno::ENODATA)) if is_directory_acl => {
+                self.inodes.lock().record_access_acl(number, &[])
+            }
+            Err(Error::Errno(Errno::ENOENT)) => {
+                if is_directory_acl
+                    && let Some(acl) = Box::pin(self.find_removed_acl(caller, number)).await?
+                {
+                    return if acl.is_empty() { Err(Errno::ENODATA.into()) } else { Ok(acl) };
+                }
                 // The GETATTR was answered from these. Without the list, the mask would be the group's.
                 let last_known = self.inodes.lock().find_attributes(number);
                 let had_acl = name == ACCESS_ACL_XATTR && last_known.is_some_and(|it| it.has_acl);
-                Err(if had_acl { Errno::ESTALE } else { Errno::ENODATA }.into())
+                return Err(if had_acl { Errno::ESTALE } else { Errno::ENODATA }.into());
             }
-            result => result,
+            _ => {}
+        }
+        result
+    }
+
+    /// Returns the list for a check of the removed directory `number`, which is empty for none. If the
+    /// mount has never read it, the check takes effect on the name that `caller` has looked up: that is
+    /// absent, or has a replacement, which must have the same owners and mode.
+    async fn find_removed_acl(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let last_acl = self.inodes.lock().find_access_acl(number);
+        let node = self.get_node(number);
+        let entry = self.with_record(caller, |record| record.find_node_entry(node).cloned());
+        let (None, Some(entry)) = (&last_acl, entry) else { return Ok(last_acl) };
+        let permissions = self.inodes.lock().find_attributes(number).map(|it| it.permissions);
+        let client = caller.create_client(&self.client)?;
+        let mut removed_node = node;
+        loop {
+            let replacement = client.lookup_at(entry.parent, entry.key.name.clone()).await?;
+            if replacement == removed_node || !replacement.is_directory() {
+                return Ok(None);
+            }
+            let read_acl = async {
+                if Some(client.get_permissions_of(replacement).await?) != permissions {
+                    return Ok(None);
+                }
+                client.get_xattr_of(replacement, ACCESS_ACL_XATTR).await.map(Some)
+            };
+            match read_acl.await {
+                Err(Error::Errno(Errno::ENOENT)) => removed_node = replacement,
+                Err(Error::Errno(Errno::ENODATA)) => return Ok(Some(Vec::new())),
+                result => return result,
+            }
         }
     }
 }

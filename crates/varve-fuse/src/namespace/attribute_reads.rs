@@ -6,8 +6,8 @@ use fuser::INodeNo;
 use varve_client::{Client, Error};
 use varve_proto::{Attributes, ContentState, DirectoryHandle, Errno, Node};
 
-use super::Namespace;
 use super::acl_reads::refuse_unapplied_acl;
+use super::{Namespace, check_squashed_root};
 use crate::attributes::{
     ReplyAttributes, find_leased_attributes, read_attributes, read_directory_permissions,
 };
@@ -73,7 +73,7 @@ impl Namespace {
             result => result?,
         };
         refuse_unapplied_acl(&client, &attributes).await?;
-        self.check_squashed_root(&client, caller, &attributes).await?;
+        check_squashed_root(&*self.classifier, &client, caller, &attributes).await?;
         let pending_refresh = self.inodes.lock().find_pending_refresh(number);
         if let Some(refresh) = pending_refresh {
             Box::pin(self.prepare_permission_check(caller, number, &refresh)).await?;

@@ -15,6 +15,7 @@ use crate::dentry_table::DentryState;
 use crate::inode_table::DentryKey;
 use crate::lookup::{EntryContents, read_entry};
 use crate::recent_lookup::FoundEntry;
+use crate::system_call::SystemCall;
 
 /// A repeated walk is assumed to end within this time.
 const RETRY_DURATION: Duration = Duration::from_secs(5);
@@ -228,7 +229,19 @@ impl Namespace {
                 .filter(|&it| !self.inodes.lock().dentries.is_shared(it));
             let may_retry = retry_time.is_none_or(|time| time.elapsed() > RETRY_DURATION)
                 && self.relocator.get().is_some_and(|it| it.mount_point.is_attached());
-            hints = Some((LookupOrigin::read_origin(caller.thread_id).await, may_retry));
+            hints = Some((read_move_origin(caller).await, may_retry));
         }
     }
+}
+
+/// Classifies the LOOKUP of a moved directory. Without a stack, it counts as a walk if the system call
+/// is no rename, because only a rename holds the lock that a move needs. If it is a revalidation, the
+/// kernel's next LOOKUP makes the move.
+async fn read_move_origin(caller: Caller) -> LookupOrigin {
+    let origin = LookupOrigin::read_origin(caller.thread_id).await;
+    if origin != LookupOrigin::default() {
+        return origin;
+    }
+    let call = SystemCall::read_call(caller.thread_id).await;
+    LookupOrigin { is_walk: call.is_some_and(|it| it.find_rename_kind().is_none()), ..origin }
 }

@@ -15,17 +15,21 @@ use varve_client::{Error, PermissionPin};
 use varve_proto::{DirectoryHandle, Errno, InodeId, Node};
 
 use super::Namespace;
+use super::acl_cache::CountedHandle;
 use crate::attributes::read_directory_permissions;
 use crate::convert::convert_inode;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Lasts as long as a directory's handle.
-pub(crate) struct OwnerWatch(AbortHandle);
+pub(crate) struct OwnerWatch {
+    task: AbortHandle,
+    _handle: CountedHandle,
+}
 
 impl Drop for OwnerWatch {
     fn drop(&mut self) {
-        self.0.abort();
+        self.task.abort();
     }
 }
 
@@ -44,8 +48,7 @@ impl Namespace {
         };
         let permissions = pin.as_ref().map(|pin| pin.permissions);
         let (sender, subscription) = oneshot::channel();
-        let task = tokio::spawn(self.keep_subscription(directory, pin, sender));
-        let watch = OwnerWatch(task.abort_handle());
+        let watch = self.start_watch(directory, pin, sender);
         if let Some(permissions) = permissions {
             if !self.inodes.lock().has_applied_permissions(number, permissions) {
                 Box::pin(self.refresh_number(number)).await;
@@ -53,13 +56,25 @@ impl Namespace {
         } else if !client.get_unreachable_shards().contains(directory.inode.get_owner_shard()) {
             _ = timeout(client.get_config().lease_term, subscription).await;
         }
+        if client.get_config().has_kernel_acls {
+            self.discard_kernel_acls(number, true).await;
+        }
         Ok(Some(watch))
     }
 
     /// For a directory that was open before a restart.
     pub(crate) fn restore_watch(&'static self, directory: DirectoryHandle) -> OwnerWatch {
-        let task = tokio::spawn(self.keep_subscription(directory, None, oneshot::channel().0));
-        OwnerWatch(task.abort_handle())
+        self.start_watch(directory, None, oneshot::channel().0)
+    }
+
+    fn start_watch(
+        &'static self,
+        directory: DirectoryHandle,
+        pin: Option<PermissionPin>,
+        completion: oneshot::Sender<()>,
+    ) -> OwnerWatch {
+        let task = tokio::spawn(self.keep_subscription(directory, pin, completion)).abort_handle();
+        OwnerWatch { task, _handle: self.directory_handles.add_handle(directory.inode) }
     }
 
     /// Drops `completion` once the subscription is complete.

@@ -1,4 +1,4 @@
-//! A SETATTR whose file another node has replaced since the caller's lookup.
+//! A SETATTR whose inode another node has replaced since the caller's lookup.
 
 use varve_client::{Client, Error, OpenOptions};
 use varve_proto::{Errno, Node};
@@ -23,10 +23,10 @@ impl Namespace {
         change: impl Fn() -> F,
     ) -> Result<(), Error> {
         let stale_entry = self.with_record(caller, |record| record.stale_change.take());
-        let result = change().await;
-        let (Node::File(file), true) = (node, is_missing(&result)) else {
+        let mut result = change().await;
+        if !is_missing(&result) {
             return result.map_err(report_stale_inode);
-        };
+        }
         let entry = self.with_record(caller, |record| record.find_node_entry(node).cloned());
         let entry = entry.ok_or(Errno::ESTALE)?;
         let Some((_, stale_node)) = stale_entry.filter(|(key, _)| *key == entry.key) else {
@@ -38,11 +38,13 @@ impl Namespace {
             return Err(Errno::ESTALE.into());
         }
         // A file without links can be truncated only while it is open.
-        let open = client.open_linked_file(file, OpenOptions::WRITE, Some(entry.link_time));
-        let result = match Box::pin(open).await {
-            Ok(_open_file) => Box::pin(change()).await,
-            Err(_) => result,
-        };
+        let (options, link_time) = (OpenOptions::WRITE, Some(entry.link_time));
+        if let Node::File(file) = node
+            && let Ok(_open_file) =
+                Box::pin(client.open_linked_file(file, options, link_time)).await
+        {
+            result = Box::pin(change()).await;
+        }
         // The change then takes effect at the end of the inode, where no call can observe it.
         if is_missing(&result) && is_missing(&Box::pin(client.get_permissions_of(node)).await) {
             return Ok(());

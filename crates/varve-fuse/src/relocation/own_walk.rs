@@ -1,9 +1,11 @@
 //! The path walk with which the mount's own thread moves a dentry, and the replies to it.
 
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::INodeNo;
+use rustix::io::Errno as SystemErrno;
 use varve_client::Error;
 use varve_proto::{Errno, Name, Node};
 
@@ -12,7 +14,7 @@ use crate::attributes::{ReplyAttributes, read_directory_permissions};
 use crate::dentry_table::{DentryState, OwnMove};
 use crate::inode_table::DentryKey;
 use crate::lookup::{EntryContents, read_entry};
-use crate::mount_point::open_subdirectory;
+use crate::mount_point::{force_attribute_request, open_subdirectory};
 use crate::own_thread::run_on_own_thread;
 
 /// A directory whose true name belongs to the dentry of its primary number. It moves to a temporary
@@ -29,6 +31,8 @@ pub(super) struct OwnWalk {
     displaced: Option<DisplacedDirectory>,
     /// The move that the latest reply asks of the kernel, and the state that results.
     pending_move: Option<(OwnMove, DentryState)>,
+    /// The reply to its GETATTR shows the mount's user as an owner with search permission.
+    overrides_owner: bool,
 }
 
 impl Relocator {
@@ -66,24 +70,52 @@ impl Relocator {
             let name = std::mem::replace(last_name, temporary_name.clone());
             DisplacedDirectory { number, name, temporary_name }
         });
-        self.own_walks
-            .lock()
-            .insert(thread_id, OwnWalk { displaced: displaced.clone(), pending_move: None });
-        let end_step = || {
-            let pending_move =
-                self.own_walks.lock().get_mut(&thread_id).and_then(|it| it.pending_move.take());
-            if let Some((own_move, state)) = pending_move {
+        let walk = OwnWalk { displaced: displaced.clone(), ..OwnWalk::default() };
+        self.own_walks.lock().insert(thread_id, walk);
+        let open_step = |parent: &OwnedFd, name: &Name| {
+            let result = self.open_without_permission_check(thread_id, parent, name);
+            if let Ok(_) | Err(SystemErrno::XDEV) = result
+                && let Some((own_move, state)) =
+                    self.update_walk(thread_id, |walk| walk.pending_move.take())
+            {
                 self.inodes.lock().dentries.end_move(own_move, state, read_time);
             }
+            result
         };
-        let result = self.mount_point.walk_path(&path, end_step);
+        let result = self.mount_point.walk_path(&path, open_step);
         if let (Ok(parent), Some(displaced)) = (&result, displaced) {
             self.own_walks.lock().insert(thread_id, OwnWalk::default());
             // This revalidation fails, which detaches the dentry.
-            _ = open_subdirectory(parent, &displaced.temporary_name);
+            _ = self.open_without_permission_check(thread_id, parent, &displaced.temporary_name);
         }
         self.own_walks.lock().remove(&thread_id);
         result.map(drop)
+    }
+
+    fn update_walk<T>(&self, thread_id: u32, update: impl FnOnce(&mut OwnWalk) -> T) -> T {
+        update(self.own_walks.lock().get_mut(&thread_id).expect("the thread is in `walk_path`"))
+    }
+
+    /// Like [`open_subdirectory`], even if the mount's user may not search `parent`. For that one check,
+    /// the kernel gets that user as the owner, which gives no permission to any other. The servers still
+    /// check the lookups and listings of a concurrent call.
+    fn open_without_permission_check(
+        &self,
+        thread_id: u32,
+        parent: &OwnedFd,
+        name: &Name,
+    ) -> rustix::io::Result<OwnedFd> {
+        match open_subdirectory(parent, name) {
+            Err(SystemErrno::ACCESS) => {}
+            result => return result,
+        }
+        self.update_walk(thread_id, |walk| walk.overrides_owner = true);
+        let result = open_subdirectory(parent, name);
+        self.update_walk(thread_id, |walk| walk.overrides_owner = false);
+        _ = force_attribute_request(parent);
+        // The reply to another caller has overtaken the override, so the walk must be repeated.
+        result
+            .map_err(|errno| if errno == SystemErrno::ACCESS { SystemErrno::STALE } else { errno })
     }
 
     /// Returns whether `number` is primary, and makes it so unless a process works in the dentry that
@@ -192,8 +224,13 @@ impl Relocator {
         };
         let last_known = self.inodes.lock().find_attributes(number);
         let read_time = Instant::now();
-        let attributes = read_directory_permissions(&self.client, directory, last_known).await?;
+        let mut attributes =
+            read_directory_permissions(&self.client, directory, last_known).await?;
         self.inodes.lock().update_attributes(number, attributes, read_time);
+        if self.own_walks.lock().get(&thread_id).is_some_and(|walk| walk.overrides_owner) {
+            attributes.permissions.uid = rustix::process::geteuid().as_raw();
+            attributes.permissions.mode |= libc::S_IXUSR as u16;
+        }
         Ok(attributes.into())
     }
 }

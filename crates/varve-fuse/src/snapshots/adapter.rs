@@ -35,7 +35,8 @@ pub(crate) struct SnapshotAdapter {
 
 impl SnapshotAdapter {
     pub(super) fn get_attribute_timeout(&self) -> Duration {
-        if self.is_read_only { CACHE_TIMEOUT } else { Duration::ZERO }
+        let needs_checks = !self.is_read_only || self.trees.client.has_root_squash();
+        if needs_checks { Duration::ZERO } else { CACHE_TIMEOUT }
     }
 }
 
@@ -94,11 +95,14 @@ impl Filesystem for SnapshotAdapter {
 
     fn getattr(&self, request: &Request, number: INodeNo, handle: Option<HandleNumber>, reply: ReplyAttr) {
         let (trees, caller) = (self.trees, Caller::from(request));
-        let may_check_access = handle.is_none() && !self.is_read_only;
+        let (may_check_access, is_read_only) = (handle.is_none(), self.is_read_only);
         let reply = CachedReply(reply, self.get_attribute_timeout());
         self.dispatcher.run_operation(request, MetadataRead, reply, async move {
-            if may_check_access {
+            if may_check_access && !is_read_only {
                 trees.refuse_write_access(caller, number).await?;
+            }
+            if may_check_access {
+                Box::pin(trees.refuse_squashed_root(caller, number)).await?;
             }
             Ok(trees.get_attributes(number)?)
         });

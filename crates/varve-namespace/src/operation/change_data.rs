@@ -153,12 +153,7 @@ impl Planner<'_> {
             self.namespace.file_writers.update_file(id, None);
         }
         let mut inode = inode?;
-        if let DataChange::AcquireLease { .. }
-        | DataChange::AcquirePageLease { .. }
-        | DataChange::Truncate { .. } = change
-        {
-            inode.check_mutable()?;
-        }
+        self.check_data_mutability(&inode, change)?;
         let extension = inode.extension.get_or_insert_default();
         let mut data = match (extension.data.take(), change) {
             (Some(data), _) if data.is_reclaiming => return Err(Errno::ENOENT.into()),
@@ -581,10 +576,10 @@ impl FileUpdate<'_> {
     }
 
     fn commit_shared(&mut self, writes: &WriteSummary) -> Result<(), Errno> {
-        if writes.size > 0 {
-            self.clear_privilege_bits();
-        }
         if self.data.lease.sharing.is_shared() {
+            if writes.size > 0 {
+                self.clear_privilege_bits();
+            }
             return self.commit_writes(writes);
         }
         // A reader that has made the copies equal commits their versions without write-sharing.

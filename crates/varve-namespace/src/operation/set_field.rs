@@ -1,6 +1,9 @@
 //! The change of an inode's project ID or immutability. For a directory, it changes every stripe.
 
-use varve_proto::{CapabilitySet, ChangeOutput, Errno, Node, PROJECT_XATTR, Sharing, XattrChange};
+use varve_proto::{
+    CapabilitySet, ChangeOutput, DataChange, DataState, DataStripe, Errno, Node, PROJECT_XATTR,
+    Sharing, XattrChange,
+};
 
 use super::PlanResult;
 use crate::planner::Planner;
@@ -72,6 +75,39 @@ fn parse_number(change: &XattrChange) -> Result<u32, Errno> {
 }
 
 impl Planner<'_> {
+    /// Gives `EPERM` if `inode` is immutable and `change` starts a write or sets its count of copies. Writes
+    /// need a lease, which no immutable file has.
+    pub(super) fn check_data_mutability(
+        &self,
+        inode: &Inode,
+        change: &DataChange,
+    ) -> Result<(), Errno> {
+        match *change {
+            DataChange::SetCopyCount { copy_count, is_default: false }
+                if !inode.get_data().is_some_and(|it| self.is_count_correction(it, copy_count)) =>
+            {
+                inode.check_mutable()
+            }
+            DataChange::AcquireLease { .. }
+            | DataChange::AcquirePageLease { .. }
+            | DataChange::Truncate { .. } => inode.check_mutable(),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether `copy_count` may be from the repair worker, which lowers a count that the cluster
+    /// cannot reach. That removes no copy, unless only snapshots have the file.
+    fn is_count_correction(&self, data: &DataState, copy_count: u8) -> bool {
+        let keeps_copies = |stripe: &DataStripe| {
+            let servers = stripe.list_in_sync_copies().map(|copy| copy.server);
+            servers.filter(|it| !self.namespace.data_settings.is_removed(*it)).count()
+                <= copy_count.into()
+        };
+        self.context.validation.caller.is_root()
+            && (1..data.layout.policy.copy_count).contains(&copy_count)
+            && (data.is_retained() || data.layout.stripes.iter().all(keeps_copies))
+    }
+
     /// No limit refuses it, so that an administrator can label a tree that is too large.
     pub(super) fn plan_set_field(
         &mut self,
@@ -81,12 +117,19 @@ impl Planner<'_> {
     ) -> PlanResult {
         self.add_read(node.get_inode());
         let mut fields = self.namespace.get_reserved_fields(node)?;
-        if !self.context.validation.caller.has_global_capability(CapabilitySet::SYS_ADMIN) {
+        let (caller, is_project) = (self.context.validation.caller, name == PROJECT_XATTR);
+        let capability =
+            if is_project { CapabilitySet::SYS_ADMIN } else { CapabilitySet::LINUX_IMMUTABLE };
+        if !caller.has_global_capability(capability) {
             return Err(Errno::EPERM.into());
+        } else if !is_project {
+            self.namespace.get_permissions(node)?.check_owner(caller)?;
         }
         let number = parse_number(change)?;
         if fields.get_number(name) == number {
             return Ok(ChangeOutput::Done);
+        } else if is_project {
+            check_mutable(Some(&fields))?;
         }
         fields.set_number(name, number)?;
         match node {

@@ -2,6 +2,7 @@
 
 mod cache;
 mod copies;
+mod guards;
 mod planning;
 mod preconditions;
 mod quota_admission;

@@ -7,7 +7,7 @@ use varve_proto::*;
 
 use crate::shard::{Shard, create_name};
 
-const HOLDER: ClientId = ClientId(7);
+pub(crate) const HOLDER: ClientId = ClientId(7);
 const OTHER_ID: u32 = 5;
 const FILE_BYTES: u64 = 100_000;
 const ALLOWED_BYTES: u64 = 3 * FILE_BYTES;
@@ -77,7 +77,7 @@ fn get_data_rule(change: &DataChange) -> Rule {
     }
 }
 
-fn create_layout() -> LayoutProposal {
+pub(crate) fn create_layout() -> LayoutProposal {
     let server = ProposedServer {
         server: DataServerId(0),
         incarnation: 1,
@@ -88,13 +88,13 @@ fn create_layout() -> LayoutProposal {
 }
 
 /// A shard with `/file` of `FILE_BYTES`, whose writers may reach `ALLOWED_BYTES`.
-struct Fixture {
-    shard: Shard,
-    file: FileHandle,
+pub(crate) struct Fixture {
+    pub(crate) shard: Shard,
+    pub(crate) file: FileHandle,
 }
 
 impl Fixture {
-    fn new(sharing: Sharing) -> Self {
+    pub(crate) fn new(sharing: Sharing) -> Self {
         let mut shard = Shard::new();
         let file = shard.create_file(shard.root, "file");
         let mut fixture = Self { shard, file };
@@ -116,12 +116,12 @@ impl Fixture {
         fixture
     }
 
-    fn get_data(&mut self) -> DataState {
+    pub(crate) fn get_data(&mut self) -> DataState {
         let (caller, inode) = (Credentials::default(), self.file.inode);
         self.shard.read_value(|it| it.get_file_state(&caller, inode, 0)).unwrap().data.unwrap()
     }
 
-    fn change_data(&mut self, change: DataChange) {
+    pub(crate) fn change_data(&mut self, change: DataChange) {
         self.shard.run_change(Change::Data { inode: self.file.inode, change }).unwrap();
     }
 
@@ -182,7 +182,7 @@ impl Fixture {
         ]
     }
 
-    fn list_changes(&mut self) -> Vec<Change> {
+    pub(crate) fn list_changes(&mut self) -> Vec<Change> {
         let (parent, name, node) = (self.shard.root, create_name("new"), Node::File(self.file));
         let set_xattr = |name: &[u8]| {
             let change = XattrChange::Set(OTHER_ID.to_string().into());
