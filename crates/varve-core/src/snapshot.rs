@@ -32,7 +32,7 @@ mod read;
 mod seal;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,9 @@ use crate::context::Context;
 use crate::listing::Listings;
 use crate::{LogRecord, PeerMessage};
 
+/// Hourly and daily rotations delete this many snapshots in over a month.
+const MAX_DELETED_ID_COUNT: usize = 1024;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotRecord {
     /// Later updates have this epoch.
@@ -65,6 +68,8 @@ pub enum SnapshotRecord {
     Cleanup(Option<RangeInclusive<SnapshotEpoch>>),
     /// Only in checkpoints.
     Size(HistorySize),
+    /// From version 6 on: the ID of a deleted snapshot, which a repeated request must not create again.
+    Deleted(u64),
 }
 
 /// An `attempt` identifies one cut of one incarnation of the driver.
@@ -95,6 +100,8 @@ pub enum SnapshotMessage {
 #[derive(Default)]
 pub(crate) struct Snapshots {
     catalog: Catalog,
+    /// The latest `MAX_DELETED_ID_COUNT`, oldest first.
+    deleted_ids: VecDeque<u64>,
     /// The retained epochs that this shard has sealed, each with the position that the store must
     /// reach to serve it.
     sealed_epochs: BTreeMap<SnapshotEpoch, LogPosition>,
@@ -130,13 +137,22 @@ impl Snapshots {
             SnapshotRecord::RowsRemoved(rows) => namespace.remove_history_rows(rows),
             SnapshotRecord::Cleanup(end_epochs) => self.cleanup.end_epochs = end_epochs,
             SnapshotRecord::Size(size) => namespace.set_history_size(size),
+            SnapshotRecord::Deleted(id) => {
+                if self.deleted_ids.len() == MAX_DELETED_ID_COUNT {
+                    self.deleted_ids.pop_front();
+                }
+                self.deleted_ids.push_back(id);
+            }
         }
     }
 
     /// Returns the records that restore this state from a checkpoint.
     pub(crate) fn export_records(&self, namespace: &Namespace) -> Vec<LogRecord> {
         let epoch = namespace.get_snapshot_epoch();
-        if epoch == SnapshotEpoch(0) && self.catalog == Catalog::default() {
+        if epoch == SnapshotEpoch(0)
+            && self.catalog == Catalog::default()
+            && self.deleted_ids.is_empty()
+        {
             return Vec::new();
         }
         let records = [
@@ -146,7 +162,8 @@ impl Snapshots {
             SnapshotRecord::Size(namespace.get_history_size()),
         ];
         let seals = self.sealed_epochs.keys().copied().map(SnapshotRecord::Sealed);
-        records.into_iter().chain(seals).map(LogRecord::Snapshot).collect()
+        let deletions = self.deleted_ids.iter().copied().map(SnapshotRecord::Deleted);
+        records.into_iter().chain(seals).chain(deletions).map(LogRecord::Snapshot).collect()
     }
 
     /// States that the records so far came from the checkpoint at `position`.

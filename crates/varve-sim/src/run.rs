@@ -277,10 +277,6 @@ impl Run {
 
     fn check_snapshots(&mut self) {
         let Some(snapshots) = &mut self.snapshots else { return };
-        if self.allows_full_disk {
-            // New snapshots are refused until each shard has reported its free space.
-            self.cluster.run_for(self.cluster.get_config().settings.report_interval * 2);
-        }
         snapshots.check_snapshots(&mut self.cluster);
     }
 

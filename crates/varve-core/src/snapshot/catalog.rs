@@ -12,6 +12,7 @@ use super::{SnapshotMessage, SnapshotRecord, driver, log_record, send_message};
 use crate::context::Context;
 use crate::message::ReadFailure;
 use crate::query::QueryTask;
+use crate::task::Task;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -88,7 +89,9 @@ pub(super) fn merge_catalog(context: &mut Context, peer: ShardId, other: &Catalo
 
 fn add_pending(context: &mut Context, id: u64, name: &SnapshotName) -> Result<(), Errno> {
     let snapshots = &context.snapshots.catalog.snapshots;
-    if let Some(snapshot) = snapshots.iter().find(|it| it.id == id || it.name == *name) {
+    if context.snapshots.deleted_ids.contains(&id) {
+        return Ok(());
+    } else if let Some(snapshot) = snapshots.iter().find(|it| it.id == id || it.name == *name) {
         return (snapshot.id == id && snapshot.name == *name).then_some(()).ok_or(Errno::EEXIST);
     } else if snapshots.len() >= MAX_SNAPSHOT_COUNT {
         return Err(Errno::EMLINK);
@@ -118,9 +121,22 @@ pub(crate) fn answer_catalog_request(
             Err(Errno::EPERM)
         }
         CatalogRequest::Create { id, name } => {
-            add_pending(context, id, &name).map(|()| QueryOutput::Done)
+            let result = add_pending(context, id, &name);
+            // A shard's last report may precede the request, and the space that was freed for it.
+            let (now, settings) = (context.now.monotonic, &context.settings);
+            let age = settings.request_timeout.saturating_sub(task.deadline - now);
+            let delay =
+                (settings.report_interval * 2).min(settings.request_timeout).saturating_sub(age);
+            if result == Err(Errno::ENOSPC) && !delay.is_zero() {
+                context.tasks.suspend_task(Task::Query(Box::new(task)), now + delay);
+                return;
+            }
+            result.map(|()| QueryOutput::Done)
         }
         CatalogRequest::Delete { id } => {
+            if context.active_version >= 6 && snapshots.iter().any(|it| it.id == id) {
+                log_record(context, SnapshotRecord::Deleted(id));
+            }
             change_catalog(context, |catalog| catalog.snapshots.retain(|it| it.id != id));
             Ok(QueryOutput::Done)
         }

@@ -7,7 +7,7 @@ use varve_proto::{
 };
 use varve_sim::{
     Cluster, ClusterConfig, DiskSpace, FIRST_ADMINISTRATION_SEED, FIRST_REPLICATED_SEED, Fault,
-    PROGRESS_TIMEOUT, SNAPSHOT_SEED_OFFSET, Task, run_campaign,
+    Machine, PROGRESS_TIMEOUT, SNAPSHOT_SEED_OFFSET, Task, run_campaign,
 };
 
 use crate::support::*;
@@ -184,6 +184,45 @@ fn catalog_refuses_invalid_requests_and_a_deleted_snapshot_is_stale() {
     assert_eq!(create_snapshot(&mut cluster, "more"), Err(Errno::ENOSPC.into()));
     delete_snapshot(&mut cluster, "8").unwrap();
     assert_eq!(list_snapshots(&mut cluster).len(), MAX_SNAPSHOT_COUNT - 2);
+}
+
+#[test]
+fn snapshot_is_created_directly_after_a_full_disk_has_regained_space() {
+    let mut cluster = start_cluster(3);
+    cluster.apply_fault(Fault::SetDiskSpace(MetadataServerId(1), DiskSpace::BelowReserve));
+    cluster.run_for(SECOND * 3);
+    assert_eq!(create_snapshot(&mut cluster, "a"), Err(Errno::ENOSPC.into()));
+    cluster.apply_fault(Fault::SetDiskSpace(MetadataServerId(1), DiskSpace::Ample));
+    create_snapshot(&mut cluster, "a").unwrap();
+}
+
+#[test]
+fn repeated_request_does_not_create_a_deleted_snapshot_again() {
+    for has_checkpoint in [false, true] {
+        let mut cluster = start_cluster(3);
+        let server = MetadataServerId(0);
+        let set_replies_blocked = |cluster: &mut Cluster, is_blocked| {
+            let (source, destination) = (Machine::Server(server), Machine::Client(1));
+            cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked });
+        };
+        let count_snapshots = |cluster: &mut Cluster| {
+            cluster.run_task(0, async |client| client.list_snapshots().await.unwrap().len())
+        };
+        cluster.run_task(1, async |client| client.list_snapshots().await.unwrap());
+        set_replies_blocked(&mut cluster, true);
+        let task = spawn_snapshot(&mut cluster, "a");
+        cluster.run_for(MILLISECOND * 100);
+        cluster.run_task(0, async |client| client.delete_snapshot(&parse_name("a")).await.unwrap());
+        if has_checkpoint {
+            cluster.apply_fault(Fault::RequestCheckpoint(server));
+            cluster.run_for(MILLISECOND * 100);
+        }
+        cluster.apply_fault(Fault::CutPower(server));
+        cluster.apply_fault(Fault::StartServer(server));
+        set_replies_blocked(&mut cluster, false);
+        assert_eq!(cluster.finish_task(&task), Err(Errno::ENOENT.into()));
+        assert_eq!(count_snapshots(&mut cluster), 0);
+    }
 }
 
 #[test]
