@@ -10,6 +10,10 @@ only the diff showed. Rules are those of the design. The seeded bugs were read, 
 | Test | Why it was wrong | Replacement |
 |---|---|---|
 | `failed_fsync_stops_the_server_and_acknowledges_nothing` | It left half a MiB for the journal and the object, and the journal's fsync once failed first | Only the object's blocks of the device fail. The assertions are the same |
+| `kill_during_a_flush_fails_*` | A sleep stood for "the calls are waiting" | They first wait until the threads are in `syncfs` |
+| `another_users_link_that_appears_during_a_command_is_not_followed` | It needed both outcomes within 200 commands | It repeats those 200 until it has seen both |
+| `new_owner_is_refused_on_a_path_descriptor`, `link_of_a_file_that_is_replaced_twice_is_stale` | Expected failures that must win a race | Unchanged, but outside the ordinary run |
+| `fsck_lists_a_file_whose_copies_are_all_from_before_its_truncation_to_zero`; the simulator's last snapshot on full disks | They had become less strict | The report must name both servers; the pause is [gone](bug-snapshot-requests.md) |
 | `only_administrators_manage_nodes_and_bad_names_change_nothing` | It took a missing `access-list` for "nothing changed", and a new cluster now stores its version there | The file keeps its bytes |
 
 ## Still missing

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use varve_client::PathChange;
-use varve_cluster::testing::{TestCluster, require_root};
+use varve_cluster::testing::{TestCluster, require_root, wait_until};
 
 use crate::import::run_script;
 use crate::mount_table::run_in_namespace;
@@ -190,15 +190,20 @@ fn another_users_link_that_appears_during_a_command_is_not_followed() {
                 $0 $command $path && echo applied || echo refused
             done
         done; done"#;
-    let output = std::thread::scope(|scope| {
-        let commands = scope.spawn(|| run_in_namespace(&cluster, &mount, script).expect_success());
+    std::thread::scope(|scope| {
+        let commands = scope.spawn(|| {
+            let mut output = String::new();
+            wait_until("commands have met both the link and the file", || {
+                output += &run_in_namespace(&cluster, &mount, script).expect_success();
+                output.contains("applied") && output.contains("refused")
+            })
+        });
         let (link, file) = (mount.join("log"), mount.join("other"));
         while !commands.is_finished() {
             renameat_with(CWD, &link, CWD, &file, RenameFlags::EXCHANGE).unwrap();
         }
         commands.join().unwrap()
     });
-    assert!(output.contains("applied") && output.contains("refused"), "no race: {output}");
     assert_eq!(run_script(&mount, "stat -c '%a %u %s %Y' private"), "600 0 7 0\n");
 }
 

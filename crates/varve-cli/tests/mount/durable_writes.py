@@ -8,6 +8,12 @@ def call_syncfs(descriptor: int) -> str:
     return "ok" if LIBC.syncfs(descriptor) == 0 else errno.errorcode[ctypes.get_errno()]
 
 
+def wait_for_syncfs_calls(count: int) -> None:
+    """Waits until `count` threads of this process are blocked in `syncfs`."""
+    prefix = {"x86_64": "306 ", "aarch64": "267 "}[os.uname().machine]
+    wait_until(lambda: sum(read_text(path).startswith(prefix) for path in glob.glob("/proc/self/task/*/syscall")) == count)
+
+
 def list_children(process_id: int) -> list[int]:
     status_paths = [path for path in glob.glob("/proc/[0-9]*/status") if f"\nPPid:\t{process_id}\n" in read_text(path)]
     return [int(path.split("/")[2]) for path in status_paths]

@@ -108,7 +108,7 @@ descriptor = open_buffering_file("file")
 with ThreadPoolExecutor() as pool, pause_servers("data-0", "data-1"):
     os.pwrite(descriptor, b"new", 0)
     call = pool.submit(call_syncfs, descriptor)
-    time.sleep(1)
+    wait_for_syncfs_calls(1), time.sleep(1)
     assert not call.done()
     mount.kill()
     assert call.result(30) != "ok"
@@ -125,8 +125,7 @@ descriptor = open_buffering_file("file")
 with ThreadPoolExecutor(8) as pool, pause_servers("data-0", "data-1"):
     os.pwrite(descriptor, b"new", 0)
     calls = [pool.submit(call_syncfs, descriptor) for _ in range(8)]
-    wait_until(lambda: all(call.running() for call in calls))
-    time.sleep(3)
+    wait_for_syncfs_calls(len(calls)), time.sleep(3)
     mount.kill()
     print(any(call.result(30) == "ok" for call in calls))
 "#;

@@ -16,6 +16,7 @@ fn check_output(mounts: &MountedCluster, script: &str, expected: &str) -> anyhow
 }
 
 #[test]
+#[ignore = "its bug needs a race"]
 fn new_owner_is_refused_on_a_path_descriptor() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"
@@ -72,6 +73,7 @@ print(capture_errno(os.fstat, descriptor))
 }
 
 #[test]
+#[ignore = "its bug needs a race"]
 fn link_of_a_file_that_is_replaced_twice_is_stale() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"

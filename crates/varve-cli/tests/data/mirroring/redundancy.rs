@@ -309,4 +309,6 @@ async fn fsck_lists_a_file_whose_copies_are_all_from_before_its_truncation_to_ze
     servers.iter().for_each(|server| cluster.restore_disk(*server).unwrap());
     cluster.start_all().unwrap();
     assert_eq!(crate::fsck::list_faults(&cluster, &[]), ["lost_data /file"]);
+    let report = cluster.run_command(["fsck"]).stdout;
+    assert!(report.contains("lost_data: /file: data servers 0, 1 lack"), "{report}");
 }
