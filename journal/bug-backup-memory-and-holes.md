@@ -10,6 +10,8 @@ A backup held the diff of the whole file system, with a path for each change: 1,
 An inode's stored positions cannot decide that, because a repair does not update them. An added directory that the earlier snapshot has elsewhere has entered the tree, and is walked.
 Changes and paths count toward a budget of 300 MiB, beyond which the run walks the tree. The walk streams each listing, holds 17 bytes for each of its entries, and goes depth first.
 
+Most of the remaining memory was that of up to 450 blocking threads. A semaphore of 64 still left 395, because the pool starts a thread whenever none is idle yet. The backup has a pool of 64.
+
 Replacing the changes by a walk of only the changed directories would be less code, but each renamed directory would be linked again, file by file.
 
 **Cost.** With over about 200,000 changes in the tree, a run compares all names. A walk lists a directory twice if its copy has entries.

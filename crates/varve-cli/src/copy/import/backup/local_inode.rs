@@ -11,9 +11,9 @@ use rustix::fs::{
     AtFlags, CWD, FileType, Mode, Timespec, Timestamps, XattrFlags, chmod, lremovexattr, lsetxattr,
     mknodat, symlink, utimensat,
 };
-use tokio::task::spawn_blocking;
 use varve_proto::{NewFile, Permissions, Timestamp, is_acl_xattr};
 
+use super::transfer::spawn_blocking;
 use crate::client::find_client_error;
 use crate::copy::import::contents::{Chunks, has_equal_bytes};
 use crate::copy::import::source::Source;
@@ -166,7 +166,10 @@ pub(super) async fn verify_copy(
     path: PathBuf,
     trial_path: PathBuf,
 ) -> Result<Option<AttributeResult>> {
-    let Ok(copy) = Source::read_local(&path, None).await else { return Ok(None) };
+    let copy_path = path.clone();
+    let Ok(copy) = spawn_blocking(|| Source::read_local_blocking(copy_path, None)).await? else {
+        return Ok(None);
+    };
     if copy.special_file != source.special_file
         || copy.special_file.is_none() && copy.size != source.size
     {

@@ -2,13 +2,14 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Mutex, Semaphore};
-use tokio::task::spawn_blocking;
+use tokio::task::JoinHandle;
 use varve_client::Client;
 use varve_proto::Node;
 
@@ -23,6 +24,17 @@ use crate::tree::create_progress_bar;
 pub(super) const CONCURRENCY: usize = 64;
 /// A prime, well above `CONCURRENCY`.
 const INODE_LOCK_COUNT: usize = 4093;
+
+/// Runs `call` on one of `CONCURRENCY` threads. The default pool grows to 512, of over a MiB each.
+pub(super) fn spawn_blocking<T: Send + 'static>(
+    call: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    static POOL: LazyLock<Runtime> = LazyLock::new(|| {
+        let pool = Builder::new_current_thread().max_blocking_threads(CONCURRENCY).build();
+        pool.expect("a runtime without drivers needs no resource")
+    });
+    POOL.spawn_blocking(call)
+}
 
 /// What all transfers of a run have copied.
 #[derive(Default)]
