@@ -3,10 +3,11 @@
 use std::io;
 use std::ops::Range;
 
+use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{
-    ALL_OFFSETS, DataState, FileKind, FrozenContents, InlineContents, InodeId, InodeRole,
-    LateState, MODE_SETGID, MODE_SETUID, Permissions, QueueReason, Sharing, SnapshotEpoch,
-    Timestamp, UnfencedWrites, WriterFence,
+    ALL_OFFSETS, ContentsClone, DataState, FileKind, FrozenContents, InlineContents, InodeId,
+    InodeRole, LateState, MODE_SETGID, MODE_SETUID, PERMISSION_OFFSETS, Permissions, QueueReason,
+    Sharing, SnapshotEpoch, Timestamp, UnfencedWrites, WriterFence,
 };
 use varve_txn::coverage::record_mark;
 
@@ -82,13 +83,36 @@ impl SnapshotFile<'_> {
         }
         record_mark("late_writes_joined_snapshot");
         let inline_clone = self.data.is_inline().then(|| {
-            let mut data = DataState::new(times.change);
-            data.contents = self.data.contents.clone();
-            retain_clone(&mut data, epochs.clone(), 0..size);
-            create_clone(data, size, times.change)
+            create_inline_clone(self.data.contents.clone(), epochs.clone(), size, times.change)
         });
         self.add_late_state(epochs, size, inline_clone.is_some().then_some(new_id));
         inline_clone
+    }
+
+    /// Returns the epochs of the snapshots that may still get writes, if there are any.
+    fn find_unsealed_epochs(&self) -> Option<Range<SnapshotEpoch>> {
+        let first_epoch = match self.data.get_unfenced_writes() {
+            Some(writes) => writes.first_epoch,
+            None if self.data.lease.sharing != Sharing::None => self.data.snapshots.epoch,
+            None => return None,
+        };
+        let epochs = self.limit_epochs(first_epoch..self.current_epoch);
+        self.retention.includes_any(epochs.clone()).then_some(epochs)
+    }
+
+    /// Gives the file's new permissions to the snapshots that may get the writes which follow them.
+    /// Returns an inode to create as `new_id`.
+    pub(crate) fn add_late_permissions(&mut self, new_id: InodeId) -> Option<Inode> {
+        let epochs = self.find_unsealed_epochs()?;
+        record_mark("late_permissions_joined_snapshot");
+        let bytes = encode_value(&(self.inode.permissions, self.inode.get_acls()));
+        let contents = InlineContents { revision: 1, bytes: bytes.into() };
+        let (size, time) = (contents.bytes.len() as u64, self.inode.times.change);
+        let clones = &mut self.get_frozen().clones;
+        clones.retain(|clone| clone.offsets != PERMISSION_OFFSETS || clone.epochs != epochs);
+        let offsets = PERMISSION_OFFSETS;
+        clones.push(ContentsClone { epochs: epochs.clone(), offsets, inode: new_id });
+        Some(create_inline_clone(contents, epochs, size, time))
     }
 
     /// Replaces any earlier state of `epochs`.
@@ -211,6 +235,17 @@ pub(crate) fn create_clone(data: DataState, size: u64, time: Timestamp) -> Inode
     }
 }
 
+fn create_inline_clone(
+    contents: InlineContents,
+    epochs: Range<SnapshotEpoch>,
+    size: u64,
+    time: Timestamp,
+) -> Inode {
+    let mut data = DataState { contents, ..DataState::new(time) };
+    retain_clone(&mut data, epochs, 0..size);
+    create_clone(data, size, time)
+}
+
 /// Makes the bytes at `offsets` of the clone with `data` those of the snapshots of `epochs`.
 pub(crate) fn retain_clone(
     data: &mut DataState,
@@ -255,28 +290,37 @@ pub(crate) fn find_retained_reason(data: &DataState) -> Option<QueueReason> {
 
 impl Inode {
     /// Adds to this version of the inode `id`, from the cut of `snapshot`, the writes that were buffered
-    /// then. `read_inode` reads a later version of an inode.
+    /// then, and the permissions under which they were made. `read_inode` reads a later version of an inode.
     pub fn add_late_writes(
         &mut self,
         id: InodeId,
         snapshot: SnapshotEpoch,
         read_inode: impl Fn(InodeId) -> io::Result<Option<Self>>,
     ) -> io::Result<()> {
-        let data = self.extension.as_mut().and_then(|extension| extension.data.as_mut());
-        let Some(data) = data.filter(|data| data.get_unsealed_epoch().is_some()) else {
+        let Some(InodeExtension { data: Some(data), reserved, .. }) = self.extension.as_deref_mut()
+        else {
             return Ok(());
         };
+        if data.get_unsealed_epoch().is_none() {
+            return Ok(());
+        }
         let read_data = |id| io::Result::Ok(read_inode(id)?.and_then(|it| it.extension?.data));
         let frozen = read_data(id)?.and_then(|data| data.snapshots.frozen).unwrap_or_default();
+        let read_contents = |clone| {
+            let error = || io::Error::other(format!("the clone {clone} of inode {id} is missing"));
+            read_data(clone)?.map(|data| data.contents).ok_or_else(error)
+        };
+        let mut clones = frozen.clones.iter().filter(|clone| clone.epochs.contains(&snapshot));
+        if let Some(clone) = clones.rfind(|clone| clone.offsets == PERMISSION_OFFSETS) {
+            let mut fields = *reserved.take().unwrap_or_default();
+            (self.permissions, fields.acls) =
+                decode_value(&read_contents(clone.inode)?.bytes).map_err(io::Error::other)?;
+            *reserved = fields.into_stored();
+        }
         let Some(state) = frozen.late_states.iter().find(|it| it.epochs.contains(&snapshot)) else {
             return Ok(());
         };
-        data.contents = match state.inline_clone {
-            None => InlineContents::default(),
-            Some(clone) => read_data(clone)?.map(|data| data.contents).ok_or_else(|| {
-                io::Error::other(format!("the clone {clone} of inode {id} is missing"))
-            })?,
-        };
+        data.contents = state.inline_clone.map(read_contents).transpose()?.unwrap_or_default();
         (self.size, self.times.modify) = (state.size, state.modify_time);
         self.times.change = self.times.change.max(state.modify_time);
         self.permissions.mode &= state.mode | !(MODE_SETUID | MODE_SETGID);

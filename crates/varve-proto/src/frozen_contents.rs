@@ -52,12 +52,15 @@ pub struct FrozenContents {
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ContentsClone {
     pub epochs: Range<SnapshotEpoch>,
-    /// Whole units, or [`ALL_OFFSETS`].
+    /// Whole units, [`ALL_OFFSETS`] or [`PERMISSION_OFFSETS`].
     pub offsets: Range<u64>,
     pub inode: InodeId,
 }
 
 pub const ALL_OFFSETS: Range<u64> = 0..u64::MAX;
+/// Such a clone has none of the file's bytes. Its inline contents are the `Permissions` and `Acls` that
+/// the file got while its snapshots still waited for its writers. The last one of a snapshot counts.
+pub const PERMISSION_OFFSETS: Range<u64> = 0..0;
 
 /// Whether a writer can still use a data epoch in which [`FrozenContents::size`] was lower.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -114,6 +114,26 @@ impl Planner<'_> {
         Ok(())
     }
 
+    /// Like [`Self::replace_inode`], for a change that may give `file` other permissions.
+    pub(super) fn replace_inode_attributes(
+        &mut self,
+        file: FileHandle,
+        mut inode: Inode,
+    ) -> PlanResult<()> {
+        let is_affected =
+            inode.get_data().is_some_and(|data| !self.is_unaffected_by_snapshots(data));
+        let old = self.namespace.get_inode(file)?;
+        if is_affected && (old.permissions, old.get_acls()) != (inode.permissions, inode.get_acls())
+        {
+            let (id, mut data) = (self.get_clone_id(), get_data_mut(&mut inode).clone());
+            if let Some(clone) = self.view_file((&inode, &mut data)).add_late_permissions(id) {
+                *get_data_mut(&mut inode) = data;
+                self.add_clone(id, clone)?;
+            }
+        }
+        self.replace_inode(file, inode)
+    }
+
     fn freeze_contents(&mut self, file: FileParts) -> PlanResult<()> {
         let id = self.get_clone_id();
         let inline_clone = self.view_file(file).freeze_contents(id);
@@ -359,8 +379,8 @@ fn has_append_before_cut(data: &DataState) -> bool {
     starts.any(|start| start < end || start >= data.lease.reserved_size)
 }
 
-fn get_data_mut(clone: &mut Inode) -> &mut DataState {
-    clone.get_data_mut().expect("a clone has a data state")
+fn get_data_mut(inode: &mut Inode) -> &mut DataState {
+    inode.get_data_mut().expect("the inode is a clone, or has had a writer")
 }
 
 /// Refuses changes of a clone whose layout is still that of its source, and of retained contents.

@@ -54,7 +54,7 @@ impl Planner<'_> {
                 inode.permissions.mode = mode;
                 inode.extension.get_or_insert_default().reserved = fields.into_stored();
                 inode.raise_change_time(self.context.time);
-                self.replace_inode(*file, inode)?;
+                self.replace_inode_attributes(*file, inode)?;
             }
             Node::Directory(directory) => {
                 let (inode, fields) = (directory.inode, fields.into());

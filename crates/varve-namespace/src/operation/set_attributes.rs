@@ -54,7 +54,7 @@ impl Planner<'_> {
                     }
                     _ => ChangeOutput::Done,
                 };
-                self.replace_inode(*file, inode)?;
+                self.replace_inode_attributes(*file, inode)?;
                 return Ok(output);
             }
             Node::Directory(directory) => {

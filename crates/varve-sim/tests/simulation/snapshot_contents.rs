@@ -6,7 +6,8 @@ use std::rc::Rc;
 use varve_client::{DiffPaths, Error, ExtentKind, File, OpenOptions};
 use varve_maintenance::{ShardAccess, run_reclaim_worker, run_seal_worker};
 use varve_proto::{
-    ClientId, CloneMethod, CopyChange, DataChange, DataServerId, Errno, STRIPE_UNIT_BYTES, Space,
+    AttributeChanges, ClientId, CloneMethod, CopyChange, DataChange, DataServerId, Errno, Node,
+    STRIPE_UNIT_BYTES, Space,
 };
 use varve_sim::{Cluster, DataFault, FIRST_SNAPSHOT_SEED, Fault, SimulatedShardAccess};
 
@@ -266,6 +267,48 @@ fn search_for_data_skips_the_holes_of_a_file_and_of_its_clones() {
         offsets
     });
     assert_eq!(found_offsets, data_offsets);
+}
+
+#[test]
+fn snapshot_that_has_a_late_write_has_the_permissions_that_preceded_it() {
+    for is_shared in [false, true] {
+        let mut fixture = Fixture::new();
+        let files = open_on_both_clients(&mut fixture.cluster);
+        for index in [0, 1, 0, 1].into_iter().filter(|_| is_shared) {
+            let file = files[index].clone();
+            fixture.cluster.run_task(index, async move |_| {
+                file.write_at(0, b"shared").await.unwrap();
+                file.sync().await.unwrap();
+            });
+        }
+        let sharing = read_data_state(&mut fixture.cluster, &fixture.file).lease.sharing;
+        assert_eq!(sharing.is_shared(), is_shared);
+        // The seal worker does not run before `wait_until`.
+        let task = fixture.cluster.spawn_task(1, async |client| {
+            client.create_snapshot(&"first".parse().unwrap()).await.unwrap()
+        });
+        fixture.cluster.run_for(500 * MILLISECOND);
+        let set_permissions = |fixture: &mut Fixture, mode, uid| {
+            let node = Node::File(fixture.file.get_handle());
+            let changes =
+                AttributeChanges { mode: Some(mode), uid: Some(uid), ..Default::default() };
+            fixture
+                .cluster
+                .run_task(1, async move |it| it.set_attributes_of(node, changes).await.unwrap());
+        };
+        set_permissions(&mut fixture, 0o640, 7);
+        set_permissions(&mut fixture, 0o600, 8);
+        fixture.write_file(OLD_BYTES.len(), b"secret").unwrap();
+        fixture.wait_until(|_| task.is_finished());
+        set_permissions(&mut fixture, 0o644, 9);
+
+        assert!(fixture.read_file(Some("first")).ends_with(b"secret"));
+        let permissions = fixture.cluster.run_task(1, async |client| {
+            let client = client.open_snapshot(&"first".parse().unwrap()).await.unwrap();
+            client.stat("/file").await.unwrap().permissions
+        });
+        assert_eq!((permissions.mode, permissions.uid), (0o600, 8));
+    }
 }
 
 fn count_changes(fixture: &mut Fixture, names: [&'static str; 2]) -> usize {
