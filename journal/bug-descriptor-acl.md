@@ -27,3 +27,8 @@ A permission check reads the ACL after the mode. If the directory was removed in
 otherwise the ACL of a replacement with the same owners and mode. Removed files are unchanged.
 
 **Tests.** `removed_directory_keeps_its_acl`, `walk_that_an_acl_permits_is_not_refused_beside_a_removal`. **Cost.** One more lock of the inode table in a non-owner's check of a directory, and the ACL's memory.
+
+## A copy below a default ACL
+
+A user's `varve cp -a` gave `EACCES` below a default ACL with `u::rw` or `u::rx` (a lead of the same tester), because it assumed that mode 700 survives the ACL. It now adds the missing bits to each new directory.
+**Test.** `user_copies_a_tree_below_a_default_acl_that_restricts_the_owner`.

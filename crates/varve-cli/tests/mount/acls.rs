@@ -1,6 +1,7 @@
 //! POSIX access control lists, through mounts, their sockets and the commands.
 
 use varve_client::Client;
+use varve_cluster::testing::expect_failure;
 use varve_proto::{ACCESS_ACL_XATTR, ACCESS_READ, Credentials, Errno, XattrChange};
 
 use crate::fixture::MountedCluster;
@@ -244,4 +245,36 @@ with repeat_in_background(lambda: (os.mkdir(f"{SECOND}/shared/run"), os.rmdir(f"
     print(walk.wait_for_result())
 "#;
     assert_eq!(mounts.run_race(script), "ok\n");
+}
+
+#[test]
+fn user_copies_a_tree_below_a_default_acl_that_restricts_the_owner() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = format!(
+        r#"install -m 755 {PROGRAM:?} varve; mkdir -p source/output; echo a > source/output/file
+           chown -R 1002:1002 source
+           for bits in rw rx; do
+               install -d -o 1002 $bits; setfacl -d -m u::$bits,g::r,o::r $bits
+               {NON_MEMBER} ./varve cp -a source varve:$bits/copy; diff -r source $bits/copy
+           done"#
+    );
+    mounts.run_script(&script);
+}
+
+#[test]
+fn fifo_descriptor_returns_the_acl_that_another_node_has_set() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script("mkfifo fifo; setfacl -m u:7:r,u:8:r fifo");
+    let script = r#"
+import subprocess
+read_acl = lambda target: os.getxattr(target, "system.posix_acl_access")
+read_acl(descriptor := os.open("fifo", os.O_RDWR))
+subprocess.run(["setfacl", "-x", "u:7", f"{SECOND}/fifo"], check=True)
+print(read_acl(descriptor) == read_acl(f"{SECOND}/fifo"))
+"#;
+    let output = mounts.run_python(script);
+    expect_failure("names-7", || {
+        anyhow::ensure!(output == "True\n", "the descriptor has the old list");
+        Ok(())
+    });
 }

@@ -4,7 +4,7 @@ use varve_client::Client;
 use varve_cluster::testing::CommandOutput;
 use varve_proto::{Credentials, Errno};
 
-use varve_cluster::testing::require_root;
+use varve_cluster::testing::{expect_failure, require_root};
 
 use crate::fixture::MountedCluster;
 
@@ -249,4 +249,28 @@ fn moved_directory_is_renamed_to_its_own_name_in_a_sticky_directory() {
         expect_denial(&mounts, NON_MEMBER, "mv sticky/new sticky/other", "not permitted");
         mounts.run_script("rmdir sticky/new");
     }
+}
+
+#[test]
+fn calls_that_change_no_byte_clear_set_id_bits_and_an_open_directory_stays_readable() {
+    let Some(mounts) = crate::local_access::start_accessible_mounts() else { return };
+    let script = r#"
+os.chmod(".", 0o777), become_user()
+descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
+os.ftruncate(descriptor, 1 << 20)
+PUNCH_HOLE_AND_KEEP_SIZE = 3
+punch_hole = lambda: LIBC.fallocate(descriptor, PUNCH_HOLE_AND_KEEP_SIZE, ctypes.c_long(0), ctypes.c_long(4096))
+for call in (punch_hole, lambda: os.chown("file", -1, -1)):
+    os.chmod("file", 0o6755), call()
+    print(f"{os.stat('file').st_mode:o}", end=" ")
+os.mkdir("directory")
+directory = os.open("directory", os.O_RDONLY)
+os.chmod("directory", 0o300)
+print(capture_errno(os.listdir, directory))
+"#;
+    let output = mounts.run_race(script);
+    expect_failure("names-26", || {
+        anyhow::ensure!(output == "100755 100755 ok\n", "the results are {output}");
+        Ok(())
+    });
 }

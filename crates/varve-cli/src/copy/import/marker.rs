@@ -12,7 +12,7 @@ use varve_proto::{
     AttributeChanges, CapabilitySet, DirectoryHandle, Errno, LayoutRequest, Name, Node, XattrChange,
 };
 
-use super::target::create_temporary_name;
+use super::target::{create_private_directory, create_temporary_name};
 use crate::copy::local_file::{ADMINISTRATOR_MARKER_XATTR, USER_MARKER_XATTR};
 use crate::text::print_diagnostic;
 
@@ -52,10 +52,9 @@ pub(super) async fn create_marked_directory(
         Err(Error::Errno(Errno::ENOENT)) => {}
         result => drop(result?),
     }
-    let directory = client
-        .mkdir_at(parent, temporary_name.clone(), 0o700, LayoutRequest::Default)
-        .await?
-        .handle;
+    let directory =
+        create_private_directory(client, parent, temporary_name.clone(), LayoutRequest::Default)
+            .await?;
     let change = XattrChange::Set(encode_value(directory, source, has_delete)?);
     let mark_and_rename = async {
         client.change_xattr_of(Node::Directory(directory), get_xattr_name(client), change).await?;

@@ -11,6 +11,7 @@ use varve_proto::{
 };
 
 use super::is_within;
+use super::remover::grant_owner_access;
 use super::source::Source;
 use crate::client::find_client_error;
 use crate::operand::OperandResolver;
@@ -18,6 +19,20 @@ use crate::tree::{Directory, RemovalOutcome};
 
 /// Starts the name of a file that is being written, and will then get the name of its source.
 pub(super) const TEMPORARY_PREFIX: &str = ".varve-import-";
+
+/// Creates a directory of mode 700, even below a default ACL whose owner entry permits less.
+pub(super) async fn create_private_directory(
+    client: &Client,
+    parent: DirectoryHandle,
+    name: Name,
+    layout: LayoutRequest,
+) -> Result<DirectoryHandle, Error> {
+    let created = client.mkdir_at(parent, name, 0o700, layout).await?;
+    if created.permissions.mode & 0o700 != 0o700 {
+        grant_owner_access(client, Node::Directory(created.handle)).await?;
+    }
+    Ok(created.handle)
+}
 
 pub(super) struct Target {
     pub parent: Arc<Directory>,
@@ -137,16 +152,16 @@ impl Target {
     ) -> Result<DirectoryHandle, Error> {
         let Some(node @ Node::Directory(directory)) = self.old_node else {
             self.remove_old_node(client).await?;
-            let create_directory =
-                |layout| client.mkdir_at(self.parent.handle, self.name.clone(), 0o700, layout);
-            let created = match (create_directory(source.get_layout()).await, source.get_layout()) {
+            let create_directory = |layout| {
+                create_private_directory(client, self.parent.handle, self.name.clone(), layout)
+            };
+            return match (create_directory(source.get_layout()).await, source.get_layout()) {
                 // Fewer shards take new directories than the snapshot's directory has.
                 (Err(Error::Errno(Errno::ENOSPC)), LayoutRequest::StripeCount(2..)) => {
                     create_directory(LayoutRequest::StripeCount(-1)).await
                 }
                 (result, _) => result,
             };
-            return Ok(created?.handle);
         };
         let old = client.get_permissions_of(node).await?;
         let permissions = match find_xattr(client, node, ACCESS_ACL_XATTR).await? {
