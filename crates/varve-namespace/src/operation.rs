@@ -15,6 +15,7 @@ mod set_acl;
 mod set_attributes;
 mod set_field;
 mod set_lock;
+pub(crate) mod write_loss;
 
 use varve_proto::{
     Change, ChangeOutput, DirectoryHandle, Errno, InodeId, InodeUpdate, Name, Node, RenameMode,

@@ -76,6 +76,7 @@ pub struct InodeExtension {
     /// An upper bound on the time of the last reported open, or 0. See [`Inode::get_last_use`].
     pub use_time: Timestamp,
     pub purged_link: Option<crate::PurgedLink>,
+    pub write_loss: Option<Box<crate::operation::write_loss::WriteLoss>>,
 }
 
 /// Optional fields that a file's inode has, or every stripe of a directory. Those with the default

@@ -433,6 +433,11 @@ pub enum ChangeOutput {
         time: Timestamp,
         policy: DataPolicy,
     },
+    /// From `DataChange::ReportWriteLoss`: the latest loss, and whether an earlier request has had it.
+    WriteLoss {
+        lease: crate::LostLease,
+        is_reported: bool,
+    },
 }
 
 /// The final result of a change. It is stored, and a retry receives it again.

@@ -192,6 +192,30 @@ pub enum DataChange {
     FinishClone { clone: InodeId, size: u64, versions: CopyVersions },
     /// From version 6 on. Like [`ReclaimStep::Abandon`], sent by the file's creator after its last close.
     AbandonTemporaryFile,
+    /// From version 6 on. Like `AbortLease`, by a holder that has discarded writes which had returned.
+    DiscardWrites { holder: ClientId, generation: FileGeneration },
+    /// From version 6 on. Returns `WriteLoss` and marks that as reported, or `Done` if no lease has been
+    /// lost since the file was last truncated to 0.
+    ReportWriteLoss,
+}
+
+/// An exclusive lease whose buffered writes, if it had any, are not durable.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostLease {
+    /// `None` if this also stands for an earlier loss that nobody has reported.
+    pub holder: Option<ClientId>,
+    pub generation: FileGeneration,
+    /// See [`DataState::compute_content_digest`]. A holder that returns may commit and expire again.
+    pub content_digest: u64,
+}
+
+impl LostLease {
+    /// Returns the exclusive lease of a file of `size`, if it has one.
+    pub fn from_state(data: &DataState, size: u64) -> Option<Self> {
+        let crate::Sharing::Exclusive(holder) = data.lease.sharing else { return None };
+        let content_digest = data.compute_content_digest(size);
+        Some(Self { holder: Some(holder), generation: data.lease.generation, content_digest })
+    }
 }
 
 /// What a client is about to do with a file that has a writer.

@@ -209,6 +209,7 @@ fn suspended_holder_loses_its_lease_and_its_unsynced_writes() {
         assert_eq!(client.stat("/file").await.unwrap().size, 6);
         let file = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
         file.write_at(0, b"SY").await.unwrap();
+        assert_eq!(file.sync().await.unwrap_err(), Errno::EIO);
         file.sync().await.unwrap();
         file
     });

@@ -18,9 +18,11 @@ def write_file(path, data):
 
 def write_durably(path, data, offset):
     descriptor = os.open(path, os.O_WRONLY)
-    os.pwrite(descriptor, data, offset)
-    os.fsync(descriptor)
-    os.close(descriptor)
+    try:
+        os.pwrite(descriptor, data, offset)
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def open_buffering_file(name: str) -> int:

@@ -209,7 +209,7 @@ with contextlib.ExitStack() as mount_pause:
         buffer_write(stack)
         mount_pause.enter_context(pause_processes([mount.process_id]))
     # This takes the lease after the open lease term.
-    write_durably(f"{SECOND}/file", b"other", 0)
+    assert get_errno_name(write_durably, f"{SECOND}/file", b"other", 0) == "EIO"
 results = list(map(call_syncfs, descriptors))
 assert "ok" not in results, results
 "#;

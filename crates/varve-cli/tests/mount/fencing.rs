@@ -129,6 +129,10 @@ fn paused_mount_does_not_overwrite_the_next_lock_holder() {
                 for name in &names {
                     let file = File::options().write(true).open(running_root.join(name)).unwrap();
                     file.lock().unwrap();
+                    // The first sync reports an exclusive lease that the paused mount has lost.
+                    if let Err(error) = file.sync_all() {
+                        assert_eq!(error.raw_os_error(), Some(libc::EIO));
+                    }
                     write_durably(&file, b'B').unwrap();
                 }
             });

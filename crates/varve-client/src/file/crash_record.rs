@@ -1,6 +1,6 @@
 //! Lets the successor of a crashed mount report which files have lost buffered writes.
 
-use varve_proto::InodeId;
+use varve_proto::{ClientId, InodeId};
 
 use super::open_file::OpenFile;
 use super::state::State;
@@ -19,13 +19,22 @@ pub trait CrashRecord: Sync {
     fn has_loss(&self, inode: InodeId) -> bool;
 
     fn forget_loss(&self, inode: InodeId);
+
+    /// States that the list has all files to which `holder` has buffered writes.
+    fn add_holder(&self, holder: ClientId);
+
+    /// Returns whether a predecessor has called `add_holder` with `holder`.
+    fn has_holder(&self, holder: ClientId) -> bool;
 }
 
 impl Client {
     /// Precedes the first open.
     #[doc(hidden)]
     pub fn set_crash_record(&self, record: &'static dyn CrashRecord) -> Result<(), Error> {
-        self.get_data_service()?.crash_record.get_or_init(|| record);
+        self.get_data_service()?
+            .crash_record
+            .get_or_init(|| record)
+            .add_holder(self.get_client_id());
         Ok(())
     }
 }

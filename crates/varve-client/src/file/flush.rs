@@ -177,7 +177,7 @@ impl<'a> Batch<'a> {
             let generation = lease.get_generation();
             let releases_lease = lease.get_end().is_some() && lease.get_active_bytes() == 0;
             let change = if lease.get_end() == Some(LeaseEnd::Abort) {
-                DataChange::AbortLease { holder, generation }
+                lease.create_abort(holder, file.client.get_active_version())
             } else if writes.is_some() || releases_lease {
                 DataChange::CommitExclusive {
                     holder,

@@ -12,6 +12,7 @@ pub(crate) mod attributes;
 pub mod crash_record;
 mod flush;
 mod flush_wait;
+mod foreign_writes;
 pub mod handover;
 mod hold;
 mod holes;
@@ -310,7 +311,9 @@ impl FileBackend for InProcessFile {
         let loss_count = state.losses.mark_reported();
         self.shared.forget_crash_loss();
         self.shared.try_remove_mark(&mut state);
-        state.losses.check_for_sync(self.reported_loss_count.swap(loss_count, Relaxed))
+        let foreign_result = state.losses.foreign.check_for_sync(self.number);
+        let reported_count = self.reported_loss_count.swap(loss_count, Relaxed);
+        state.losses.check_for_sync(reported_count).and(foreign_result)
     }
 
     async fn flush(&self) -> Result<(), Error> {

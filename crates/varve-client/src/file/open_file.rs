@@ -114,7 +114,7 @@ impl OpenFile {
         self.merge_reply(self.get_owner_shard(client).get_state().await, start)
     }
 
-    fn merge_reply(
+    pub(super) fn merge_reply(
         &self,
         reply: Result<FileState, Error>,
         start: QueryStart,
@@ -201,29 +201,6 @@ impl OpenFile {
             .is_holder_unresponsive
         {
             self.gain_access(client, FileIntent::Write, deadline, |_, _| ()).await?;
-        }
-        Ok(())
-    }
-
-    /// Waits until another client has committed its buffered writes. Those of an expired client are
-    /// not visible, and stay buffered.
-    pub(super) async fn flush_foreign_writes(
-        self: &Arc<Self>,
-        client: &Client,
-    ) -> Result<(), Error> {
-        {
-            let state = self.state.lock();
-            let mode = state.get_access_mode(FileIntent::Read, self.get_time());
-            if mode == Some(AccessMode::Exclusive) || state.open_lease.is_stale() {
-                return Ok(());
-            }
-        }
-        let owner_shard = self.get_owner_shard(client);
-        if owner_shard.has_foreign_lease(&self.refresh_state(client).await?) {
-            let start = self.start_query();
-            let reply =
-                use_file(owner_shard, FileIntent::Read, true, client.compute_deadline()).await;
-            self.merge_reply(reply.map(|reply| reply.state), start)?;
         }
         Ok(())
     }
@@ -393,12 +370,14 @@ impl OpenFile {
         change: DataChange,
     ) -> Result<ChangeOutput, Error> {
         use DataChange::{
-            AbortLease, AcquirePageLease, CommitExclusive, Truncate, TruncateUnderLease,
+            AbortLease, AcquirePageLease, CommitExclusive, DiscardWrites, Truncate,
+            TruncateUnderLease,
         };
         let subscription_sequence = match change {
             CommitExclusive { subscription_sequence, .. } => subscription_sequence,
             // These end the lease for which a subscription may have been deferred.
             AbortLease { .. }
+            | DiscardWrites { .. }
             | Truncate { .. }
             | TruncateUnderLease { .. }
             | AcquirePageLease { .. } => {

@@ -82,11 +82,13 @@ impl super::OpenFile {
     /// Discards the buffered writes of a client that is closing, and ends its exclusive lease. Other
     /// clients would otherwise wait for these writes for the open lease term.
     pub(super) async fn abort_lease(&self, client: &Client) {
-        let Some(generation) = self.state.lock().get_lease().map(|it| it.get_generation()) else {
+        if self.state.lock().get_lease().is_none() {
             return;
-        };
+        }
         self.mark_stale();
-        let change = DataChange::AbortLease { holder: self.service.holder, generation };
+        let (holder, version) = (self.service.holder, client.get_active_version());
+        let change = self.state.lock().get_lease().map(|it| it.create_abort(holder, version));
+        let Some(change) = change else { return };
         let _ = self.change_data(client, change).await;
     }
 }

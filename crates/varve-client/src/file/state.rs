@@ -121,7 +121,9 @@ impl State {
         let mut cache = InodeCache::default();
         cache.merge_file_state(file_state, QueryStart::default());
         let open_lease = OpenLease::new(open_lease_expiry, cache.get_data().lease.eviction_count);
-        Self::from_cache(holder, cache, open_lease, open_blocks)
+        let mut state = Self::from_cache(holder, cache, open_lease, open_blocks);
+        state.losses.foreign.first_generation = state.get_data().lease.generation;
+        state
     }
 
     fn from_cache(

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_client::crash_record::{CrashRecord, UnsyncedMark};
-use varve_proto::InodeId;
+use varve_proto::{ClientId, InodeId};
 
 const DIRECTORY: &str = "/run/varve-unsynced";
 /// An inode number and a `SlotState`. No slot crosses a page, so a kill cannot divide its write.
@@ -22,6 +22,8 @@ enum SlotState {
     Free = 0,
     Unsynced = 1,
     Lost = 2,
+    /// The slot has a client ID in place of an inode number.
+    Holder = 3,
 }
 
 /// What has used a mount's table before this process.
@@ -39,6 +41,17 @@ struct Slots {
     count: usize,
     free_indexes: Vec<usize>,
     lost_indexes: FxHashMap<InodeId, usize>,
+    /// The clients of the predecessors.
+    holders: Vec<ClientId>,
+}
+
+impl Slots {
+    fn allocate_index(&mut self) -> usize {
+        self.free_indexes.pop().unwrap_or_else(|| {
+            self.count += 1;
+            self.count - 1
+        })
+    }
 }
 
 pub(crate) struct CrashTable {
@@ -105,7 +118,9 @@ fn load_table(device: (u32, u32), predecessor: Predecessor) -> io::Result<(File,
         let [inode, state] = words.map(u64::from_le_bytes);
         let is_lost = state == SlotState::Lost as u64
             || (state == SlotState::Unsynced as u64 && predecessor == Predecessor::Crashed);
-        if is_lost && *slots.lost_indexes.entry(InodeId(inode)).or_insert(index) == index {
+        if state == SlotState::Holder as u64 {
+            slots.holders.push(ClientId(inode));
+        } else if is_lost && *slots.lost_indexes.entry(InodeId(inode)).or_insert(index) == index {
             write_slot(&file, index, InodeId(inode), SlotState::Lost)?;
         } else {
             write_slot(&file, index, InodeId(0), SlotState::Free)?;
@@ -149,13 +164,7 @@ impl CrashTable {
 impl CrashRecord for CrashTable {
     fn mark_unsynced(&'static self, inode: InodeId) -> Option<UnsyncedMark> {
         let file = self.file.as_ref()?;
-        let index = {
-            let slots = &mut *self.slots.lock();
-            slots.free_indexes.pop().unwrap_or_else(|| {
-                slots.count += 1;
-                slots.count - 1
-            })
-        };
+        let index = self.slots.lock().allocate_index();
         let slot = UnsyncedSlot { table: self, index };
         write_slot(file, index, inode, SlotState::Unsynced).ok()?;
         Some(Box::new(slot))
@@ -172,5 +181,17 @@ impl CrashRecord for CrashTable {
     fn forget_loss(&self, inode: InodeId) {
         let index = self.slots.lock().lost_indexes.remove(&inode);
         index.inspect(|index| self.free_slot(*index));
+    }
+
+    /// After a failure, a successor reports each lease that this process leaves as a loss.
+    fn add_holder(&self, holder: ClientId) {
+        if let Some(file) = self.file.as_ref().filter(|_| !self.has_holder(holder)) {
+            let index = self.slots.lock().allocate_index();
+            _ = write_slot(file, index, InodeId(holder.0), SlotState::Holder);
+        }
+    }
+
+    fn has_holder(&self, holder: ClientId) -> bool {
+        self.slots.lock().holders.contains(&holder)
     }
 }

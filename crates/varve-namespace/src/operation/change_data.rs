@@ -138,6 +138,8 @@ impl Planner<'_> {
         let file = FileHandle { inode: id, kind: FileKind::Regular };
         if let DataChange::SetLock { holder, eviction_count, request } = *change {
             return self.plan_set_lock(file, holder, eviction_count, request);
+        } else if let DataChange::ReportWriteLoss = change {
+            return self.plan_loss_report(file);
         } else if let DataChange::SetAttributes { ref changes, write_time } = *change {
             return self.plan_set_attributes(&Node::File(file), changes, Some(write_time));
         } else if let DataChange::Initialize { layout }
@@ -240,11 +242,15 @@ impl Planner<'_> {
     pub(super) fn replace_inode_without_quota(
         &mut self,
         file: FileHandle,
-        inode: Inode,
+        mut inode: Inode,
     ) -> PlanResult<()> {
         let shard = self.get_shard().into();
         let id = file.inode;
-        let old_reason = self.namespace.get_inode(file)?.get_queue_reason();
+        let old_inode = self.namespace.get_inode(file)?;
+        if self.context.active_version >= 6 {
+            inode.record_write_loss(old_inode);
+        }
+        let old_reason = old_inode.get_queue_reason();
         let reason = inode.get_queue_reason();
         self.add_step(shard, Action::PutInode { id, inode, is_new: false })?;
         if reason != old_reason {
@@ -329,6 +335,10 @@ impl FileUpdate<'_> {
             DataChange::AbortLease { holder, generation } => {
                 self.check_lease(holder, generation)?;
                 self.data.abort_lease(self.inode.size);
+            }
+            DataChange::DiscardWrites { holder, generation } => {
+                self.check_lease(holder, generation)?;
+                self.data.evict_holder(holder, self.inode.size);
             }
             DataChange::CommitShared {
                 holder,
@@ -433,6 +443,7 @@ impl FileUpdate<'_> {
                 self.cancel_reservation(holder, sequence, end, is_append)?
             }
             DataChange::SetLock { .. }
+            | DataChange::ReportWriteLoss
             | DataChange::SetAttributes { .. }
             | DataChange::SealContents { .. }
             | DataChange::BeginClone { .. }
@@ -619,6 +630,9 @@ impl FileUpdate<'_> {
         // A failed exclusive writer may have left bytes beyond `old_size`, which must not appear.
         self.data.truncate_objects(if is_shared { size } else { size.min(old_size) });
         self.data.contents.bytes.truncate(size as usize);
+        if let Some(extension) = self.inode.extension.as_mut().filter(|_| size == 0) {
+            extension.write_loss = None;
+        }
         if self.data.fencing.truncations.len() > MAX_TRUNCATION_COUNT {
             return Err(Errno::EBUSY);
         } else if is_shared {

@@ -40,6 +40,7 @@ enum InodeField<'a> {
     Reserved(ReservedField<'a>),
     UseTime(Timestamp),
     PurgedLink(crate::PurgedLink),
+    WriteLoss(crate::operation::write_loss::WriteLoss),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -146,8 +147,16 @@ impl<'de> Deserialize<'de> for Inode {
 }
 
 fn list_inode_fields(extension: &InodeExtension) -> Vec<InodeField<'_>> {
-    let InodeExtension { device, symlink_target, xattrs, data, reserved, use_time, purged_link } =
-        extension;
+    let InodeExtension {
+        device,
+        symlink_target,
+        xattrs,
+        data,
+        reserved,
+        use_time,
+        purged_link,
+        write_loss,
+    } = extension;
     let mut fields = Vec::new();
     if *device != 0 {
         fields.push(InodeField::Device(*device));
@@ -168,6 +177,7 @@ fn list_inode_fields(extension: &InodeExtension) -> Vec<InodeField<'_>> {
         fields.push(InodeField::UseTime(*use_time));
     }
     fields.extend(purged_link.map(InodeField::PurgedLink));
+    fields.extend(write_loss.as_deref().copied().map(InodeField::WriteLoss));
     fields
 }
 
@@ -187,6 +197,7 @@ fn build_extension<E: serde::de::Error>(
             }
             InodeField::UseTime(time) => extension.use_time = time,
             InodeField::PurgedLink(link) => extension.purged_link = Some(link),
+            InodeField::WriteLoss(loss) => extension.write_loss = Some(loss.into()),
             InodeField::Format2Data(data) => extension.data = Some((*data).into()),
             InodeField::Data(fields) => {
                 let create_error = || serde::de::Error::custom("a stripe has no primary");

@@ -44,6 +44,8 @@ fn get_rule(change: &Change) -> Rule {
         }
         AbandonTemporaryFile
         | AbortLease { .. }
+        | DiscardWrites { .. }
+        | ReportWriteLoss
         | AddSegment { .. }
         | BeginClone { .. }
         | CancelReservation { .. }

@@ -73,6 +73,8 @@ fn get_data_rule(change: &DataChange) -> Rule {
         | SealContents { .. }
         | BeginClone { .. }
         | FinishClone { .. }
+        | DiscardWrites { .. }
+        | ReportWriteLoss
         | AbandonTemporaryFile => Rule::NeverGrows,
     }
 }
@@ -179,6 +181,8 @@ impl Fixture {
             PrepareOverwrite { holder, generation },
             CancelReservation { holder, sequence, end: size, is_append: false },
             AbandonTemporaryFile,
+            DiscardWrites { holder, generation },
+            ReportWriteLoss,
         ]
     }
 

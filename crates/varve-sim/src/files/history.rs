@@ -134,6 +134,11 @@ impl History {
                 let is_expected = self.has_filled_disk.get() && self.may_have_lost_grant.get();
                 assert!(is_expected, "a write of {handle:?} has returned without its space");
             }
+            Err(error) if error == Errno::EIO && call.operation == FileOperation::Sync => {
+                let is_expected = !self.unresponsive_periods.borrow().is_empty();
+                assert!(is_expected, "{handle:?} reports a loss, but no node has expired");
+                record_mark("sync_reported_foreign_loss");
+            }
             Err(error) if error == Errno::EDQUOT && self.byte_limit.get().is_some() => {
                 use FileOperation::{Append, Truncate, Write};
                 let is_growth =

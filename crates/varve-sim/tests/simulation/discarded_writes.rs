@@ -165,6 +165,8 @@ fn uncommitted_overwrite_of_a_crashed_writer_is_not_discarded() {
     servers.iter().for_each(|server| cluster.apply_fault(Fault::CutPower(server)));
     servers.iter().for_each(|server| cluster.apply_fault(Fault::StartServer(server)));
     cluster.run_for(2 * OPEN_LEASE_TERM);
+    let file = files[1].clone();
+    assert_eq!(cluster.run_task(1, async move |_| file.sync().await), Err(Errno::EIO.into()));
     write_bytes(&mut cluster, &files, 1, 6);
     assert_eq!(read_file(&mut cluster).unwrap(), b"crashrlater");
 }

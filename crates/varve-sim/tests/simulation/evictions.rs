@@ -69,6 +69,7 @@ fn take_over_file(cluster: &mut Cluster, files: &[Rc<File>]) -> Duration {
     cluster.run_task(1, async move |_| {
         file.set_lock(LOCK).await.unwrap();
         file.write_at(0, b"other").await.unwrap();
+        assert_eq!(file.sync().await, Err(Errno::EIO.into()));
         file.sync().await.unwrap();
     });
     cluster.get_time() - start_time

@@ -123,7 +123,8 @@ fn unfinished_move_of_an_unresponsive_holder_leaves_no_byte() {
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first\0\0\0\0\0");
     append_bytes(&mut cluster, &files, 1, b"!");
     let file = files[1].clone();
-    cluster.run_task(1, async move |_| file.sync().await.unwrap());
+    let results = cluster.run_task(1, async move |_| [file.sync().await, file.sync().await]);
+    assert_eq!(results, [Err(Errno::EIO.into()), Ok(())]);
     assert!(!read_data_state(&mut cluster, &files[1]).is_inline());
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first\0\0\0\0\0");
 }

@@ -31,6 +31,7 @@ mod leases;
 mod links;
 mod lock_files;
 mod lost_disk;
+mod lost_writes;
 mod mirrored_io;
 mod mirroring;
 mod open_file_bugs;

@@ -23,7 +23,8 @@ pub enum HolderWait {
     Skip,
 }
 
-/// Like [`OwnerShard::query_use`], with `holder_wait`.
+/// Like [`OwnerShard::query_use`], with `holder_wait`. A holder that has no buffered writes does not
+/// count as expired.
 pub(crate) async fn query_confirmed_use(
     owner_shard: OwnerShard<'_>,
     intent: FileIntent,
@@ -47,7 +48,7 @@ pub(crate) async fn query_confirmed_use(
         // A holder that cannot reach the owner shard cannot commit, so a repeated probe shows nothing new.
         if !is_waiting || file_use.is_holder_expired {
             match Box::pin(probe_buffered_writes(owner_shard, holder)).await {
-                Some(false) => return Ok(file_use),
+                Some(false) => return Ok(FileUse { is_holder_expired: false, ..file_use }),
                 None if file_use.is_holder_expired => return Ok(file_use),
                 _ => owner_shard.check_deadline(deadline)?,
             }

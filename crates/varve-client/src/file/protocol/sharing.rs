@@ -20,6 +20,8 @@ pub(crate) struct UsableState {
     pub(crate) state: FileState,
     /// Another client keeps its exclusive lease, and changes no committed byte in the state's epoch.
     pub(crate) has_appender: bool,
+    /// Another client has the exclusive lease and has expired, so `state` may lack its returned writes.
+    pub(crate) is_holder_expired: bool,
 }
 
 /// Waits until the file has no other client's exclusive lease. For a read, that of an appender may remain,
@@ -32,11 +34,11 @@ pub(crate) async fn use_file(
 ) -> Result<UsableState, Error> {
     let mut starvation_guard = StarvationGuard::default();
     loop {
-        let FileUse { state, is_holder_unresponsive, report, .. } =
+        let FileUse { state, is_holder_unresponsive, is_holder_expired, report, .. } =
             query_file_use(owner_shard, intent, keeps_sharing, HolderWait::Wait, deadline).await?;
         let data = get_data(&state)?;
         if !owner_shard.has_foreign_lease(data) {
-            return Ok(UsableState { state, has_appender: false });
+            return Ok(UsableState { state, has_appender: false, is_holder_expired: false });
         }
         let has_appender = report.is_some();
         if has_appender || (is_holder_unresponsive && !intent.is_write()) {
@@ -47,7 +49,7 @@ pub(crate) async fn use_file(
                 && current_data.fencing.barrier.is_none()
                 && (!has_appender || current_data.fencing.epoch == data.fencing.epoch)
             {
-                return Ok(UsableState { state: current_state, has_appender });
+                return Ok(UsableState { state: current_state, has_appender, is_holder_expired });
             }
         }
         starvation_guard.record_attempt(owner_shard, data).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use varve_proto::Errno;
+use varve_proto::{Errno, FileGeneration, LostLease};
 
 use crate::Error;
 
@@ -33,6 +33,43 @@ impl ErrorSequence {
     }
 }
 
+/// The losses of other clients' buffered writes. They fail one sync of each `File`, and no other call.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct ForeignLosses {
+    /// The file had this generation at its first open.
+    pub(crate) first_generation: FileGeneration,
+    /// The owner shard was asked about the aborted leases up to this one.
+    pub(crate) checked_generation: Option<FileGeneration>,
+    latest_lease: Option<LostLease>,
+    /// The latest loss concerns the `File`s below this number.
+    end_number: u64,
+    reported_numbers: Vec<u64>,
+}
+
+impl ForeignLosses {
+    /// `end_number` exceeds the number of each `File` that is open.
+    pub(crate) fn record_loss(&mut self, lease: LostLease, end_number: u64) {
+        let is_known = |known: LostLease| {
+            known.generation > lease.generation
+                || (known.generation, known.content_digest)
+                    == (lease.generation, lease.content_digest)
+        };
+        if !self.latest_lease.is_some_and(is_known) {
+            (self.latest_lease, self.end_number) = (Some(lease), end_number);
+            self.reported_numbers.clear();
+        }
+    }
+
+    /// Gives `EIO` if the `File` with `file_number` has not reported the latest loss.
+    pub(crate) fn check_for_sync(&mut self, file_number: u64) -> Result<(), Error> {
+        if file_number >= self.end_number || self.reported_numbers.contains(&file_number) {
+            return Ok(());
+        }
+        self.reported_numbers.push(file_number);
+        Err(Errno::EIO.into())
+    }
+}
+
 /// The errors that discarded buffered writes, and how many of them a sync has reported.
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct LossLog {
@@ -42,6 +79,8 @@ pub(crate) struct LossLog {
     has_crash_loss: bool,
     /// A truncation has removed the bytes that this error concerns.
     is_crash_loss_obsolete: bool,
+    #[serde(default)]
+    pub(crate) foreign: ForeignLosses,
     /// The latest loss of any of the client's files, until it is reported.
     #[serde(skip)]
     pub(crate) client_loss: Arc<Mutex<Option<Error>>>,

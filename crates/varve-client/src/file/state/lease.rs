@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use varve_proto::{DataState, FileGeneration, MonotonicTime, Timestamp};
+use varve_proto::{ClientId, DataChange, DataState, FileGeneration, MonotonicTime, Timestamp};
 
 use super::buffer::{BufferUsage, SpaceReservation, WriteBuffer};
 use crate::Error;
@@ -42,6 +42,9 @@ pub(crate) struct ExclusiveLease {
     /// The owner shard may have committed the batch.
     #[serde(skip)]
     pub(crate) is_committing: bool,
+    /// The abort has discarded writes that had returned.
+    #[serde(skip)]
+    has_lost_writes: bool,
     /// The next write gets no reservation.
     requires_write_through: bool,
     /// Neither the grant nor a commit has cleared the setuid and setgid bits that the file may have.
@@ -70,6 +73,7 @@ impl ExclusiveLease {
             write_through_error: None,
             earlier_write_time: None,
             is_committing: false,
+            has_lost_writes: false,
             requires_write_through: false,
             may_have_set_id_bits: false,
             // Only a create grants the first generation.
@@ -223,7 +227,19 @@ impl ExclusiveLease {
         self.end = Some(LeaseEnd::Abort);
         match self.write_through_error.take() {
             Some(cell) => cell.set(error).err(),
-            None => Some(error),
+            None => {
+                self.has_lost_writes = true;
+                Some(error)
+            }
+        }
+    }
+
+    /// Returns the change that ends this lease of `holder` without a commit.
+    pub(crate) fn create_abort(&self, holder: ClientId, active_version: u32) -> DataChange {
+        let generation = self.generation;
+        match self.has_lost_writes && active_version >= 6 {
+            true => DataChange::DiscardWrites { holder, generation },
+            false => DataChange::AbortLease { holder, generation },
         }
     }
 }

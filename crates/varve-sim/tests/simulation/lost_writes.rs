@@ -1,0 +1,99 @@
+//! A sync on any client reports the loss of another client's returned writes.
+
+use std::rc::Rc;
+
+use varve_client::{Error, File, OpenOptions};
+use varve_proto::{DataServerId, Errno};
+use varve_sim::{Cluster, Fault, Machine};
+
+use crate::file_support::{OPEN_LEASE_TERM, open_shared_file, read_bytes};
+use crate::support::SECOND;
+
+const EIO: Result<(), Error> = Err(Error::Errno(Errno::EIO));
+
+/// Returns a file to which client 0 has a buffered write.
+fn buffer_write() -> (Cluster, [Rc<File>; 2]) {
+    let (mut cluster, files) = open_shared_file();
+    let writer = files[0].clone();
+    cluster.run_task(0, async move |_| {
+        writer.write_at(0, b"f").await.unwrap();
+        writer.sync().await.unwrap();
+        assert!(writer.try_write_at(5, b"+").unwrap());
+    });
+    (cluster, files)
+}
+
+fn lose_write() -> (Cluster, Rc<File>) {
+    let (mut cluster, [_, file]) = buffer_write();
+    cluster.apply_fault(Fault::RestartClient(0));
+    (cluster, file)
+}
+
+fn open_file(cluster: &mut Cluster, client: usize, options: OpenOptions) -> Rc<File> {
+    cluster.run_task(client, async move |it| Rc::new(it.open("/file", options).await.unwrap()))
+}
+
+fn sync_twice(cluster: &mut Cluster, client: usize, file: &Rc<File>) -> [Result<(), Error>; 2] {
+    let file = file.clone();
+    cluster.run_task(client, async move |_| [file.sync().await, file.sync().await])
+}
+
+/// Writes through `file` on client 1, which ends the lease of client 0.
+fn take_lease(cluster: &mut Cluster, file: &Rc<File>) {
+    let file = file.clone();
+    cluster.run_task(1, async move |_| file.write_at(0, b"F").await.unwrap());
+}
+
+#[test]
+fn sync_reports_an_expired_holder_once_for_each_open_file() {
+    let (mut cluster, file) = lose_write();
+    let other_file = open_file(&mut cluster, 1, OpenOptions::READ);
+    assert_eq!(sync_twice(&mut cluster, 1, &file), [EIO, Ok(())]);
+    take_lease(&mut cluster, &file);
+    assert_eq!(sync_twice(&mut cluster, 1, &file), [Ok(()), Ok(())]);
+    assert_eq!(sync_twice(&mut cluster, 1, &other_file), [EIO, Ok(())]);
+}
+
+#[test]
+fn loss_outlasts_its_lease_and_a_restart_until_a_sync_has_reported_it() {
+    let (mut cluster, file) = lose_write();
+    take_lease(&mut cluster, &file);
+    let server = file.get_handle().inode.get_owner_shard().to_unreplicated_server();
+    cluster.apply_fault(Fault::CutPower(server));
+    cluster.apply_fault(Fault::StartServer(server));
+    for expected in [EIO, Ok(())] {
+        let new_file = open_file(&mut cluster, 0, OpenOptions::READ);
+        assert_eq!(sync_twice(&mut cluster, 0, &new_file), [expected, Ok(())]);
+        drop(new_file);
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(sync_twice(&mut cluster, 1, &file), [EIO, Ok(())]);
+}
+
+#[test]
+fn truncation_to_zero_makes_a_loss_obsolete() {
+    let (mut cluster, _) = lose_write();
+    let file = open_file(&mut cluster, 0, OpenOptions { truncate: true, ..OpenOptions::WRITE });
+    assert_eq!(sync_twice(&mut cluster, 0, &file), [Ok(()), Ok(())]);
+}
+
+#[test]
+fn sync_reports_the_writes_that_a_closing_client_has_discarded() {
+    let (mut cluster, [_writer, file]) = buffer_write();
+    let (source, destination) = (Machine::Client(0), Machine::DataServer(DataServerId(0)));
+    cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
+    cluster.run_task(0, async |client| client.with_timeout(SECOND / 2).close().await);
+    assert_eq!(sync_twice(&mut cluster, 1, &file), [EIO, Ok(())]);
+}
+
+#[test]
+fn sync_succeeds_after_a_pause_beyond_the_term_that_has_lost_nothing() {
+    let (mut cluster, files) = buffer_write();
+    cluster.apply_fault(Fault::PauseClient(0));
+    cluster.run_for(2 * OPEN_LEASE_TERM);
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+    cluster.apply_fault(Fault::ResumeClient(0));
+    cluster.run_for(SECOND);
+    assert_eq!(sync_twice(&mut cluster, 1, &files[1]), [Ok(()), Ok(())]);
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+");
+}
