@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 use varve_client::{Error, PathChange};
+use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{TestCluster, expect_failure, require_root, wait_until};
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
 use varve_proto::{
@@ -328,6 +329,38 @@ fn update_in_progress_spares_a_file_whose_ancestor_moves() {
         assert_eq!(describe_file("/remote/file"), expected, "{line}");
         run_lines(&cluster, &["rm -rf varve:/scratch varve:/archive"]);
     }
+}
+
+#[test]
+fn update_in_the_previous_format_reports_a_move_that_overlaps_it() {
+    let specification = ClusterSpecification {
+        metadata_server_count: 3,
+        data_server_count: 0,
+        replica_count: 1,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(PROGRAM, specification);
+    cluster.keep_previous_format();
+    cluster.start_all().unwrap();
+    run_lines(
+        &cluster,
+        &[
+            "mkdir --servers 2 /remote",
+            "mkdir --servers 0 /scratch /scratch/run",
+            "touch /remote/file /scratch/run/first",
+            "chmod 644 /scratch/run/first",
+            "ln /remote/file /scratch/run",
+        ],
+    );
+    cluster.signal_server(REMOTE_SERVER, Signal::STOP).unwrap();
+    let command =
+        BackgroundCommand::spawn_line(&cluster, "chmod -R 700 varve:/scratch --timeout 300");
+    wait_until("the command changes its first file", || {
+        !has_default_mode(&cluster, "/scratch/run/first")
+    });
+    run_lines(&cluster, &["mv varve:/scratch/run varve:/archive --timeout 120"]);
+    cluster.signal_server(REMOTE_SERVER, Signal::CONT).unwrap();
+    command.wait_for_output().expect_failure(1, &["/scratch/run", "ESTALE"]);
 }
 
 #[test]
