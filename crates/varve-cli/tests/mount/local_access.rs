@@ -7,8 +7,8 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use futures::future::{join_all, select_all};
-use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
+use futures::future::{join_all, select};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, Signal, getpid, pidfd_getfd, pidfd_open};
 use varve_client::{Client, Error, OpenOptions, PathChange, Request};
 use varve_cluster::testing::CommandOutput;
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
@@ -245,16 +245,23 @@ fn expected_path_of_the_greatest_size_passes_the_socket() {
 
 #[test]
 fn unread_replies_take_no_share_from_other_processes_of_their_user() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_unreplicated(&[]) else { return };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let (root, stopped_client) = runtime.block_on(async {
         let client = Client::from_mount(&mounts.first).unwrap();
         client.change_xattr("/", "user.large", XattrChange::Set(vec![1; 60_000])).await.unwrap();
         (Node::Directory(client.get_root()), client)
     });
-    let reads = (0..32).map(|_| stopped_client.get_xattr_of(root, b"user.large"));
-    // The runtime runs only until the first reply, so afterwards the client is as if stopped.
-    let (_, _, _pending_reads) = runtime.block_on(select_all(reads.map(Box::pin)));
+    let signal_root_servers = |signal| {
+        (0..2).for_each(|it| mounts.cluster.signal_server(MetadataServerId(it), signal).unwrap())
+    };
+    signal_root_servers(Signal::STOP);
+    let reads = (0..30).map(|_| stopped_client.get_xattr_of(root, b"user.large"));
+    // The mount refuses this call itself, after it has started the others.
+    let last_call = Box::pin(stopped_client.get_server_status(ShardId(63)));
+    // The runtime runs only within `block_on`, so afterwards the client is as if stopped.
+    let _pending_reads = runtime.block_on(select(join_all(reads), last_call));
+    signal_root_servers(Signal::CONT);
     run_with_client(&mounts.first, async |client| {
         assert_eq!(run_largest_change(&client).await, Err(Errno::ENOENT.into()));
     });

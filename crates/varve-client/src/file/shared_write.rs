@@ -81,12 +81,15 @@ impl<'a> SharedWrite<'a> {
         data: Arc<DataState>,
         offset: u64,
         bytes: &[u8],
+        prefix_bytes: &mut usize,
     ) -> Result<(), Error> {
         // This guard outlives `write`, so that the next append sees its abandonment.
         let mut order = None;
         let mut write = Self::new(file, client, Bytes::copy_from_slice(bytes));
         let result = write.write_range(data, offset, &mut order).await;
-        write.resolve_refusal(result, offset).await
+        let result = write.resolve_refusal(result, offset).await;
+        *prefix_bytes = write.written_bytes;
+        result
     }
 
     async fn write_range(

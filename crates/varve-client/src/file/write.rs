@@ -147,7 +147,7 @@ impl OpenFile {
         error.get().cloned().map_or(Ok(Some(offset)), Err)
     }
 
-    /// Writes `bytes` at `offset`, or at the end of the file, and returns that offset. An append
+    /// Writes `bytes` at `offset`, or at the end of the file, and returns that offset. A call
     /// that is refused sets `prefix_bytes` to the count of its bytes that stay in the file.
     pub(super) async fn write_data(
         self: &Arc<Self>,
@@ -197,7 +197,8 @@ impl OpenFile {
                     self.write_exclusive(client, &data, offset, bytes, commit_time).await?
                 }
                 (AccessMode::Shared, Some(offset)) => {
-                    let write = SharedWrite::write_at(self, client, data, offset, bytes);
+                    let write =
+                        SharedWrite::write_at(self, client, data, offset, bytes, prefix_bytes);
                     Box::pin(write).await.map_err(Error::into_outcome_unknown)?;
                     Some(offset)
                 }

@@ -174,7 +174,9 @@ fn refused_write_at_keeps_its_earlier_units() {
     cluster.apply_fault(Fault::DataServer(server, DataFault::SetFull(true)));
     let prefix = cluster.run_task(0, async move |_| {
         let offset = STRIPE_UNIT_BYTES - 100;
-        assert_eq!(file.write_at(offset, &[1; 200]).await, Err(Errno::ENOSPC.into()));
+        let error = file.write_at(offset, &[1; 200]).await.unwrap_err();
+        assert!(matches!(error, varve_client::Error::OutcomeUnknown { .. }), "{error:?}");
+        assert!(error == Errno::ENOSPC && !error.is_retryable(), "{error:?}");
         file.read_at(offset, 100).await.unwrap()
     });
     assert_eq!(prefix[..], [1; 100]);
