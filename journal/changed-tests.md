@@ -189,3 +189,8 @@ and still accepts the late write if the two calls overlap. The model only became
 - `shared_write_that_is_resent_after_a_restart_is_applied_once` needs a write that is applied although its replies are blocked. An overwrite of another node's unseen write now needs a reply first, so its client writes once more beforehand. All assertions remain.
 - `copy_that_is_full_repeatedly_stays_and_no_refused_write_appears` passed only while no checkpoint fell due on the full disk, where a simulated server exits. One more message changed the random draws.
   It now fixes the checkpoint interval, and runs eight seeds instead of one, the old one included. All assertions remain.
+
+### A partial write, and a moved working directory
+
+- `refused_write_at_keeps_its_earlier_units` expected `Error::Errno(ENOSPC)`, which says that nothing changed. It now expects an `OutcomeUnknown` that equals `ENOSPC` and is not retryable, and checks the same bytes.
+- `moved_working_directory_is_not_confused_with_its_successor` accepted a success or a refusal. It now requires the success.
