@@ -21,7 +21,7 @@ An overlay's directory may merge several layers, so with `--delete` and an exist
 | Inner mount points of a walk, and the spellings of a purge's exclusions | Still go by the path, since asking would wait for unrelated mounts. Neither selects the cluster |
 | Python | Never reads a cluster file |
 | A mount of 0.3.0 | Is compared by path as before. If that is impossible, the guards refuse |
-| A source that NFS exports from a mount | Not recognized by `cp -a`, because NFS passes no such attribute |
+| A source that NFS exports from a mount | Cannot occur: mounts support no NFS export |
 
 **Tests.** `mount_whose_cluster_file_is_now_another_clusters_changes_neither`, `import_never_deletes_a_source_that_the_mount_table_hides`.
 
