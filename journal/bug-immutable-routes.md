@@ -11,7 +11,7 @@ immutable file to no less than the copies that it has.
 
 The capability is an unnamed flag of `CapabilitySet`. The binary encodings hold any bits. A name would have been unreadable to 0.3.0 in a saved request.
 
-**Checked for the same mistake.** Every `Change` and `DataChange`, in `tests/namespace/guards.rs`. That showed that a `CommitShared` cleared set-ID bits of a file without
+**Checked for the same mistake.** Every `Change` and `DataChange`, in `tests/namespace/guards.rs`. Each has a rule there, and all but `SetLock`, `BeginClone` and `FinishClone` are run. By reading, a `CommitShared` cleared set-ID bits of a file without
 writers, whose bytes it does not commit; it no longer does. The cache's answer to an open for writing (`cache/reader.rs`) takes the flag from the shard's check. fsck is exempt on purpose.
 
 **The lead on root squash** is true: squashed root gets `EPERM` from `chattr`, and no command with `--admin` changes the flag. That is a missing feature, and in the known issues.
