@@ -186,6 +186,25 @@ assert [os.lseek(descriptor, 0, os.SEEK_END) for descriptor in descriptors] == [
 }
 
 #[test]
+fn unaligned_punch_keeps_the_write_of_a_node_that_has_seen_it() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"
+descriptor, other = create_file("file"), create_file(f"{SECOND}/file")
+def write_after_punch():
+    while os.pread(other, 1, 100) != b"\0":
+        pass
+    os.pwrite(other, b"later", 100)
+for index in range(100):
+    os.pwrite(descriptor, b"x" * 40_000, 0)
+    call = start_process(write_after_punch)
+    assert punch_hole(descriptor, 100, 30_000) == "ok"
+    join_process(call)
+    assert os.pread(descriptor, 6, 100) == b"later\0", index
+"#;
+    mounts.run_contents_script(&prepend_helpers(script));
+}
+
+#[test]
 fn concurrent_calls_lose_no_write_of_another_node() {
     let Some(mounts) = MountedCluster::start() else { return };
     let script = r#"

@@ -64,17 +64,16 @@ impl OpenFiles {
         range: Range<u64>,
     ) -> Result<(), Error> {
         let [first_page, last_page] = list_partial_pages(&range);
-        loop {
-            call.change_contents(file.punch_hole(range.clone())).await?;
-            if first_page.is_empty() && last_page.is_empty() {
-                return Ok(());
-            }
-            call.acquire_lease().await?;
-            if file.is_zeroed(first_page.clone()).await?
-                && file.is_zeroed(last_page.clone()).await?
-            {
-                return Ok(());
-            }
+        if first_page.is_empty() && last_page.is_empty() {
+            return call.change_contents(file.punch_hole(range), false).await;
         }
+        call.acquire_lease().await?;
+        call.change_contents(file.punch_hole(range), true).await?;
+        // A slow publication has returned the lease. A repeated punch would erase the writes since.
+        call.acquire_lease().await?;
+        if !(file.is_zeroed(first_page).await? && file.is_zeroed(last_page).await?) {
+            call.drop_pages_after_reply();
+        }
+        Ok(())
     }
 }

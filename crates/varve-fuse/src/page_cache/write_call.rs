@@ -266,18 +266,47 @@ impl WriteCall {
         Ok(exclusion)
     }
 
-    /// Runs and publishes a `change` that is no write, and that may be applied in part if it fails.
+    /// Runs and publishes a `change` that is no write, and that may be applied in part if it fails. With
+    /// `keeps_lease`, that of [`Self::acquire_lease`] stays, unless the publication may be waiting for it.
     pub(crate) async fn change_contents(
         &mut self,
         change: impl Future<Output = Result<(), Error>>,
+        keeps_lease: bool,
     ) -> Result<(), Error> {
         let exclusion = self.exclude_all_pages().await?;
         let result = change.await;
         drop((exclusion, self.exclusion.take()));
         let cached_file = &self.change.file;
-        cached_file.update(|state| state.inode.set_continuation(None, false));
-        cached_file.context.client.publish_change(InodeId(cached_file.number.0)).await?;
-        result
+        let recall = cached_file.update(|state| {
+            state.inode.set_continuation(None, keeps_lease);
+            state.lease.as_ref().filter(|_| keeps_lease).map(|(lease, _)| lease.wait_for_recall())
+        });
+        let return_lease = async {
+            if let Some(recall) = recall {
+                recall.await;
+                tokio::time::sleep(LONG_REQUEST_RECALL_DELAY).await;
+                cached_file.update(|state| state.inode.set_continuation(None, false));
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            publication = cached_file.context.client.publish_change(InodeId(cached_file.number.0)) => publication.and(result),
+            never = return_lease => never,
+        }
+    }
+
+    /// Drops the pages once the caller has released the file's lock, and so has ceased to change them.
+    pub(crate) fn drop_pages_after_reply(&self) {
+        let file = self.change.file.clone();
+        tokio::spawn(async move {
+            let drop_pages = async {
+                file.context.notifier.wait_for_inode_lock(file.number).await?;
+                file.apply_foreign_change(true).await
+            };
+            if let Err(error) = drop_pages.await {
+                tracing::warn!(number = file.number.0, %error, "cannot drop the pages of a punch");
+            }
+        });
     }
 
     /// Like [`Self::change_contents`], for an `allocation`. The kernel may have got a size that its failure undoes.
@@ -286,7 +315,7 @@ impl WriteCall {
         allocation: impl Future<Output = Result<(), Error>>,
     ) -> Result<(), Error> {
         self.change.file.begin_call(Call::Truncation).finish().await?;
-        let result = self.change_contents(allocation).await;
+        let result = self.change_contents(allocation, false).await;
         if matches!(result, Err(Error::Errno(_))) {
             self.change.file.apply_foreign_change(true).await?;
         }
