@@ -194,3 +194,8 @@ and still accepts the late write if the two calls overlap. The model only became
 
 - `refused_write_at_keeps_its_earlier_units` expected `Error::Errno(ENOSPC)`, which says that nothing changed. It now expects an `OutcomeUnknown` that equals `ENOSPC` and is not retryable, and checks the same bytes.
 - `moved_working_directory_is_not_confused_with_its_successor` accepted a success or a refusal. It now requires the success.
+
+### The simulator's recovery from one member
+
+The phase submitted `ForceRecovery`, and started the next faults once its calls had ended. If no call needed the shard, a power loss could interrupt the recovery, which then awaits another `varve recover` by design.
+Seed 1250000000041 reached that after a new log record had changed the random draws. The phase now also asserts that every shard serves. Its seeds, faults and other assertions remain.

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{Client, Error, File, OpenOptions};
+use varve_cluster::testing::expect_failure;
 use varve_proto::limits::DEFAULT_OPEN_LEASE_TERM;
 use varve_proto::{
     Change, Errno, FileHandle, FileTotals, MetadataServerId, Node, Query, ShardId, Timestamp,
@@ -250,6 +251,18 @@ fn file_is_in_use_until_its_node_crashes() {
         cluster.run_for(AGE);
         assert_eq!(purge_file(&mut cluster, handle), Ok(()));
     }
+}
+
+#[test]
+fn open_from_the_cache_just_before_a_crash_spares_the_file() {
+    let (mut cluster, file) = start_with_old_file();
+    open_from_cache(&mut cluster, file);
+    cluster.apply_fault(Fault::RestartClient(READER));
+    let result = purge_file(&mut cluster, file);
+    expect_failure("purge-1", || {
+        anyhow::ensure!(result == Err(Errno::ESTALE.into()), "the purge has returned {result:?}");
+        Ok(())
+    });
 }
 
 #[test]
