@@ -199,3 +199,9 @@ and still accepts the late write if the two calls overlap. The model only became
 
 The phase submitted `ForceRecovery`, and started the next faults once its calls had ended. If no call needed the shard, a power loss could interrupt the recovery, which then awaits another `varve recover` by design.
 Seed 1250000000041 reached that after a new log record had changed the random draws. The phase now also asserts that every shard serves. Its seeds, faults and other assertions remain.
+
+### Two tests of `recover`
+
+- `old_copy_with_followers_on_new_disks_is_recovered` is restored: it no longer makes a second change before it saves the disk.
+- The simulator's phase `recover_from_one_member` now waits until the recovered shards serve, as the command does, and asserts that. It is weaker in one respect: its faults no longer hit a recovery before the shard's first record.
+  Such a shard [now needs a repeated command](bug-interrupted-recover.md), which that phase does not send. `shard_whose_server_restarts_during_a_rollback_serves_only_with_one` crashes the source at 40 moments, and repeats the recovery. Nobody else has reviewed this yet.
