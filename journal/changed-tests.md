@@ -205,3 +205,15 @@ Seed 1250000000041 reached that after a new log record had changed the random dr
 - `old_copy_with_followers_on_new_disks_is_recovered` is restored: it no longer makes a second change before it saves the disk.
 - The simulator's phase `recover_from_one_member` now waits until the recovered shards serve, as the command does, and asserts that. It is weaker in one respect: its faults no longer hit a recovery before the shard's first record.
   Such a shard [now needs a repeated command](bug-interrupted-recover.md), which that phase does not send. `shard_whose_server_restarts_during_a_rollback_serves_only_with_one` crashes the source at 40 moments, and repeats the recovery. Nobody else has reviewed this yet.
+
+### A sync after another node's lost writes
+
+These tests expected success from the first sync after a lease with buffered writes had been taken, which was [a bug](bug-unreported-lost-writes.md). They now require `EIO` there, and keep their other assertions:
+`suspended_holder_loses_its_lease_and_its_unsynced_writes`, `default_mount_fails_each_syncfs_after_it_has_discarded_writes`, `uncommitted_overwrite_of_a_crashed_writer_is_not_discarded`,
+`unfinished_move_of_an_unresponsive_holder_leaves_no_byte`, and the two that use `take_over_file`. In `paused_mount_does_not_overwrite_the_next_lock_holder` only some files have a lease, so one extra sync may give `EIO`.
+The seeds accept `EIO` from a sync only once a node has expired or was evicted.
+
+### Expired appends
+
+The two tests `expired_append_does_not_take_*` need a reservation that expires. Other clients now finish a small append, so theirs has 16 KiB and one byte. The expected failure for files-29 has that size too,
+and `dead_appenders.rs` requires success for small appends.

@@ -413,8 +413,7 @@ impl Reads {
                 QueryOutput::Done
             }
             Query::HoldFile { inode, holder, hold } => {
-                context.database.namespace.hold_file(*inode, *holder, *hold)?;
-                QueryOutput::Done
+                context.database.namespace.hold_file(*inode, *holder, *hold)?
             }
             Query::SetSubscriptions { holder, sequence, inodes, is_subscribed: true, .. } => {
                 self.subscriptions.add_subscriptions(context, *holder, *sequence, inodes);

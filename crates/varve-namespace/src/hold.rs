@@ -1,17 +1,22 @@
 //! Which clients have renewed open leases on which files. This is not durable, so for one term
 //! after a start, every file and every lock counts as held.
 
+mod stored_appends;
+
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use varve_proto::limits::{add_drift_margin, get_renewal_check_period, get_renewal_period};
-use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend};
+use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend, StoredAppend};
 
+use self::stored_appends::StoredAppends;
 use crate::lost_locks::LostLockHolders;
 use crate::serving_clock::{ServingClock, ServingState};
 
 /// How often a shard without contact asks the holders for a message.
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
+/// An append with stored bytes stays pending for this many terms, in which the reclaim worker comes to it.
+const STORED_APPEND_TERM_COUNT: u32 = 3;
 
 #[derive(Debug, Default)]
 pub struct OpenFileLeases {
@@ -41,6 +46,7 @@ pub struct OpenFileLeases {
     /// The evicted clients, each with the time at which its locks and leases end.
     evicted_holders: FxHashMap<ClientId, MonotonicTime>,
     append_expiries: FxHashMap<(InodeId, ClientId), MonotonicTime>,
+    pub(crate) stored_appends: StoredAppends,
 }
 
 impl OpenFileLeases {
@@ -138,6 +144,7 @@ impl OpenFileLeases {
             self.holder_expiries.retain(|_, expiry| now < *expiry);
             self.closed_holders.retain(|_, expiry| now < *expiry);
             self.append_expiries.retain(|_, expiry| now < *expiry);
+            self.stored_appends.remove_expired(now);
             self.local_holders.retain(|holder| self.holder_expiries.contains_key(holder));
             self.renewal_times.retain(|holder, _| self.holder_expiries.contains_key(holder));
         }
@@ -194,6 +201,12 @@ impl OpenFileLeases {
         self.append_expiries.insert((inode, holder), self.clock.get_time() + self.term);
     }
 
+    pub(crate) fn store_append(&mut self, inode: InodeId, append: StoredAppend) {
+        let now = self.get_time();
+        let expiry = now + STORED_APPEND_TERM_COUNT * self.term;
+        self.stored_appends.insert_append(inode, append, now, expiry);
+    }
+
     /// Like [`Self::renew_appends`], but returns false if readers may have stopped waiting.
     pub(crate) fn try_extend_append(&mut self, inode: InodeId, holder: ClientId) -> bool {
         let is_valid = self.is_append_valid(self.append_expiries.get(&(inode, holder)));
@@ -205,8 +218,9 @@ impl OpenFileLeases {
 
     pub(crate) fn remove_expired_appends(&self, inode: InodeId, appends: &mut Vec<PendingAppend>) {
         appends.retain(|append| {
-            self.is_append_valid(self.append_expiries.get(&(inode, append.holder)))
-                && !self.is_released(append.holder)
+            (self.is_append_valid(self.append_expiries.get(&(inode, append.holder)))
+                && !self.is_released(append.holder))
+                || self.stored_appends.has_append(inode, append, self.get_time())
         });
     }
 

@@ -62,7 +62,8 @@ pub(crate) struct WriteRequest<'a, D: Disk> {
     pub reference: &'a ObjectReference,
     pub header: &'a WriteHeader,
     pub payload: &'a Bytes,
-    pub id: Option<WriteId>,
+    /// With the client that has assigned it.
+    pub id: Option<(ClientId, WriteId)>,
     /// Gets [`DataOutput::Stamps`].
     pub send_stamps: Option<&'a dyn Fn(DataOutput)>,
 }
@@ -78,7 +79,10 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
         proof.inspect(|proof| order.wait_for_earlier_tickets(&range, *proof));
         let (object, old_units) = self.lock_units()?;
         let first_unit = range.unit;
-        if self.id.is_some_and(|id| self.database.index.is_duplicate(first_unit, self.holder, id)) {
+        if self
+            .id
+            .is_some_and(|(holder, id)| self.database.index.is_duplicate(first_unit, holder, id))
+        {
             return Ok(create_unchanged_output(object.row.status, &old_units));
         }
         if let Some(proof) = proof {
@@ -194,11 +198,8 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
         }
         let end = payload.get_end();
         let unit_index = self.get_first_unit_index();
-        let write_ids = self.id.map(|id| WriteIdUpdate {
-            unit_index,
-            is_replacement: false,
-            ids: vec![(self.holder, id)],
-        });
+        let write_ids =
+            self.id.map(|id| WriteIdUpdate { unit_index, is_replacement: false, ids: vec![id] });
         let is_atomic = self.id.is_some();
         let reservation = Some((self.holder, self.header.reserved));
         let overwrite_time = self.header.is_overwrite.then_some(self.reference.committed_time);

@@ -333,9 +333,19 @@ impl<D: Disk> Store<D> {
                 DataOutput::Done
             }
             DataRequest::Write { ref object, ref header, shared, stamps_tag } => {
+                let shared = shared.map(|(id, time)| ((holder, id), time));
                 write_as_primary(object, header, shared, stamps_tag, None)?
             }
-            DataRequest::FencedWrite { ref object, ref header, id, time, stamps_tag, ticket } => {
+            DataRequest::FencedWrite {
+                ref object,
+                ref header,
+                original_holder,
+                id,
+                time,
+                stamps_tag,
+                ticket,
+            } => {
+                let id = (original_holder.unwrap_or(holder), id);
                 let proof = WriteProof { ticket, uptime };
                 write_as_primary(object, header, Some((id, time)), stamps_tag, Some(proof))?
             }
@@ -347,6 +357,7 @@ impl<D: Disk> Store<D> {
                 modify_time,
                 ..
             } => {
+                let id = id.map(|id| (holder, id));
                 WriteRequest { database, holder, reference, header, payload, id, send_stamps: None }
                     .apply_as_mirror(stamps, modify_time)?
             }

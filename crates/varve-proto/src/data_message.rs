@@ -217,6 +217,8 @@ pub enum DataRequest {
     FencedWrite {
         object: ObjectReference,
         header: WriteHeader,
+        /// The client that has assigned `id`, if the sender finishes its append.
+        original_holder: Option<ClientId>,
         id: WriteId,
         time: Timestamp,
         stamps_tag: Option<u64>,

@@ -33,7 +33,7 @@ pub struct StampChange {
 
 /// Identifies one of a client's writes to one unit, on any server and in any epoch. The client
 /// reuses a slot, with a higher sequence, once it will not send the slot's write again.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriteId {
     pub slot: u32,
     pub sequence: u64,

@@ -16,6 +16,27 @@ pub const SUBSCRIPTION_TERM: Duration = Duration::from_secs(60);
 /// Inodes in one `RenewOpenLeases` or `SetSubscriptions`.
 pub const MAX_RENEWAL_INODE_COUNT: usize = 4096;
 
+/// Bytes in one [`DataChange::ReserveStoredAppend`].
+pub const MAX_STORED_APPEND_BYTES: usize = 16 << 10;
+/// Other clients finish an append once it has been pending for this long.
+pub const APPEND_STALL_TIME: Duration = Duration::from_secs(1);
+
+/// What another client needs to write an append in place of its holder.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AppendContents {
+    /// For the first unit, and for the second if the append reaches it.
+    pub write_ids: [crate::WriteId; 2],
+    pub bytes: bytes::Bytes,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredAppend {
+    pub reservation: crate::PendingAppend,
+    /// That of the reservation.
+    pub epoch: DataEpoch,
+    pub contents: AppendContents,
+}
+
 /// What a client needs to read and write a file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileState {
@@ -197,6 +218,14 @@ pub enum DataChange {
     /// From version 6 on. Returns `WriteLoss` and marks that as reported, or `Done` if no lease has been
     /// lost since the file was last truncated to 0.
     ReportWriteLoss,
+    /// From version 6 on. Like `ReserveAppend`. The owner shard keeps `contents` in memory while the
+    /// append is pending, so that other clients can finish it.
+    ReserveStoredAppend {
+        holder: ClientId,
+        epoch: DataEpoch,
+        sequence: u64,
+        contents: Box<AppendContents>,
+    },
 }
 
 /// An exclusive lease whose buffered writes, if it had any, are not durable.
@@ -247,6 +276,8 @@ pub enum FileHold {
     /// Asks the owner shard to refuse truncations for `duration`, because they keep restarting a call.
     /// With `is_truncation`, that call is the sender's own truncation, which is then accepted.
     DeferTruncations { duration: Duration, is_truncation: bool },
+    /// From version 6 on. Holds nothing, and returns `StalledAppends`.
+    ListStalledAppends,
 }
 
 /// The reply to `Query::UseFile`.
@@ -257,7 +288,8 @@ pub struct FileUse {
     /// The holder of the exclusive lease has expired, or the file need not be write-shared any
     /// longer. The client sends `DataChange::EndWriting`.
     pub can_end_writing: bool,
-    /// The holder has not answered a notice in time.
+    /// The holder has not answered a notice in time. In a write-shared file, the holder of a
+    /// [`StoredAppend`] has not finished it in time, and this client is asked to.
     pub is_holder_unresponsive: bool,
     /// It has also sent nothing for the open lease term, so the client may read the committed bytes.
     pub is_holder_expired: bool,

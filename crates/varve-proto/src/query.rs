@@ -333,4 +333,6 @@ pub enum QueryOutput {
     AllowedSize(u64),
     Purge(Box<crate::PurgeOutput>),
     UsagePage(Box<crate::UsagePage>),
+    /// The first appends that have been pending for [`crate::APPEND_STALL_TIME`].
+    StalledAppends(Vec<crate::StoredAppend>),
 }

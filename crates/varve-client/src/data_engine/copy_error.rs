@@ -33,6 +33,11 @@ impl CopyError {
             DataError::StaleEpoch { .. } => CopyFailure::StaleEpoch,
             DataError::WrongIncarnation { current } => CopyFailure::Restarted(current),
             DataError::NoSpace => CopyFailure::NoSpace,
+            // The write takes no ticket. That is no fault of the copy.
+            DataError::Overtaken { .. } => CopyFailure::Failed(Error::DataUnavailable {
+                server: copy.server,
+                cause: Cause::Timeout,
+            }),
             error if error.is_data_loss() => {
                 CopyFailure::Lost(convert_data_error(copy.server, error))
             }

@@ -20,6 +20,8 @@ pub(crate) struct ObjectWrite {
     pub(crate) is_punch: bool,
     /// A shared write is sent as [`varve_proto::DataRequest::FencedWrite`].
     pub(crate) is_fenced: bool,
+    /// This client finishes an append of that one. Its write goes only to the primary, and takes no ticket.
+    pub(crate) original_holder: Option<varve_proto::ClientId>,
     byte_count: usize,
 }
 

@@ -139,7 +139,10 @@ impl<'a> StripeAccess<'a> {
             (write.create_header(checksum, reserved), own_reservation)
         };
         let unit_indexes = list_unit_indexes(&write.ranges);
-        let other_indexes = PRIMARY + 1..self.0.list_copies().len();
+        // A `MirrorWrite` would record the ID as this client's.
+        let original_holder = write.original_holder;
+        let is_mirrored = original_holder.is_none();
+        let other_indexes = PRIMARY + 1..if is_mirrored { self.0.list_copies().len() } else { 1 };
         // The concurrent requests of a batch already keep the network busy.
         let stage_payload = |index| {
             shared.and_then(|_| engine.stage_payload(self.0.get_id(index).server, &write.payload))
@@ -150,9 +153,15 @@ impl<'a> StripeAccess<'a> {
             let (header, _own_reservation) = create_header(PRIMARY);
             let object = self.0.locate_copy(PRIMARY);
             let request = match shared.filter(|_| write.is_fenced) {
-                Some((id, time)) => {
-                    DataRequest::FencedWrite { object, header, id, time, stamps_tag, ticket: None }
-                }
+                Some((id, time)) => DataRequest::FencedWrite {
+                    object,
+                    header,
+                    original_holder,
+                    id,
+                    time,
+                    stamps_tag,
+                    ticket: None,
+                },
                 None => DataRequest::Write { object, header, shared, stamps_tag },
             };
             let (output, _) = self.execute_on_primary(request, &write.payload).await?;
@@ -216,7 +225,7 @@ impl<'a> StripeAccess<'a> {
             let results = stream::iter(transfers).buffer_unordered(MAX_CONCURRENT_UNIT_COUNT);
             CopyError::merge_results(results.collect().await)
         };
-        if is_duplicate(&stamps) {
+        if is_duplicate(&stamps) || !is_mirrored {
             let compare_copy = |index| self.cover_stamp(index, unit_indexes[0], stamps[0].current);
             self.run_on_copies(PRIMARY + 1, compare_copy).await?;
         } else {
@@ -260,7 +269,8 @@ impl<'a> StripeAccess<'a> {
         loop {
             match self.0.send_request(PRIMARY, &request, payload).await? {
                 Err(DataError::Overtaken { ticket: new_ticket })
-                    if let DataRequest::FencedWrite { ticket, .. } = &mut request =>
+                    if let DataRequest::FencedWrite { ticket, original_holder: None, .. } =
+                        &mut request =>
                 {
                     *ticket = Some(new_ticket)
                 }

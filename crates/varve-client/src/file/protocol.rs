@@ -11,5 +11,6 @@ pub(super) mod retry;
 pub(super) mod server_choice;
 pub(super) mod sharing;
 pub(super) mod snapshot_read;
+mod stalled_appends;
 pub(super) mod starvation;
 pub(super) mod stripe;

@@ -14,6 +14,8 @@ use varve_proto::{
 };
 
 use super::open_file::OpenFile;
+use super::protocol::holder_probe::HolderWait;
+use super::protocol::sharing::query_file_use;
 use super::protocol::starvation::StarvationGuard;
 use super::protocol::stripe::StripeIo;
 use super::state::buffer::split_into_units;
@@ -310,7 +312,14 @@ impl OpenFile {
             {
                 return Ok(());
             }
-            self.get_owner_shard(client).check_deadline(deadline)?;
+            let owner_shard = self.get_owner_shard(client);
+            owner_shard.check_deadline(deadline)?;
+            if delay == MAX_APPEND_POLL_DELAY {
+                // The reply may ask this client to finish the appends.
+                let (intent, wait) = (FileIntent::Stat, HolderWait::Skip);
+                let reply = query_file_use(owner_shard, intent, true, wait, deadline).await;
+                reply.map_err(|error| self.convert_error(error))?;
+            }
             self.service.engine.sleep(delay).await;
             delay = (2 * delay).min(MAX_APPEND_POLL_DELAY);
         }

@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use tokio::sync::{MutexGuard, oneshot};
 use varve_proto::{
-    ChangeOutput, CloneMethod, DataChange, DataCopy, DataState, Errno, FileHold, MonotonicTime,
-    ObjectRange, Sharing, WriteId, WriteSummary,
+    APPEND_STALL_TIME, AppendContents, ChangeOutput, CloneMethod, DataChange, DataCopy, DataEpoch,
+    DataState, Errno, FileHold, MAX_STORED_APPEND_BYTES, MonotonicTime, ObjectRange, Sharing,
+    WriteId, WriteSummary, WriterFence,
 };
 
 use super::open_file::{LeasePurpose, OpenFile};
@@ -39,6 +40,10 @@ pub(super) struct SharedWrite<'a> {
     /// What the flush must do if the call fails or is cancelled now.
     abandonment: Abandonment,
     is_append: bool,
+    /// The sequence and the epoch of the latest `ReserveWrite` that has succeeded.
+    reservation: Option<(u64, DataEpoch)>,
+    /// From this time on, another client may finish the append.
+    stall_time: MonotonicTime,
     /// The write has reserved a range beyond the end of the file.
     extends_file: bool,
     /// The write is counted in `OpenFile::repeated_write_count`.
@@ -69,6 +74,8 @@ impl<'a> SharedWrite<'a> {
             unit_writes: Vec::new(),
             abandonment: Abandonment::default(),
             is_append: false,
+            reservation: None,
+            stall_time: MonotonicTime::NEVER,
             extends_file: false,
             is_repeated: false,
             starvation_guard: StarvationGuard::default(),
@@ -107,7 +114,13 @@ impl<'a> SharedWrite<'a> {
                     _ => self.regain_sharing().await?,
                 };
             }
-            if let Some(units) = data.find_frozen_units(offset..offset + self.bytes.len() as u64) {
+            if self.keeps_reservation(&data, offset) {
+                if self.try_write(&data, offset).await? {
+                    return Ok(());
+                }
+            } else if let Some(units) =
+                data.find_frozen_units(offset..offset + self.bytes.len() as u64)
+            {
                 self.clone_contents(&data, units).await?;
             } else if data.lease.sharing == Sharing::SharedAppend
                 && data.get_unfenced_writes().is_some()
@@ -121,6 +134,23 @@ impl<'a> SharedWrite<'a> {
             }
             data = self.regain_sharing().await?;
         }
+    }
+
+    /// Returns whether the write at `start` may be repeated under its earlier reservation. Appends may
+    /// follow that, so readers and snapshots would find zeros if the write gave it up.
+    fn keeps_reservation(&self, data: &DataState, start: u64) -> bool {
+        let Some((sequence, epoch)) = self.reservation else { return false };
+        // The fence waits for the reservations from before its cut, and the snapshot gets their writes.
+        let may_write = data.get_writer_fence() == WriterFence::Required
+            || data.find_frozen_units(start..start + self.bytes.len() as u64).is_none();
+        may_write
+            && self.is_pending(data, sequence)
+            && data.get_surviving_size(epoch) == Some(u64::MAX)
+    }
+
+    fn is_pending(&self, data: &DataState, sequence: u64) -> bool {
+        let reservation = (self.file.service.holder, sequence);
+        data.lease.pending_appends.iter().any(|it| (it.holder, it.sequence) == reservation)
     }
 
     /// Clones the frozen `units`. It waits for space if an earlier attempt may have been applied.
@@ -162,7 +192,10 @@ impl<'a> SharedWrite<'a> {
         };
         match self.file.change_data(self.client, change).await {
             Ok(ChangeOutput::ContentsFrozen) => {}
-            Ok(_) => return Ok(true),
+            Ok(_) => {
+                self.reservation = Some((sequence, data.fencing.epoch));
+                return Ok(true);
+            }
             Err(error) if error == Errno::EBUSY => {
                 service.engine.sleep(RESERVATION_RETRY_DELAY).await
             }
@@ -301,8 +334,18 @@ impl<'a> SharedWrite<'a> {
         (self.is_append, self.extends_file) = (true, true);
         self.abandonment.append_sequence = sequence;
         let (holder, length) = (file.service.holder, self.bytes.len() as u64);
+        let epoch = data.fencing.epoch;
         let change =
-            DataChange::ReserveAppend { holder, epoch: data.fencing.epoch, sequence, length };
+            if self.bytes.len() <= MAX_STORED_APPEND_BYTES && client.get_active_version() >= 6 {
+                self.unit_writes.extend([(); 2].map(|()| file.service.engine.start_write()));
+                // The half allows for the clock of the owner shard.
+                self.stall_time = file.get_time() + APPEND_STALL_TIME / 2;
+                let write_ids = [0, 1].map(|index| self.unit_writes[index].id);
+                let contents = Box::new(AppendContents { write_ids, bytes: self.bytes.clone() });
+                DataChange::ReserveStoredAppend { holder, epoch, sequence, contents }
+            } else {
+                DataChange::ReserveAppend { holder, epoch, sequence, length }
+            };
         let expiry = AtomicU64::new((file.get_time() + file.service.get_open_lease_term()).0);
         match file.change_data(client, change).await {
             Ok(ChangeOutput::AppendReserved { offset }) => {
@@ -311,6 +354,9 @@ impl<'a> SharedWrite<'a> {
                     result = self.write_reserved_range(data, offset, &expiry) => result,
                     never = renew_append(file, &expiry) => match never {},
                 };
+                if result == Err(Errno::ENOSPC.into()) && self.is_finished_by_other(offset).await? {
+                    return Ok(Some(offset));
+                }
                 let result = self.resolve_refusal(result, offset).await;
                 *prefix_bytes = self.written_bytes;
                 result.map(|()| Some(offset))
@@ -335,7 +381,6 @@ impl<'a> SharedWrite<'a> {
         expiry: &AtomicU64,
     ) -> Result<(), Error> {
         let (epoch, generation) = (data.fencing.epoch, data.lease.generation);
-        let reservation = (self.file.service.holder, self.abandonment.append_sequence);
         // The append is ordered at its reservation, so later truncations apply to it.
         loop {
             // The owner shard forgets a later truncation only after the append has ceased to be pending.
@@ -343,11 +388,7 @@ impl<'a> SharedWrite<'a> {
             self.bytes.truncate(size.saturating_sub(offset) as usize);
             // Within one generation, the owner shard gives even an expired range to no other append.
             let is_reserved = data.lease.generation == generation
-                || data
-                    .lease
-                    .pending_appends
-                    .iter()
-                    .any(|it| (it.holder, it.sequence) == reservation);
+                || self.is_pending(&data, self.abandonment.append_sequence);
             // After the expiry, the truncation may be the fence of an aborted lease instead.
             let expiry = MonotonicTime(expiry.load(Relaxed));
             if !is_reserved && (!self.bytes.is_empty() || self.file.get_time() >= expiry) {
@@ -357,8 +398,31 @@ impl<'a> SharedWrite<'a> {
             }
             data = self.reread_state().await?.1;
         }
+        if self.is_finished_by_other(offset).await? {
+            return Ok(());
+        }
         // The reservation has expired, so the range stays a hole. The file remains usable.
         Err(self.file.create_error(Cause::Timeout))
+    }
+
+    /// Returns whether another client has written and committed the append at `start`, whose own
+    /// attempts have ended.
+    async fn is_finished_by_other(&mut self, start: u64) -> Result<bool, Error> {
+        if self.file.get_time() < self.stall_time || self.bytes.is_empty() {
+            return Ok(false);
+        }
+        self.file.refresh_state(self.client).await?;
+        let size = self.file.state.lock().cache.get_size();
+        let units = split_into_units(start, start + self.bytes.len() as u64);
+        for (index, (offset, length)) in units.enumerate() {
+            self.written_bytes = (offset - start) as usize;
+            let id = self.unit_writes[index].id;
+            if size < offset + length as u64 || !Box::pin(self.has_unit_write(offset, id)).await? {
+                return Ok(false);
+            }
+        }
+        self.abandonment = Abandonment::default();
+        Ok(true)
     }
 
     /// Writes and commits the bytes in `data.fencing.epoch`. Returns false if that must be repeated.
@@ -440,7 +504,7 @@ impl<'a> SharedWrite<'a> {
             self.file
                 .commit_shared(self.client, data.fencing.epoch, &writes, sequence, true)
                 .await?;
-            self.abandonment.append_sequence = 0;
+            (self.abandonment.append_sequence, self.reservation) = (0, None);
         }
         Ok(sequence > 0)
     }

@@ -5,8 +5,9 @@ use std::ops::Range;
 use varve_proto::{
     Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataCopy, DataEpoch, DataLayout,
     DataState, Errno, FileGeneration, FileHandle, FileHold, FileIntent, FileKind, FileState,
-    FileUse, InodeId, LayoutProposal, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID,
-    MODE_SETUID, Node, PendingAppend, QueueReason, Sharing, Timestamp, WriteSummary,
+    FileUse, InodeId, LayoutProposal, MAX_FILE_BYTES, MAX_STORED_APPEND_BYTES,
+    MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, Node, PendingAppend, QueryOutput, QueueReason,
+    Sharing, StoredAppend, Timestamp, WriteSummary,
 };
 use varve_txn::coverage::record_mark;
 
@@ -57,12 +58,20 @@ impl Namespace {
         id: InodeId,
         holder: ClientId,
         hold: FileHold,
-    ) -> Result<(), Errno> {
+    ) -> Result<QueryOutput, ReadError> {
         match hold {
             FileHold::RenewAppend { server } => {
                 let is_renewed = self.down_data_servers.contains(&server)
                     && self.holds.try_extend_append(id, holder);
-                is_renewed.then_some(()).ok_or(Errno::ESTALE)
+                is_renewed.then_some(QueryOutput::Done).ok_or(Errno::ESTALE.into())
+            }
+            FileHold::ListStalledAppends => {
+                let state = self.get_file_state(&Credentials::default(), id, 0)?;
+                let reservations = state.data.ok_or(Errno::EBADF)?.lease.pending_appends;
+                let now = self.holds.get_time();
+                let appends =
+                    self.holds.stored_appends.list_stalled_appends(id, &reservations, now);
+                Ok(QueryOutput::StalledAppends(appends))
             }
             FileHold::DeferTruncations { duration, is_truncation } => {
                 let now = self.holds.get_time();
@@ -72,7 +81,7 @@ impl Namespace {
                     duration,
                     now,
                 );
-                Ok(())
+                Ok(QueryOutput::Done)
             }
         }
     }
@@ -122,10 +131,16 @@ impl Namespace {
             _ if intent.is_write() => !self.file_usage.is_contended(id, client, now),
             _ => !self.file_usage.has_writer(id, now),
         };
+        let is_holder_unresponsive = data.fencing.barrier.is_none()
+            && self.holds.stored_appends.try_offer_appends(
+                (id, client),
+                &data.lease.pending_appends,
+                now,
+            );
         Ok(FileUse {
             state,
             can_end_writing,
-            is_holder_unresponsive: false,
+            is_holder_unresponsive,
             is_holder_expired: false,
             report: None,
         })
@@ -138,6 +153,21 @@ impl Planner<'_> {
         let file = FileHandle { inode: id, kind: FileKind::Regular };
         if let DataChange::SetLock { holder, eviction_count, request } = *change {
             return self.plan_set_lock(file, holder, eviction_count, request);
+        } else if let DataChange::ReserveStoredAppend { holder, epoch, sequence, ref contents } =
+            *change
+        {
+            if contents.bytes.len() > MAX_STORED_APPEND_BYTES {
+                return Err(Errno::EINVAL.into());
+            }
+            let length = contents.bytes.len() as u64;
+            let change = DataChange::ReserveAppend { holder, epoch, sequence, length };
+            let output = self.plan_change_data(id, &change)?;
+            if let ChangeOutput::AppendReserved { offset: start } = output {
+                let reservation = PendingAppend { holder, sequence, start };
+                let append = StoredAppend { reservation, epoch, contents: (**contents).clone() };
+                self.namespace.holds.store_append(id, append);
+            }
+            return Ok(output);
         } else if let DataChange::ReportWriteLoss = change {
             return self.plan_loss_report(file);
         } else if let DataChange::SetAttributes { ref changes, write_time } = *change {
@@ -355,6 +385,7 @@ impl FileUpdate<'_> {
                     return Ok(ChangeOutput::StaleEpoch);
                 }
                 self.data.raise_committed_time(writes);
+                self.open_leases.stored_appends.remove_append(self.id, holder, append_sequence);
                 let appends = &mut self.data.lease.pending_appends;
                 appends
                     .retain(|append| append.holder != holder || append.sequence > append_sequence);
@@ -444,6 +475,7 @@ impl FileUpdate<'_> {
             }
             DataChange::SetLock { .. }
             | DataChange::ReportWriteLoss
+            | DataChange::ReserveStoredAppend { .. }
             | DataChange::SetAttributes { .. }
             | DataChange::SealContents { .. }
             | DataChange::BeginClone { .. }

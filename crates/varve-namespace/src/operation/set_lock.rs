@@ -39,6 +39,8 @@ impl Planner<'_> {
             let data = data.expect("the data state was read above");
             for &evicted_holder in &evicted_holders {
                 data.evict_holder(evicted_holder, inode.size);
+                // Nobody may finish its append under the next holder's lock.
+                self.namespace.holds.stored_appends.remove_append(id, evicted_holder, u64::MAX);
             }
             self.replace_inode(file, inode)?;
         }

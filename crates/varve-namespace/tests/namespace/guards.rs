@@ -63,6 +63,7 @@ fn get_rule(change: &Change) -> Rule {
         | RaiseBarrier
         | RaiseEpoch
         | ReserveAppend { .. }
+        | ReserveStoredAppend { .. }
         | ReserveWrite { .. }
         | SealContents { .. }
         | SetLock { .. }

@@ -49,6 +49,7 @@ fn get_data_rule(change: &DataChange) -> Rule {
         Truncate { .. }
         | TruncateUnderLease { .. }
         | ReserveAppend { .. }
+        | ReserveStoredAppend { .. }
         | ReserveWrite { .. }
         | SetAttributes { .. } => Rule::Admitted,
         CommitExclusive { .. } | CommitShared { .. } | ConfirmEpoch { .. } => Rule::Reserved,

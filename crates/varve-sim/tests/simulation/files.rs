@@ -50,7 +50,9 @@ fn start_expired_append(cluster: &mut Cluster, files: &[Rc<File>]) -> Task<Resul
     append_alternately(cluster, files, b"line");
     block_data_link(cluster, 0, true);
     let file = files[0].clone();
-    let append = cluster.spawn_task(0, async move |_| file.append(b"late").await);
+    // Other clients would finish a shorter one.
+    let bytes = [1; varve_proto::MAX_STORED_APPEND_BYTES + 1];
+    let append = cluster.spawn_task(0, async move |_| file.append(&bytes).await);
     cluster.run_for(OPEN_LEASE_TERM + SECOND);
     append
 }

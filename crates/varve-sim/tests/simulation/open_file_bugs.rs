@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::ensure;
 use varve_client::File;
 use varve_cluster::testing::expect_failure;
-use varve_proto::{DataServerId, STRIPE_UNIT_BYTES};
-use varve_sim::{Cluster, DataFault, Fault, Machine};
+use varve_proto::{DataServerId, MAX_STORED_APPEND_BYTES, STRIPE_UNIT_BYTES};
+use varve_sim::{Cluster, DataFault, Fault};
 
+use crate::dead_appenders::{append_after_reservation, open_log};
 use crate::file_support::{OPEN_LEASE_TERM, open_shared_file};
-use crate::shared_files::open_write_shared_file;
-use crate::support::{MILLISECOND, SECOND};
+use crate::support::SECOND;
 
 /// Fails unless a read of `file` on client 1 ends within `timeout`.
 fn check_read_ends(cluster: &mut Cluster, file: Rc<File>, timeout: Duration) -> anyhow::Result<()> {
@@ -48,20 +48,12 @@ fn writer_reads_its_file_while_its_recalled_write_lacks_space() {
 }
 
 #[test]
-fn read_ends_soon_after_the_death_of_an_appender() {
-    let (mut cluster, files, _) = open_write_shared_file(1);
-    let [writer, reader] = files;
-    let file = writer.clone();
-    cluster.run_task(0, async move |_| file.append(b"+").await.unwrap());
-    for server in [0, 1].map(DataServerId) {
-        let (source, destination) = (Machine::Client(0), Machine::DataServer(server));
-        cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
-    }
-    cluster.spawn_task(0, async move |_| writer.append(b"lost").await);
-    cluster.run_for(50 * MILLISECOND);
+fn read_ends_soon_after_the_death_of_an_appender_of_over_16_kib() {
+    let (mut cluster, files) = open_log(1);
+    let [writer, reader] = files.clone();
+    cluster.spawn_task(0, async move |_| writer.append(&[1; MAX_STORED_APPEND_BYTES + 1]).await);
+    append_after_reservation(&mut cluster, &files);
     cluster.apply_fault(Fault::RestartClient(0));
-    let file = reader.clone();
-    cluster.run_task(1, async move |_| file.append(b"+").await.unwrap());
     expect_failure("files-29", || check_read_ends(&mut cluster, reader, 20 * SECOND));
 }
 

@@ -9,7 +9,7 @@ use varve_proto::{
     AttributeChanges, ClientId, CloneMethod, CopyChange, DataChange, DataServerId, Errno, Node,
     STRIPE_UNIT_BYTES, Space,
 };
-use varve_sim::{Cluster, DataFault, FIRST_SNAPSHOT_SEED, Fault, SimulatedShardAccess};
+use varve_sim::{Cluster, DataFault, FIRST_SNAPSHOT_SEED, Fault, Machine, SimulatedShardAccess};
 
 use crate::file_support::*;
 use crate::support::{MILLISECOND, SECOND};
@@ -453,4 +453,34 @@ fn clone_counts_as_degraded_only_once_it_is_finished() {
     assert_eq!(fixture.count_degraded_files(), 1);
     fixture.write_file(0, b"new").unwrap();
     assert_eq!(fixture.count_degraded_files(), 2);
+}
+
+#[test]
+fn snapshot_has_the_repeated_write_that_precedes_a_returned_append() {
+    let mut fixture = Fixture::new();
+    let files = open_on_both_clients(&mut fixture.cluster);
+    for client in [0, 1, 0, 1, 0] {
+        let file = files[client].clone();
+        fixture.cluster.run_task(client, async move |_| file.append(b"a").await.unwrap());
+    }
+    let (source, destination) = (Machine::Client(0), Machine::DataServer(SERVER));
+    let block_writer = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
+    fixture.cluster.apply_fault(block_writer(true));
+    let [writer, appender] = files.clone();
+    let offset = OLD_BYTES.len() + 4;
+    let write = async move |_| writer.write_at(offset as u64, b"www").await.unwrap();
+    let write = fixture.cluster.spawn_task(0, write);
+    fixture.cluster.run_for(20 * MILLISECOND);
+    fixture.cluster.run_task(1, async move |_| appender.append(b"b").await.unwrap());
+    // The write's first attempt is refused, and its second follows the cut.
+    change_data(&mut fixture.cluster, &files[1], DataChange::RaiseBarrier);
+    let snapshot = fixture.cluster.spawn_task(1, async move |client| {
+        client.stat("/file").await.unwrap();
+        client.create_snapshot(&"a".parse().unwrap()).await.unwrap()
+    });
+    let deadline = fixture.cluster.get_time() + SECOND;
+    fixture.wait_until(|cluster| cluster.get_time() >= deadline);
+    fixture.cluster.apply_fault(block_writer(false));
+    fixture.wait_until(|_| snapshot.is_finished() && write.is_finished());
+    assert_eq!(fixture.read_file(Some("a"))[offset..], *b"wwwb");
 }

@@ -8,6 +8,7 @@ use varve_proto::{
 use super::holder_probe::{HolderWait, query_confirmed_use};
 use super::owner_shard::{OwnerShard, get_data};
 use super::placement::is_connected;
+use super::stalled_appends::start_finishing_appends;
 use super::starvation::StarvationGuard;
 use super::stripe::StripeIo;
 use crate::Error;
@@ -77,6 +78,9 @@ pub(crate) async fn query_file_use(
             keeps_sharing |= data.lease.sharing.is_shared();
             end_writing(owner_shard, data).await
         } else {
+            if file_use.is_holder_unresponsive && data.lease.sharing.is_shared() {
+                start_finishing_appends(owner_shard);
+            }
             return Ok(file_use);
         };
         result.map_err(Error::into_not_applied)?;
