@@ -5,7 +5,9 @@
 **Cause.** `hole_bytes` is a lower bound, which write-sharing, an aborted lease and overwrites set to 0. `find_extent` took 0 for proof of a dense file. It also took each new generation for a write.
 
 **Fix.** The search always asks the data servers, and compares the content digest if the generation has changed. A flag "may have holes" would spare dense files that search, but existing files lack it.
+`cp` and `tar -S` search only if `st_blocks` is low. So the repair worker recounts the holes when it has compared the copies after write-sharing or an aborted lease (format 6).
+That takes up to a few minutes. A file with one copy, or one that 0.3.0 has compared, keeps its high `st_blocks`.
 
-**Test.** `holes::holes_are_found_after_write_sharing_and_beside_changes_of_the_times` in the simulator.
+**Tests.** `holes::holes_are_found_after_write_sharing_*` and `holes::repair_worker_counts_*` in the simulator.
 
-**Cost.** `SEEK_DATA` in a dense file takes one request for each stripe. `SEEK_HOLE` lists its extents to the end, with one request for each GiB. `grep` makes that call once for a large file.
+**Cost.** `SEEK_DATA` in a dense file takes one request for each stripe. `SEEK_HOLE` lists its extents to the end, with one request for each GiB. `grep` makes that call once for a large file. The worker lists a file's extents once for each comparison.

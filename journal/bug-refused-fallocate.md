@@ -7,7 +7,11 @@
 **Fix.** An allocation keeps the exclusive lease to its end, and first requests the allowance for the whole range. `ENOSPC` had the same effect, and cannot be known in advance, since data servers reserve only what a client buffers.
 So after any errno the client truncates the file to its old size under the same lease, unless another write or truncation of that client has intervened. The mount then lowers its kernel's size before the next append.
 
-A `stat` during the call can see the larger size. After `ENOSPC`, the modification time has changed and holes below the old size may be filled. A timeout, a signal or a crash still leaves a part of the range allocated.
+A model tester of that fix found that a snapshot during the call defeated it: the truncation first froze the larger size, and then lacked the space for a clone.
+The rollback is now `UndoExtension` (format 6), which the snapshots that still wait for the lease follow. Its test is `snapshot_during_a_refused_allocation_has_none_of_it` in the simulator.
+Committing the size only at the end would need no rollback. But one batch for the whole range has no bound on its memory, and between several batches a new segment would take over the units beyond the committed size.
+
+A `stat` during the call can see the larger size, and a read on the same node its zeros. After `ENOSPC`, the modification time has changed and holes below the old size may be filled. A timeout, a signal or a crash still leaves a part of the range allocated.
 
 **Also checked.** A write of several batches returns a short count, which is no refusal. A truncation is one change.
 

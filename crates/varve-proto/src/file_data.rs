@@ -226,6 +226,12 @@ pub enum DataChange {
         sequence: u64,
         contents: Box<AppendContents>,
     },
+    /// From version 6 on. Sets the count of holes of a file that still has `generation` and no writer.
+    /// Requires root.
+    RecordHoles { generation: FileGeneration, hole_bytes: u64 },
+    /// From version 6 on. Like `TruncateUnderLease`, of bytes whose call has not returned and is refused.
+    /// The snapshots that wait for the lease's end do not get them.
+    UndoExtension { holder: ClientId, generation: FileGeneration, size: u64 },
 }
 
 /// An exclusive lease whose buffered writes, if it had any, are not durable.

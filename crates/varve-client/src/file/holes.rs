@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use varve_proto::{
-    DataState, FileGeneration, FileHandle, FileKind, MonotonicTime, Node, STRIPE_UNIT_BYTES,
-    Sharing,
+    DATA_BLOCK_BYTES, DataChange, DataState, Errno, FileGeneration, FileHandle, FileKind,
+    MonotonicTime, Node, STRIPE_UNIT_BYTES, Sharing,
 };
 
 use super::PageLease;
 use super::open_file::OpenFile;
+use super::protocol::owner_shard::OwnerShard;
 use super::protocol::stripe::StripeIo;
 use super::state::State;
 use super::truncate::Rollback;
@@ -107,6 +108,85 @@ fn merge_extents(mut extents: Vec<Range<u64>>, limit: Range<u64>) -> Vec<Range<u
     extents
 }
 
+/// Finds the first extents of `kind` in `range`, in a file with the committed `size`. Its first
+/// request lists `unit_count` units.
+async fn search_extent(
+    owner_shard: OwnerShard<'_>,
+    (data, size): (&DataState, u64),
+    mut range: Range<u64>,
+    kind: ExtentKind,
+    deadline: MonotonicTime,
+    mut unit_count: u32,
+) -> Result<Search, Error> {
+    let io = StripeIo::new(owner_shard, data, deadline);
+    while !range.is_empty() {
+        let (mut extents, mut end) = (Vec::new(), range.end);
+        extents.push(0..data.contents.bytes.len() as u64);
+        let has_objects = data.uses_objects(size) && range.start < size;
+        let list_stripe = |index| {
+            let first_unit = data.layout.get_object_size(index, range.start) / STRIPE_UNIT_BYTES;
+            io.list_extents(index, first_unit, unit_count)
+        };
+        let has_bytes = |index: &usize| {
+            let get_object_size = |offset| data.layout.get_object_size(*index, offset);
+            has_objects && get_object_size(range.start) < get_object_size(size)
+        };
+        let indexes = (0..data.layout.stripes.len()).filter(has_bytes);
+        for page in try_join_all(Vec::from_iter(indexes.map(list_stripe))).await? {
+            let Some((stripe_extents, listed_end)) = page else { return Ok(Search::Outdated) };
+            extents.extend(stripe_extents);
+            end = end.min(listed_end.max(range.start));
+        }
+        let extents = merge_extents(extents, range.start..end.min(size));
+        let extents = select_extents(kind, range.start..end, extents);
+        if !extents.is_empty() {
+            return Ok(Search::Found { extents, listed_end: end });
+        }
+        (range.start, unit_count) = (end, MAX_LISTED_UNIT_COUNT.min(4 * unit_count));
+    }
+    Ok(Search::Absent)
+}
+
+/// Gives the inode the count of holes in `data`, a file of `size`, if uncounted writes have erased it.
+/// Gives `ESTALE` if the file has changed.
+pub async fn recount_holes(
+    owner_shard: OwnerShard<'_>,
+    data: &DataState,
+    size: u64,
+) -> Result<(), Error> {
+    if data.hole_bytes > 0
+        || data.lease.sharing != Sharing::None
+        || !data.uses_objects(size)
+        || data.is_retained()
+        || owner_shard.client.get_active_version() < 6
+    {
+        return Ok(());
+    }
+    let (mut range, mut hole_bytes) = (0..size - size % DATA_BLOCK_BYTES, 0);
+    loop {
+        let (kind, deadline) = (ExtentKind::Hole, owner_shard.client.compute_deadline());
+        let search = search_extent(
+            owner_shard,
+            (data, size),
+            range.clone(),
+            kind,
+            deadline,
+            MAX_LISTED_UNIT_COUNT,
+        );
+        match search.await? {
+            Search::Found { extents, listed_end } => {
+                hole_bytes += extents.iter().map(|it| it.end - it.start).sum::<u64>();
+                range.start = listed_end;
+            }
+            Search::Absent if hole_bytes == 0 => return Ok(()),
+            Search::Absent => break,
+            Search::Outdated => return Err(Errno::ESTALE.into()),
+        }
+    }
+    let change = DataChange::RecordHoles { generation: data.lease.generation, hole_bytes };
+    owner_shard.change_data(change).await.map(drop)
+}
+
 impl OpenFile {
     /// See [`crate::File::find_extent`].
     pub(super) async fn find_extent(
@@ -132,10 +212,16 @@ impl OpenFile {
             {
                 return dense_result;
             }
-            let start = match self
-                .search_extent(client, (&data, size), offset..size, kind, deadline)
-                .await?
-            {
+            let owner_shard = self.get_owner_shard(client);
+            let search = search_extent(
+                owner_shard,
+                (&data, size),
+                offset..size,
+                kind,
+                deadline,
+                MIN_LISTED_UNIT_COUNT,
+            );
+            let start = match search.await? {
                 Search::Found { extents, .. } => Some(extents[0].start),
                 Search::Absent => (kind == ExtentKind::Hole && offset < size).then_some(size),
                 Search::Outdated => {
@@ -152,46 +238,6 @@ impl OpenFile {
                         == data.compute_content_digest(size));
             return if is_stable { Ok(start) } else { dense_result };
         }
-    }
-
-    /// Finds the first extents of `kind` in `range`, in a file with the committed `size`.
-    async fn search_extent(
-        &self,
-        client: &Client,
-        (data, size): (&DataState, u64),
-        mut range: Range<u64>,
-        kind: ExtentKind,
-        deadline: MonotonicTime,
-    ) -> Result<Search, Error> {
-        let io = StripeIo::new(self.get_owner_shard(client), data, deadline);
-        let mut unit_count = MIN_LISTED_UNIT_COUNT;
-        while !range.is_empty() {
-            let (mut extents, mut end) = (Vec::new(), range.end);
-            extents.push(0..data.contents.bytes.len() as u64);
-            let has_objects = data.uses_objects(size) && range.start < size;
-            let list_stripe = |index| {
-                let first_unit =
-                    data.layout.get_object_size(index, range.start) / STRIPE_UNIT_BYTES;
-                io.list_extents(index, first_unit, unit_count)
-            };
-            let has_bytes = |index: &usize| {
-                let get_object_size = |offset| data.layout.get_object_size(*index, offset);
-                has_objects && get_object_size(range.start) < get_object_size(size)
-            };
-            let indexes = (0..data.layout.stripes.len()).filter(has_bytes);
-            for page in try_join_all(Vec::from_iter(indexes.map(list_stripe))).await? {
-                let Some((stripe_extents, listed_end)) = page else { return Ok(Search::Outdated) };
-                extents.extend(stripe_extents);
-                end = end.min(listed_end.max(range.start));
-            }
-            let extents = merge_extents(extents, range.start..end.min(size));
-            let extents = select_extents(kind, range.start..end, extents);
-            if !extents.is_empty() {
-                return Ok(Search::Found { extents, listed_end: end });
-            }
-            (range.start, unit_count) = (end, MAX_LISTED_UNIT_COUNT.min(4 * unit_count));
-        }
-        Ok(Search::Absent)
     }
 
     /// Makes all of `range` an extent of `new_kind`. Only data extends the file, and a refusal restores its size.
@@ -275,8 +321,14 @@ impl Conversion<'_> {
         let ContentVersion { last_write, size, .. } = version;
         let old_kind =
             if new_kind == ExtentKind::Data { ExtentKind::Hole } else { ExtentKind::Data };
-        let search =
-            file.search_extent(client, (data, size), self.range.clone(), old_kind, deadline);
+        let search = search_extent(
+            file.get_owner_shard(client),
+            (data, size),
+            self.range.clone(),
+            old_kind,
+            deadline,
+            MIN_LISTED_UNIT_COUNT,
+        );
         let (extents, listed_end) = match search.await? {
             Search::Found { extents, listed_end } => (extents, listed_end),
             Search::Absent => {

@@ -2,6 +2,7 @@
 //! part of its stable interface.
 
 pub use super::attributes::stat_file;
+pub use super::holes::recount_holes;
 pub use super::protocol::cloning::{clone_contents, seal_contents};
 pub use super::protocol::copies::{confirm_copy, list_incarnation_changes};
 pub use super::protocol::deletion::{delete_objects, list_object_ids};

@@ -380,6 +380,7 @@ impl OpenFile {
             | DiscardWrites { .. }
             | Truncate { .. }
             | TruncateUnderLease { .. }
+            | DataChange::UndoExtension { .. }
             | AcquirePageLease { .. } => {
                 let result = self.service.complete_subscription(client, self.inode).await;
                 result.map(|()| None).map_err(Error::into_not_applied)?

@@ -210,7 +210,7 @@ impl OpenFile {
         receiver.recv().await.unwrap_or(Err(Errno::EIO.into()))
     }
 
-    /// Repeats `change`, a `TruncateUnderLease` of `generation`, until its outcome is known.
+    /// Repeats `change`, a truncation under the lease of `generation`, until its outcome is known.
     async fn repeat_leased_truncation(
         &self,
         client: &Client,
@@ -268,8 +268,11 @@ impl OpenFile {
             let lease_generation = state.remove_lease();
             if let Some(hold) = state.page_hold.as_mut().filter(|_| is_held_for_pages) {
                 hold.is_truncating = true;
-                let change =
-                    DataChange::TruncateUnderLease { holder, generation: hold.generation, size };
+                let generation = hold.generation;
+                let change = match rollback.is_some() && client.get_active_version() >= 6 {
+                    true => DataChange::UndoExtension { holder, generation, size },
+                    false => DataChange::TruncateUnderLease { holder, generation, size },
+                };
                 break (change, lease_generation, false);
             }
             let latest_time = state.cache.get_latest_time();
@@ -290,7 +293,8 @@ impl OpenFile {
         let _replacement = LeaseReplacement(self);
         let mut fence = TruncationFence { file: self, client, raises_epoch: is_shared };
         let mut result = self.change_data(client, change.clone()).await;
-        if let DataChange::TruncateUnderLease { generation, .. } = change
+        if let DataChange::TruncateUnderLease { generation, .. }
+        | DataChange::UndoExtension { generation, .. } = change
             && let Err(error) = &result
             && error.is_retryable()
         {

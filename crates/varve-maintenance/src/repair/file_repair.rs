@@ -9,7 +9,7 @@ use varve_client::Error;
 use varve_client::data_engine::{CopyError, CopyFailure};
 use varve_client::internal::{
     OwnerShard, StarvationGuard, confirm_copy, delete_objects, get_data, list_incarnation_changes,
-    list_object_ids,
+    list_object_ids, recount_holes,
 };
 use varve_proto::{
     CopyChange, CopyId, CopyVersions, DataChange, DataError, DataServerId, DataServerStatus,
@@ -214,7 +214,7 @@ impl<'a> FileRepair<'a> {
             let removals = extra_copies.into_iter().map(|(_, id)| CopyChange::Remove(id));
             self.change_copies(data, removals.collect()).await?;
         } else if let Some(stripe_indexes) = stripe_indexes {
-            self.synchronize_copies(data, stripe_indexes).await?;
+            self.synchronize_copies(data, stripe_indexes, state.size).await?;
         } else if self.scope == Scope::Reconfigure {
             return Ok(Some(data.clone()));
         } else {
@@ -318,6 +318,7 @@ impl<'a> FileRepair<'a> {
         &mut self,
         data: &DataState,
         stripe_indexes: Vec<usize>,
+        size: u64,
     ) -> Result<(), Error> {
         let synchronize =
             |index| synchronize_stripe(self.worker, self.owner_shard.inode, data, index);
@@ -339,6 +340,11 @@ impl<'a> FileRepair<'a> {
                 .await?;
         }
         self.worker.counts.lock().repaired_file_count += u64::from(is_joining);
+        if data.may_differ
+            && let Err(error) = recount_holes(self.owner_shard, data, size).await
+        {
+            tracing::debug!(inode = %self.owner_shard.inode, %error, "holes stay uncounted");
+        }
         Ok(())
     }
 

@@ -431,7 +431,8 @@ impl FileUpdate<'_> {
                 self.prepare_lease(holder, generation)?;
                 return Ok(self.grant_lease(holder));
             }
-            DataChange::TruncateUnderLease { holder, generation, size } => {
+            DataChange::TruncateUnderLease { holder, generation, size }
+            | DataChange::UndoExtension { holder, generation, size } => {
                 self.check_lease(holder, generation)?;
                 if !self.deferrals.admit_truncation(self.id, holder, self.open_leases.get_time()) {
                     return Err(Errno::EAGAIN);
@@ -494,18 +495,19 @@ impl FileUpdate<'_> {
             DataChange::SetCopyCount { is_default: true, .. }
             | DataChange::TrimObjects { .. }
             | DataChange::InvalidateObjects { .. }
+            | DataChange::RecordHoles { .. }
                 if !self.caller.is_root() =>
             {
                 return Err(Errno::EPERM);
             }
             DataChange::AbandonTemporaryFile => self.inode.clear_linkable_flag(),
             DataChange::TrimObjects { generation } => {
-                if (self.data.lease.sharing, self.data.lease.generation)
-                    != (Sharing::None, generation)
-                {
-                    return Err(Errno::ESTALE);
-                }
+                self.check_no_writer(generation)?;
                 self.data.truncate_objects(self.inode.size);
+            }
+            DataChange::RecordHoles { generation, hole_bytes } => {
+                self.check_no_writer(generation)?;
+                self.data.hole_bytes = hole_bytes.min(self.inode.size);
             }
             DataChange::InvalidateObjects { epoch } => {
                 if epoch <= self.data.fencing.epoch {
@@ -525,6 +527,12 @@ impl FileUpdate<'_> {
     fn has_contents(&self, content_digest: u64) -> bool {
         self.data.lease.sharing == Sharing::None
             && content_digest == self.data.compute_content_digest(self.inode.size)
+    }
+
+    fn check_no_writer(&self, generation: FileGeneration) -> Result<(), Errno> {
+        let lease = &self.data.lease;
+        let is_current = lease.sharing == Sharing::None && lease.generation == generation;
+        if is_current { Ok(()) } else { Err(Errno::ESTALE) }
     }
 
     fn check_lease(&self, holder: ClientId, generation: FileGeneration) -> Result<(), Errno> {

@@ -59,7 +59,16 @@ impl Planner<'_> {
             self.freeze_contents((inode, data))?;
         }
         match *change {
+            DataChange::UndoExtension { size, .. }
+                if size >= data.get_frozen_size()
+                    && self.view_file((inode, data)).awaits_holder() =>
+            {
+                // The inode may have had a part of the extension at the cut.
+                self.view_file((inode, data)).get_frozen().has_late_writes = true;
+                return Ok(None);
+            }
             DataChange::Truncate { holder, generation, size, .. }
+            | DataChange::UndoExtension { holder, generation, size }
             | DataChange::TruncateUnderLease { holder, generation, size } => {
                 return self.prepare_truncation((inode, data), (holder, generation), size);
             }

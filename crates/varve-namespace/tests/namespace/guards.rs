@@ -39,9 +39,10 @@ fn get_rule(change: &Change) -> Rule {
     match change {
         SetAttributes { .. } | SetCopyCount { is_default: false, .. } => Rule::Checked,
         AcquireLease { .. } | AcquirePageLease { .. } | Truncate { .. } => Rule::StartsWriting,
-        SetCopyCount { is_default: true, .. } | TrimObjects { .. } | InvalidateObjects { .. } => {
-            Rule::Maintenance
-        }
+        SetCopyCount { is_default: true, .. }
+        | TrimObjects { .. }
+        | InvalidateObjects { .. }
+        | RecordHoles { .. } => Rule::Maintenance,
         AbandonTemporaryFile
         | AbortLease { .. }
         | DiscardWrites { .. }
@@ -67,6 +68,7 @@ fn get_rule(change: &Change) -> Rule {
         | ReserveWrite { .. }
         | SealContents { .. }
         | SetLock { .. }
+        | UndoExtension { .. }
         | TruncateUnderLease { .. } => Rule::Unchecked,
     }
 }

@@ -48,6 +48,7 @@ fn get_data_rule(change: &DataChange) -> Rule {
     match change {
         Truncate { .. }
         | TruncateUnderLease { .. }
+        | UndoExtension { .. }
         | ReserveAppend { .. }
         | ReserveStoredAppend { .. }
         | ReserveWrite { .. }
@@ -67,6 +68,7 @@ fn get_data_rule(change: &DataChange) -> Rule {
         | ForgetCopies { .. }
         | SetCopyCount { .. }
         | TrimObjects { .. }
+        | RecordHoles { .. }
         | InvalidateObjects { .. }
         | PrepareHole { .. }
         | PrepareOverwrite { .. }
@@ -149,6 +151,7 @@ impl Fixture {
         vec![
             self.create_truncation(size),
             TruncateUnderLease { holder, generation, size },
+            UndoExtension { holder, generation, size },
             ReserveAppend { holder, epoch, sequence, length: size },
             ReserveWrite { holder, epoch, sequence, start: 0, end: size, may_be_applied: false },
             SetAttributes { changes: create_chown().into(), write_time: Timestamp(0) },
@@ -178,6 +181,7 @@ impl Fixture {
             RaiseBarrier,
             SetCopyCount { copy_count: 2, is_default: false },
             TrimObjects { generation },
+            RecordHoles { generation, hole_bytes: 0 },
             PrepareHole { holder, generation },
             PrepareOverwrite { holder, generation },
             CancelReservation { holder, sequence, end: size, is_append: false },

@@ -3,20 +3,22 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use varve_client::{ExtentKind, File};
+use varve_client::{Client, ExtentKind, File, OpenOptions};
+use varve_maintenance::{run_repair_worker, run_seal_worker};
 use varve_proto::{
-    AttributeChanges, DataServerId, MAX_INLINE_FILE_BYTES, Node, STRIPE_UNIT_BYTES, TimeChange,
+    AttributeChanges, DataServerId, Errno, MAX_INLINE_FILE_BYTES, Node, STRIPE_UNIT_BYTES, Space,
+    TimeChange,
 };
 use varve_sim::{
     Cluster, DataFault, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED,
-    Fault, PUNCH_SEED_OFFSETS,
+    Fault, Machine, PUNCH_SEED_OFFSETS, SimulatedShardAccess,
 };
 
 use crate::file_support::{
-    check_seeds, create_config, create_shared_file, open_on_both_clients, read_bytes,
-    read_data_state,
+    check_seeds, create_config, create_shared_file, open_on_both_clients, open_shared_file,
+    read_bytes, read_data_state, run_with_workers,
 };
-use crate::support::{SECOND, Script};
+use crate::support::{MILLISECOND, SECOND, Script};
 
 const FILE_BYTES: u64 = 3 * STRIPE_UNIT_BYTES;
 const HOLE: std::ops::Range<u64> = 8192..FILE_BYTES - 8192;
@@ -120,6 +122,59 @@ fn holes_are_found_after_write_sharing_and_beside_changes_of_the_times() {
             cluster.run_task(1, async move |_| file.find_extent(0, ExtentKind::Hole).await);
         assert_eq!(offset, Ok(Some(HOLE.start)));
     }
+}
+
+#[test]
+fn repair_worker_counts_the_holes_after_write_sharing() {
+    let mut cluster = Cluster::start_cluster(create_config(1, 3, 2));
+    let [file, _] = write_followed_sparse_file(&mut cluster);
+    let shard = Rc::new(SimulatedShardAccess::new(file.get_handle().inode.get_owner_shard()));
+    let worker_shard = shard.clone();
+    cluster.run_task(0, async |client| client.stat("/file").await.unwrap());
+    cluster.spawn_task(1, async move |client| {
+        run_repair_worker(&client.with_timeout(None), &*worker_shard, 600 * SECOND).await
+    });
+    run_with_workers(&mut cluster, &shard, 120 * SECOND);
+    let attributes = cluster.run_task(0, async |client| client.stat("/file").await.unwrap());
+    assert_eq!(attributes.hole_bytes, FILE_BYTES - HOLE.start);
+}
+
+#[test]
+fn snapshot_during_a_refused_allocation_has_none_of_it() {
+    const SERVER: DataServerId = DataServerId(0);
+    let (mut cluster, [file, _]) = open_shared_file();
+    let inode = file.get_handle().inode;
+    let shard = Rc::new(SimulatedShardAccess::new(inode.get_owner_shard()));
+    let worker_shard = shard.clone();
+    cluster.spawn_task(1, async move |client| run_seal_worker(&client, &*worker_shard).await);
+    let free = Space { bytes: 100 << 20, object_count: 100 };
+    cluster.apply_fault(Fault::DataServer(SERVER, DataFault::SetFreeSpace(Some(free))));
+    let writer = file.clone();
+    let allocation = cluster.spawn_task(0, async move |_| writer.allocate(0..1 << 30).await);
+    let read_size = async move |client: Client| client.get_file_state(inode, 0).await.unwrap().size;
+    while cluster.run_task(1, read_size) == 5 {
+        cluster.run_for(MILLISECOND);
+    }
+    // The allocation waits for the data server until the snapshot's cut.
+    let (source, destination) = (Machine::Client(0), Machine::DataServer(SERVER));
+    let block_link = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
+    cluster.apply_fault(block_link(true));
+    let snapshot = cluster.spawn_task(1, async |client| {
+        client.create_snapshot(&"first".parse().unwrap()).await.unwrap()
+    });
+    run_with_workers(&mut cluster, &shard, 2 * SECOND);
+    assert!(!allocation.is_finished() && !snapshot.is_finished());
+    cluster.apply_fault(block_link(false));
+    run_with_workers(&mut cluster, &shard, 30 * SECOND);
+    assert_eq!(cluster.finish_task(&allocation), Err(Errno::ENOSPC.into()));
+    cluster.finish_task(&snapshot);
+    cluster.run_task(0, async move |client| {
+        assert_eq!(file.read_at(0, 100).await.unwrap(), b"first"[..]);
+        file.write_at(0, b"later bytes").await.unwrap();
+        let client = client.open_snapshot(&"first".parse().unwrap()).await.unwrap();
+        let file = client.open("/file", OpenOptions::READ).await.unwrap();
+        assert_eq!(file.read_at(0, 100).await.unwrap(), b"first"[..]);
+    });
 }
 
 #[test]
