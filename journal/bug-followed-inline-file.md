@@ -6,7 +6,7 @@
 
 **Fix.** The client uses that lease as an ordinary one unless the file's servers are connected and grant the space. A repeated shared write still needs the move.
 
-**Open.** A file that `ftruncate` has extended from 0 counts as stored on the data servers, so its first write needs them. A server that hangs after it has granted the space delays the move as it does any write.
+**Open (files-46).** A file that `ftruncate` has extended from 0 counts as stored on the data servers, so its first write needs them. A server that hangs after it has granted the space delays the move as it does any write.
 
 **Test.** `holes::followed_inline_file_needs_no_data_server` in the simulator.
 

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{Client, ExtentKind, File, OpenOptions};
+use varve_cluster::testing::expect_failure;
 use varve_maintenance::{run_repair_worker, run_seal_worker};
 use varve_proto::{
     AttributeChanges, DataServerId, Errno, MAX_INLINE_FILE_BYTES, Node, STRIPE_UNIT_BYTES, Space,
@@ -194,6 +195,25 @@ fn followed_inline_file_needs_no_data_server() {
         assert_eq!(read_bytes(&mut cluster, &files, 1), b"firstxxxxx"[..5 + count]);
     }
     assert!(cluster.get_time() - start_time < 100 * SECOND);
+}
+
+#[test]
+fn small_file_that_a_truncation_has_extended_needs_no_data_server() {
+    let mut config = create_config(1, 1, 1);
+    config.inline_file_bytes = MAX_INLINE_FILE_BYTES;
+    let mut cluster = Cluster::start_cluster(config);
+    let crash = DataFault::Crash { loses_power: false, downtime: 1000 * SECOND };
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
+    let write = cluster.spawn_task(0, async |client| {
+        let file = client.create_and_open("/file", 0o666).await?;
+        file.truncate(4096).await?;
+        file.write_at(0, b"x").await?;
+        file.close().await
+    });
+    expect_failure("files-46", || {
+        anyhow::ensure!(cluster.run_until(20 * SECOND, |_| write.is_finished()), "the write waits");
+        Ok(cluster.finish_task(&write)?)
+    });
 }
 
 #[test]
