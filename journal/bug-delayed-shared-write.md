@@ -24,11 +24,17 @@ The late write is refused, because that costs a *living* writer only a repetitio
 - Each request already carries the latest disk version that its sender knows of the object. The primary remembers the ranges of its last 65,536 shared writes, and refuses a
   `FencedWrite` if a later one overlaps it. Writes to disjoint ranges, appends, and overwrites of what the sender has seen pass as before.
 - The refusal has a ticket, which only a running call can return. Ticket holders that were refused together all succeed in their second attempt, in order. Later writes wait for them
-  for 50 ms, and up to 800 ms after repeated refusals.
+  for 50 ms, or after a ticket has come back too late, for twice that delay and at most 30 s.
 - Copies record mirrored writes and replaced units too. A late write may carry a *newer* epoch, with another primary, than the first attempt of the write that follows it.
 
 The same mistake was in a mount's socket. A library process that died while its mount was paused left its request in the socket, and the mount ran it before it read the end of the stream.
 A call that changes contents is now polled only while the peer has the socket open.
+
+**A regression, and an older bug.** The first version doubled the wait up to 800 ms, because a longer request looks like a hung disk. A model tester showed that a node on a slow or busy link then never finished
+an overlapping write (`slow_writer_starves.py`, `busy_writer_starves.py`). The term now follows the measured delay, and a request that has waited 800 ms is refused with its own ticket, which keeps its position.
+The fast writers must wait for one repetition of the slow one: any write that starts later and is applied first would void its proof. At 8 Mbit/s a write of 1 MiB returned after 9 s (2.2 s on 0.3.0), and the others' slowest took 3.5 s.
+The same tester found that a shared write of over 1 s was restarted without end, also on 0.3.0, because its client no longer counted as a writer and each `stat` ended the sharing
+(`slow_shared_write_never_ends.py`). A repeated write now reports itself every 250 ms. The tests are `third_attempt_of_a_slow_writer_succeeds_beside_a_fast_one` and `slow_write_ends_although_stats_keep_ending_the_sharing`.
 
 **Also checked.** Exclusive writes (the abort of a lease raises the epoch, and `WriteFence` covers a living holder), late `MirrorWrite` and `ReplaceUnit` (stamps), late commits
 (no bytes), late truncations (generation and write time), and the mount's interrupt (the future is dropped before the reply).

@@ -73,10 +73,10 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
     pub(crate) fn apply_as_primary(
         &self,
         time: Option<Timestamp>,
-        proof: Option<WriteProof>,
+        mut proof: Option<WriteProof>,
     ) -> Result<DataOutput, Failure> {
         let (order, range) = (&self.database.write_order, self.get_written_range());
-        proof.inspect(|proof| order.wait_for_earlier_tickets(&range, *proof));
+        proof.iter_mut().for_each(|proof| order.wait_for_earlier_tickets(&range, proof));
         let (object, old_units) = self.lock_units()?;
         let first_unit = range.unit;
         if self

@@ -346,7 +346,7 @@ impl<D: Disk> Store<D> {
                 ticket,
             } => {
                 let id = (original_holder.unwrap_or(holder), id);
-                let proof = WriteProof { ticket, uptime };
+                let proof = WriteProof::new(ticket, uptime);
                 write_as_primary(object, header, Some((id, time)), stamps_tag, Some(proof))?
             }
             DataRequest::MirrorWrite {

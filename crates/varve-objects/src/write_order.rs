@@ -8,11 +8,13 @@
 //! - If a later write overlaps, the primary refuses the request with a *ticket*. Only a running call
 //!   sends it again. The ticket is the proof for all writes that had reached the primary before it,
 //!   applied or not, and any other overlapping write voids it.
-//! - Overlapping writes wait for the holders of earlier tickets, for a short time, so that none starves.
+//! - Overlapping writes wait for the holders of earlier tickets, so that none starves. Once a ticket has
+//!   come back too late, the wait for the next one is twice that delay.
 //!
 //! Writes that do not overlap need no ticket. Nothing here is durable, because a restart ends all
 //! connections. Every copy records its writes, because it may be the primary of a later epoch.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::mpsc;
@@ -30,8 +32,10 @@ const MAX_WRITE_COUNT: usize = 1 << 16;
 const MAX_TICKET_COUNT: usize = 1 << 16;
 /// Each waiter occupies a thread, and the awaited writes need threads too.
 const MAX_WAITER_COUNT: usize = 128;
-/// The wait for a write doubles with each of its refusals, up to this many times.
-const MAX_DOUBLING_COUNT: u8 = 4;
+/// The longest term of a ticket, as a multiple of the first: 30 s by default.
+const MAX_TERM_FACTOR: u32 = 600;
+/// The longest wait of one request, as such a multiple. A longer one would count as a hung disk.
+const MAX_WAIT_FACTOR: u32 = 16;
 
 /// The object offsets that a write changes in one unit.
 #[derive(Clone)]
@@ -50,8 +54,17 @@ impl UnitRange {
 #[derive(Clone, Copy)]
 pub(crate) struct WriteProof {
     pub ticket: Option<WriteTicket>,
-    /// The server's uptime at the arrival of the request.
+    /// The server's uptime at the arrival of the request, plus a wait that has timed out.
     pub uptime: Duration,
+    /// The time from the refusal with `ticket` until that arrival.
+    delay: Duration,
+}
+
+impl WriteProof {
+    pub(crate) fn new(ticket: Option<WriteTicket>, uptime: Duration) -> Self {
+        let delay = ticket.map_or(Duration::ZERO, |ticket| uptime.saturating_sub(ticket.uptime));
+        Self { ticket, uptime, delay }
+    }
 }
 
 struct PendingTicket {
@@ -123,7 +136,7 @@ impl WriteOrder {
     }
 
     /// Precedes the lock of the unit.
-    pub(crate) fn wait_for_earlier_tickets(&self, range: &UnitRange, proof: WriteProof) {
+    pub(crate) fn wait_for_earlier_tickets(&self, range: &UnitRange, proof: &mut WriteProof) {
         if proof.ticket.is_none() {
             return;
         }
@@ -136,16 +149,19 @@ impl WriteOrder {
             ticket.waiters.push(sender.clone());
             ticket.expiry
         };
-        let Some(expiry) = tables.list_earlier_tickets(range, proof).map(add_waiter).max() else {
+        let Some(expiry) = tables.list_earlier_tickets(range, *proof).map(add_waiter).max() else {
             return;
         };
         tables.waiter_count += 1;
         drop(tables);
-        let _ = receiver.recv_timeout(expiry - proof.uptime);
+        let timeout = (expiry - proof.uptime).min(MAX_WAIT_FACTOR * self.ticket_term);
+        if receiver.recv_timeout(timeout) == Err(mpsc::RecvTimeoutError::Timeout) {
+            proof.uptime += timeout;
+        }
         self.tables.lock().waiter_count -= 1;
     }
 
-    /// Uses up the ticket of `proof`, or refuses the write with a new one. The unit must stay locked
+    /// Uses up the ticket of `proof`, or refuses the write with a valid one. The unit must stay locked
     /// until [`Self::record_write`]. `known_version` is that of the request. `may_be_overwritten` is
     /// false if the object's rows show that no later write overlaps `range`.
     pub(crate) fn admit_write(
@@ -156,22 +172,32 @@ impl WriteOrder {
         may_be_overwritten: bool,
     ) -> Result<(), DataError> {
         let mut tables = self.tables.lock();
-        let is_admitted = match proof.ticket {
-            Some(ticket) => tables.tickets.remove(&(range.unit, ticket.number)).is_some(),
+        let must_wait = tables.list_earlier_tickets(range, proof).next().is_some();
+        let term = (2 * proof.delay).clamp(self.ticket_term, MAX_TERM_FACTOR * self.ticket_term);
+        let (uptime, expiry) = (proof.uptime, proof.uptime + term);
+        let number = match proof.ticket {
+            Some(ticket) => match tables.tickets.entry((range.unit, ticket.number)) {
+                Entry::Occupied(mut entry) if must_wait => {
+                    entry.get_mut().expiry = expiry;
+                    ticket.number
+                }
+                Entry::Occupied(entry) => {
+                    entry.remove();
+                    return Ok(());
+                }
+                Entry::Vacant(_) => tables.add_ticket(range, expiry),
+            },
             None => {
                 let position = known_version.map_or(0, |version| version.position);
-                !(may_be_overwritten && tables.may_have_write_after(range, position))
-                    && tables.list_earlier_tickets(range, proof).next().is_none()
+                if !(must_wait
+                    || may_be_overwritten && tables.may_have_write_after(range, position))
+                {
+                    return Ok(());
+                }
+                tables.add_ticket(range, expiry)
             }
         };
-        if is_admitted {
-            return Ok(());
-        }
-        let doubling_count =
-            proof.ticket.map_or(0, |it| it.doubling_count.min(MAX_DOUBLING_COUNT - 1) + 1);
-        let expiry = proof.uptime + self.ticket_term * (1 << doubling_count);
-        let ticket = WriteTicket { number: tables.add_ticket(range, expiry), doubling_count };
-        Err(DataError::Overtaken { ticket })
+        Err(DataError::Overtaken { ticket: WriteTicket { number, uptime } })
     }
 
     /// Follows each change of a locked unit that includes a shared write, whose record has `version`.
@@ -227,7 +253,7 @@ mod tests {
     }
 
     fn create_proof(ticket: Option<WriteTicket>) -> WriteProof {
-        WriteProof { ticket, uptime: Duration::ZERO }
+        WriteProof::new(ticket, Duration::ZERO)
     }
 
     #[test]
@@ -265,7 +291,7 @@ mod tests {
         assert_eq!(try_admit(&order, 0..10, 0, create_proof(second)), None);
         order.record_write(&create_range(0..10), second, create_version(6));
         assert_eq!(try_admit(&order, 0..10, 0, create_proof(third)), None);
-        assert_eq!(try_admit(&order, 0..10, 0, create_proof(first)).unwrap().doubling_count, 1);
+        assert!(try_admit(&order, 0..10, 0, create_proof(first)).is_some());
     }
 
     #[test]
@@ -277,7 +303,7 @@ mod tests {
         assert!(second.is_some());
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                order.wait_for_earlier_tickets(&create_range(0..10), create_proof(second));
+                order.wait_for_earlier_tickets(&create_range(0..10), &mut create_proof(second));
                 assert_eq!(try_admit(&order, 0..10, 5, create_proof(second)), None);
             });
             while order.tables.lock().waiter_count == 0 {
@@ -288,10 +314,30 @@ mod tests {
     }
 
     #[test]
+    fn third_attempt_of_a_slow_writer_succeeds_beside_a_fast_one() {
+        let (order, delay) = (WriteOrder::new(TERM), 100 * TERM);
+        let try_at = |ticket, position, uptime| {
+            try_admit(&order, 0..10, position, WriteProof::new(ticket, uptime))
+        };
+        order.record_write(&create_range(0..10), None, create_version(5));
+        let slow_ticket = try_at(None, 0, Duration::ZERO);
+        assert_eq!(try_at(None, 5, 2 * TERM), None);
+        order.record_write(&create_range(0..10), None, create_version(6));
+        let slow_ticket = try_at(slow_ticket, 0, delay);
+        // The fast writer keeps its position over any count of refusals.
+        let fast_ticket = try_at(None, 6, delay + TERM);
+        let renewed_ticket = try_at(fast_ticket, 6, 2 * delay - TERM);
+        assert_eq!(renewed_ticket.unwrap().number, fast_ticket.unwrap().number);
+        assert_eq!(try_at(slow_ticket, 0, 2 * delay), None);
+        order.record_write(&create_range(0..10), slow_ticket, create_version(7));
+        assert_eq!(try_at(renewed_ticket, 6, 2 * delay), None);
+    }
+
+    #[test]
     fn expired_ticket_delays_no_write() {
         let order = WriteOrder::new(TERM);
         order.record_write(&create_range(0..10), None, create_version(5));
         assert!(try_admit(&order, 0..10, 0, create_proof(None)).is_some());
-        assert_eq!(try_admit(&order, 0..10, 5, WriteProof { ticket: None, uptime: TERM }), None);
+        assert_eq!(try_admit(&order, 0..10, 5, WriteProof::new(None, TERM)), None);
     }
 }

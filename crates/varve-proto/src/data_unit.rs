@@ -43,8 +43,8 @@ pub struct WriteId {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteTicket {
     pub number: u64,
-    /// How often the time has doubled for which later writes wait for this one.
-    pub doubling_count: u8,
+    /// The server's uptime at the refusal, from which it measures the sender's delay.
+    pub uptime: std::time::Duration,
 }
 
 /// One unit of one copy. Its bytes are the message's payload.

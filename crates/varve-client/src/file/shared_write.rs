@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tokio::sync::{MutexGuard, oneshot};
 use varve_proto::{
     APPEND_STALL_TIME, AppendContents, ChangeOutput, CloneMethod, DataChange, DataCopy, DataEpoch,
-    DataState, Errno, FileHold, MAX_STORED_APPEND_BYTES, MonotonicTime, ObjectRange, Sharing,
-    WriteId, WriteSummary, WriterFence,
+    DataState, Errno, FileHold, FileIntent, MAX_STORED_APPEND_BYTES, MonotonicTime, ObjectRange,
+    Sharing, WriteId, WriteSummary, WriterFence,
 };
 
 use super::open_file::{LeasePurpose, OpenFile};
@@ -26,6 +26,9 @@ use crate::{Cause, Client, Error};
 const RESERVATION_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(20);
 /// The pause of a write that waits for space, because its refusal would leave a hole.
 const SPACE_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
+
+/// The owner shard counts a client as a writer for 1 s after its report.
+const WRITE_REPORT_PERIOD: std::time::Duration = std::time::Duration::from_millis(250);
 
 /// One call's write, over all its attempts.
 pub(super) struct SharedWrite<'a> {
@@ -431,7 +434,13 @@ impl<'a> SharedWrite<'a> {
         let mut commit = SharedCommit { epoch: data.fencing.epoch, ..SharedCommit::default() };
         self.abandonment.raises_epoch = true;
         loop {
-            match self.write_units(data, start, &mut commit.writes).await {
+            let (file, is_repeated) = (self.file, self.is_repeated);
+            let result = tokio::select! {
+                biased;
+                result = self.write_units(data, start, &mut commit.writes) => result,
+                never = report_write(file), if is_repeated => match never {},
+            };
+            match result {
                 Ok(true) => break,
                 Err(error) if error == Errno::ENOSPC && self.extends_file => {
                     if self.try_cancel_extension(start).await? {
@@ -554,6 +563,16 @@ impl<'a> SharedWrite<'a> {
         };
         self.file.wait_for_write(self.client, number).await?;
         Ok(result.get().cloned().transpose()?.is_some())
+    }
+}
+
+/// Keeps `file` write-shared during a slow write, which the end of sharing would restart each time.
+async fn report_write(file: &OpenFile) -> Infallible {
+    let owner_shard = file.get_owner_shard(&file.client);
+    loop {
+        file.service.engine.sleep(WRITE_REPORT_PERIOD).await;
+        let _ =
+            Box::pin(owner_shard.query_use(FileIntent::Write, false, MonotonicTime::NEVER)).await;
     }
 }
 

@@ -92,6 +92,25 @@ fn overtaken_write_of_a_running_caller_succeeds() {
 }
 
 #[test]
+fn slow_write_ends_although_stats_keep_ending_the_sharing() {
+    let (mut cluster, [writer, _], _) = open_write_shared_file(1);
+    for server in [0, 1].map(DataServerId) {
+        let (source, destination) = (Machine::Client(0), Machine::DataServer(server));
+        cluster.apply_fault(Fault::SetAddedLatency {
+            source,
+            destination,
+            latency: 3 * SECOND / 2,
+        });
+    }
+    let write = cluster.spawn_task(0, async move |_| writer.write_at(0, b"slow").await.unwrap());
+    for _ in 0..200 {
+        cluster.run_for(SECOND / 10);
+        cluster.run_task(1, async |client| client.stat("/file").await.unwrap());
+    }
+    assert!(write.is_finished());
+}
+
+#[test]
 fn seeds_with_delayed_writes_pass() {
     for first_seed in [FIRST_FILE_SEED, FIRST_MIRROR_SEED, FIRST_INLINE_SEED, FIRST_SNAPSHOT_SEED] {
         let first_seed = first_seed + DELAYED_WRITE_SEED_OFFSETS.start;
