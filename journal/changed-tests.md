@@ -217,3 +217,7 @@ The seeds accept `EIO` from a sync only once a node has expired or was evicted.
 
 The two tests `expired_append_does_not_take_*` need a reservation that expires. Other clients now finish a small append, so theirs has 16 KiB and one byte. The expected failure for files-29 has that size too,
 and `dead_appenders.rs` requires success for small appends.
+
+### `shared_write_of_a_paused_node_keeps_its_quota`
+
+It read the usage directly after a write, which may get the exclusive lease and stay buffered. A new log record changed the random draws, so that it did. The writer now syncs, which must succeed. All assertions remain.

@@ -363,7 +363,12 @@ fn shared_write_needs_quota_again_after_another_nodes_truncation() {
 fn shared_write_of_a_paused_node_keeps_its_quota() {
     for delay in (0..40).map(|step| Duration::from_micros(100 * step)) {
         let (mut cluster, [_, file]) = share_sparse_file();
-        let write = cluster.spawn_task(1, async move |_| file.write_at(10 * MIB - 1, b"x").await);
+        let write = cluster.spawn_task(1, async move |_| {
+            let result = file.write_at(10 * MIB - 1, b"x").await;
+            // The resumed write may get the exclusive lease, and the usage omits buffered writes.
+            file.sync().await.unwrap();
+            result
+        });
         cluster.run_for(delay);
         cluster.apply_fault(Fault::PauseClient(1));
         cluster.run_for(20 * SECOND);
