@@ -145,6 +145,16 @@ impl SnapshotFile<'_> {
         self.add_late_state(epochs, size, None);
     }
 
+    /// Ends the fence of a removed file if no snapshot has that file. Its data servers may be down, and
+    /// all later snapshots would wait for them.
+    fn cancel_unused_fence(&mut self) {
+        let first_epoch = self.get_frozen().first_epoch;
+        if !self.retention.includes_any(self.limit_epochs(first_epoch..self.current_epoch)) {
+            let frozen = self.get_frozen();
+            (frozen.fence, frozen.unfenced_writes) = (WriterFence::Confirmed, None);
+        }
+    }
+
     /// Permits changes of the units at `offsets`. Readers of a snapshot learn that from the new epoch.
     pub(crate) fn thaw_contents(&mut self, offsets: Range<u64>) {
         if offsets == ALL_OFFSETS {
@@ -166,6 +176,9 @@ impl SnapshotFile<'_> {
     /// Forgets what only deleted snapshots have used, and a fence that has taken effect.
     pub(crate) fn remove_obsolete_state(&mut self) {
         self.confirm_fence();
+        if self.inode.link_count == 0 && !self.inode.is_linkable() {
+            self.cancel_unused_fence();
+        }
         let (retention, sharing) = (self.retention, self.data.lease.sharing);
         // Without a writer, the next overwrite raises the epoch anyway.
         if sharing == Sharing::None && self.find_frozen_epochs().is_none() {

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use anyhow::ensure;
 use varve_client::{DiffPaths, Error, ExtentKind, File, OpenOptions};
+use varve_cluster::testing::expect_failure;
 use varve_maintenance::{ShardAccess, run_reclaim_worker, run_seal_worker};
 use varve_proto::{
     AttributeChanges, ClientId, CloneMethod, CopyChange, DataChange, DataServerId, Errno, Node,
@@ -38,6 +40,7 @@ struct Fixture {
     shards: Vec<Rc<SimulatedShardAccess>>,
     /// `/file` on client 0, which has synced `OLD_BYTES` and keeps its exclusive lease.
     file: Rc<File>,
+    shared_files: Vec<Rc<File>>,
 }
 
 impl Fixture {
@@ -68,7 +71,7 @@ impl Fixture {
             file.sync().await.unwrap();
             Rc::new(file)
         });
-        Self { cluster, shards, file }
+        Self { cluster, shards, file, shared_files: Vec::new() }
     }
 
     fn wait_until(&mut self, is_done: impl Fn(&Cluster) -> bool) {
@@ -116,6 +119,19 @@ impl Fixture {
         self.wait_until(|cluster| cluster.get_time() >= deadline);
         let entries = self.shards.iter().flat_map(|it| it.scan_queue(None, usize::MAX).unwrap());
         entries.filter(|(_, reason)| reason.is_degraded()).count()
+    }
+
+    /// Makes the file write-shared.
+    fn share_file(&mut self) {
+        let files = open_on_both_clients(&mut self.cluster);
+        for index in [0, 1, 0, 1] {
+            let file = files[index].clone();
+            self.cluster.run_task(index, async move |_| {
+                file.write_at(0, b"shared").await.unwrap();
+                file.sync().await.unwrap();
+            });
+        }
+        self.shared_files = files.into();
     }
 
     fn truncate_file(&mut self, size: u64) -> Result<(), Error> {
@@ -273,13 +289,8 @@ fn search_for_data_skips_the_holes_of_a_file_and_of_its_clones() {
 fn snapshot_that_has_a_late_write_has_the_permissions_that_preceded_it() {
     for is_shared in [false, true] {
         let mut fixture = Fixture::new();
-        let files = open_on_both_clients(&mut fixture.cluster);
-        for index in [0, 1, 0, 1].into_iter().filter(|_| is_shared) {
-            let file = files[index].clone();
-            fixture.cluster.run_task(index, async move |_| {
-                file.write_at(0, b"shared").await.unwrap();
-                file.sync().await.unwrap();
-            });
+        if is_shared {
+            fixture.share_file();
         }
         let sharing = read_data_state(&mut fixture.cluster, &fixture.file).lease.sharing;
         assert_eq!(sharing.is_shared(), is_shared);
@@ -347,6 +358,47 @@ fn diff_omits_a_file_whose_copies_alone_have_changed() {
     );
     fixture.create_snapshot("second");
     assert_eq!(count_changes(&mut fixture, ["first", "second"]), 0);
+}
+
+/// Returns whether a snapshot completes after the removal of a write-shared file whose data server is
+/// down, and after the deletion of the snapshot that has waited for that file.
+fn try_snapshot_after_removal(has_earlier_snapshot: bool) -> bool {
+    let mut fixture = Fixture::new();
+    fixture.share_file();
+    if has_earlier_snapshot {
+        fixture.create_snapshot("earlier");
+        fixture.write_file(OLD_BYTES.len(), b"later").unwrap();
+    }
+    let crash = DataFault::Crash { loses_power: false, downtime: 1000 * SECOND };
+    fixture.cluster.apply_fault(Fault::DataServer(SERVER, crash));
+    let try_snapshot = |fixture: &mut Fixture, name: &'static str| {
+        let task = fixture.cluster.spawn_task(1, async move |client| {
+            _ = client.with_timeout(None).create_snapshot(&name.parse().unwrap()).await
+        });
+        for _ in 0..20 {
+            let end_time = fixture.cluster.get_time() + OPEN_LEASE_TERM;
+            fixture.wait_until(|cluster| task.is_finished() || cluster.get_time() > end_time);
+        }
+        task.is_finished()
+    };
+    assert!(!try_snapshot(&mut fixture, "first"));
+    fixture.delete_snapshot("first");
+    fixture.cluster.run_task(1, async |client| client.unlink("/file").await.unwrap());
+    try_snapshot(&mut fixture, "second")
+}
+
+#[test]
+fn removed_unreachable_file_delays_no_snapshot() {
+    assert!(try_snapshot_after_removal(false));
+}
+
+#[test]
+fn removed_unreachable_file_of_an_earlier_snapshot_delays_no_snapshot() {
+    let is_complete = try_snapshot_after_removal(true);
+    expect_failure("snapshots-1", || {
+        ensure!(is_complete, "the snapshot is pending");
+        Ok(())
+    });
 }
 
 #[test]
