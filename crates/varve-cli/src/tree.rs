@@ -299,6 +299,7 @@ impl<V: Visitor> TreeWalker<V> {
             let reader = client.read_directory_of(handle).await?;
             let is_searchable = is_searchable(client, handle, reader.get_attributes()).await?;
             directory.is_searchable.store(is_searchable, Ordering::Relaxed);
+            directory.change_time.get_or_init(|| reader.get_attributes().change_time);
             Ok(reader)
         };
         let reader = match open_reader.await {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use futures::future::{join_all, try_join_all};
 use varve_client::{Client, Error};
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
-use varve_proto::{DirectoryHandle, Errno, Name, Node, PathEntry};
+use varve_proto::{DirectoryHandle, Errno, Name, Node, PathEntry, Timestamp};
 
 use crate::operand::{ClusterPath, Operand, list_entries_from_root};
 use crate::text::VarvePath;
@@ -56,6 +56,8 @@ pub(crate) struct Directory {
     pub(super) is_kept: AtomicBool,
     /// A purge has removed an entry.
     pub(super) has_removal: AtomicBool,
+    /// At its listing, so before the walk's own removals.
+    pub(super) change_time: OnceLock<Timestamp>,
     /// Without that permission, the handles in its listing must not be used.
     pub(super) is_searchable: AtomicBool,
 }
@@ -100,6 +102,7 @@ impl Directory {
             pending_count,
             is_kept,
             has_removal: false.into(),
+            change_time: OnceLock::new(),
             is_searchable: true.into(),
         }
     }

@@ -205,17 +205,23 @@ impl Visitor for Purger {
     ) -> Result<bool, Error> {
         let Origin::Listing(parent, name) = entry.origin else { return Ok(false) };
         let since = self.selector.criteria.since;
-        // Format 5 cannot tell a job's changes of a directory from those of a purge.
-        if !directory.has_removal.load(Relaxed) || client.get_active_version() < 6 {
-            return Ok(false);
-        } else if !self.is_dry_run {
-            match parent.remove_files(client, &[(0, name)], Some(since)).await {
-                Err(Error::Errno(Errno::ENOTEMPTY | Errno::ESTALE)) => return Ok(false),
-                result => result?,
-            }
-        } else if !client.is_directory_unchanged(directory.handle, since).await? {
+        if !directory.has_removal.load(Relaxed) {
             return Ok(false);
         }
+        let result = match (client.get_active_version(), self.is_dry_run) {
+            (6.., true) => client.is_directory_unchanged(directory.handle, since).await,
+            (6.., false) => {
+                parent.remove_files(client, &[(0, name)], Some(since)).await.map(|()| true)
+            }
+            // Format 5 cannot tell a job's changes of a directory from those of an earlier purge.
+            _ if directory.change_time.get().is_none_or(|time| *time >= since) => Ok(false),
+            (_, true) => Ok(true),
+            (_, false) => entry.remove_name(client, Some(entry.node), None).await.map(|()| true),
+        };
+        match result {
+            Ok(false) | Err(Error::Errno(Errno::ENOTEMPTY | Errno::ESTALE)) => return Ok(false),
+            result => result?,
+        };
         self.record_removals(parent, [&[name.as_bytes(), b"/"].concat()[..]].into_iter());
         Ok(true)
     }

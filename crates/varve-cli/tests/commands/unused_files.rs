@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 
 use serde_json::json;
 use varve_client::OpenOptions;
+use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{CommandOutput, TestCluster};
 use varve_proto::LayoutRequest;
 
@@ -106,7 +107,23 @@ fn purge_spares_what_is_open_or_is_used_between_its_walks() {
 
 #[test]
 fn purge_keeps_an_emptied_directory_that_a_job_has_changed() {
-    let cluster = TestCluster::start(PROGRAM, 3, 1);
+    check_active_directory_remains(TestCluster::start(PROGRAM, 3, 1));
+}
+
+#[test]
+fn purge_removes_only_idle_directories_before_the_upgrade_is_final() {
+    let specification = ClusterSpecification {
+        metadata_server_count: 3,
+        data_server_count: 1,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(PROGRAM, specification);
+    cluster.keep_previous_format();
+    cluster.start_all().unwrap();
+    check_active_directory_remains(cluster);
+}
+
+fn check_active_directory_remains(cluster: TestCluster) {
     run_lines(
         &cluster,
         &[
