@@ -7,8 +7,8 @@ use varve_client::{Client, ExtentKind, File, OpenOptions};
 use varve_cluster::testing::expect_failure;
 use varve_maintenance::{run_repair_worker, run_seal_worker};
 use varve_proto::{
-    AttributeChanges, DataServerId, Errno, MAX_INLINE_FILE_BYTES, Node, STRIPE_UNIT_BYTES, Space,
-    TimeChange,
+    AttributeChanges, DataServerId, Errno, MAX_INLINE_FILE_BYTES, Node, STRIPE_UNIT_BYTES, Sharing,
+    Space, TimeChange,
 };
 use varve_sim::{
     Cluster, DataFault, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED,
@@ -76,10 +76,32 @@ fn punch_of_many_extents_is_atomic_within_a_unit() {
             file.close().await.unwrap();
         });
         let [file, other_file] = open_on_both_clients(&mut cluster);
-        let punch = cluster.spawn_task(0, async move |_| file.punch_hole(0..FILE_BYTES).await);
-        cluster.run_for(Duration::from_millis(2 * seed));
+        // The punch is paused after it has returned the lease, and before it learns of that.
+        let server = file.get_handle().inode.get_owner_shard().to_unreplicated_server();
+        let (source, destination) = (Machine::Server(server), Machine::Client(0));
+        let latency = 50 * MILLISECOND;
+        cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency });
+        let puncher = file.clone();
+        let punch = cluster.spawn_task(0, async move |_| puncher.punch_hole(0..FILE_BYTES).await);
+        while read_data_state(&mut cluster, &other_file).lease.sharing == Sharing::None {
+            cluster.run_for(MILLISECOND);
+        }
+        cluster.run_for(Duration::from_millis(20 * seed));
         let writer = other_file.clone();
-        cluster.run_task(1, async move |_| writer.write_at(0, &vec![2; UNIT_BYTES]).await).unwrap();
+        let write =
+            cluster.spawn_task(1, async move |_| writer.write_at(0, &vec![2; UNIT_BYTES]).await);
+        while !write.is_finished()
+            && matches!(
+                read_data_state(&mut cluster, &other_file).lease.sharing,
+                Sharing::Exclusive(_)
+            )
+        {
+            cluster.run_for(MILLISECOND);
+        }
+        cluster.apply_fault(Fault::PauseClient(0));
+        cluster.run_until(5 * SECOND, |_| write.is_finished());
+        cluster.apply_fault(Fault::ResumeClient(0));
+        cluster.finish_task(&write).unwrap();
         cluster.finish_task(&punch).unwrap();
         let bytes =
             cluster.run_task(1, async move |_| other_file.read_at(0, 1 << 30).await).unwrap();
