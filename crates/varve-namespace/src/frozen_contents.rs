@@ -145,6 +145,23 @@ impl SnapshotFile<'_> {
         self.add_late_state(epochs, size, None);
     }
 
+    /// Returns those of `epochs` whose snapshots can read from a new clone of `offsets`. The others find
+    /// all those bytes in earlier clones.
+    pub(crate) fn find_reading_epochs(
+        &mut self,
+        epochs: Range<SnapshotEpoch>,
+        offsets: Range<u64>,
+    ) -> Range<SnapshotEpoch> {
+        let clones = &self.get_frozen().clones;
+        let find_first_reader = |offset| {
+            let earlier_clones = clones.iter().filter(|clone| clone.offsets.contains(&offset));
+            earlier_clones.map(|clone| clone.epochs.end).fold(epochs.start, SnapshotEpoch::max)
+        };
+        let ends = clones.iter().map(|clone| clone.offsets.end).filter(|end| offsets.contains(end));
+        let first_readers = ends.chain([offsets.start]).map(find_first_reader);
+        first_readers.fold(epochs.end.get_previous(), SnapshotEpoch::min)..epochs.end
+    }
+
     /// Ends the fence of a removed file if no snapshot has that file. Its data servers may be down, and
     /// all later snapshots would wait for them.
     fn cancel_unused_fence(&mut self) {

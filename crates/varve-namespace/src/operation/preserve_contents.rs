@@ -348,7 +348,9 @@ impl Planner<'_> {
         let (mut file, size) = (self.view_file(file), clone.size);
         let epochs = file.find_frozen_epochs().expect("the caller has found a snapshot");
         let data = get_data_mut(&mut clone);
-        retain_clone(data, epochs.clone(), offsets.start..size);
+        // The list keeps all `epochs`, so that a reader of a deleted snapshot finds no other objects.
+        let reading_epochs = file.find_reading_epochs(epochs.clone(), offsets.start..size);
+        retain_clone(data, reading_epochs, offsets.start..size);
         file.get_frozen().clones.push(ContentsClone {
             epochs,
             offsets: offsets.clone(),

@@ -360,6 +360,24 @@ fn diff_omits_a_file_whose_copies_alone_have_changed() {
     assert_eq!(count_changes(&mut fixture, ["first", "second"]), 0);
 }
 
+#[test]
+fn deletion_frees_the_clones_that_earlier_clones_hide_from_an_older_snapshot() {
+    let mut fixture = Fixture::new();
+    let contents = vec![1; 8 * UNIT_BYTES];
+    fixture.write_file(0, &contents).unwrap();
+    fixture.create_snapshot("daily");
+    // The oldest snapshot needs the first, second and fourth clone.
+    for (first_index, unit_count) in [(0, 1), (1, 1), (0, 2), (1, 2), (0, 3), (2, 1)] {
+        fixture.create_snapshot("hourly");
+        fixture.write_file(first_index * UNIT_BYTES, &vec![2; unit_count * UNIT_BYTES]).unwrap();
+        fixture.delete_snapshot("hourly");
+    }
+    fixture.wait_until(|cluster| count_objects(cluster) == 1 + 3);
+    let end_time = fixture.cluster.get_time() + 4 * OPEN_LEASE_TERM;
+    fixture.wait_until(|cluster| cluster.get_time() > end_time);
+    assert!(fixture.read_file(Some("daily")) == contents);
+}
+
 /// Returns whether a snapshot completes after the removal of a write-shared file whose data server is
 /// down, and after the deletion of the snapshot that has waited for that file.
 fn try_snapshot_after_removal(has_earlier_snapshot: bool) -> bool {
