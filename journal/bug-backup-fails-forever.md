@@ -18,3 +18,14 @@ Versions that are younger than `--keep-days` are never deleted for space.
 `backup_names_what_its_target_cannot_store_and_keeps_one_copy_of_it`.
 
 **Cost.** Each run writes the reserve. While a file fails, each run compares all names and reads that file.
+
+## What a model tester then broke
+
+| Find | Fix |
+|---|---|
+| The expiry in a failing run deleted a renamed tree whose new directories had lacked space | From the start of a run until one ends in which no name has lacked space, nothing that is removed expires |
+| A file that was saved by a rename left `current` before its successor had a copy | It stays until then, unless a parent is renamed too |
+| `.varve-1` in the source collided with a conflict's directory | The number is random |
+| A mount's socket refuses the search for data, which failed a user's restore | That reader takes holes for data |
+
+Open: the skipped sizes are apparent ones, and a diff trusts parents and link counts that a lossy recovery has left wrong.

@@ -359,3 +359,46 @@ assert actual == expected, (actual, expected)
 "#;
     run_backup_script(&mounts, script);
 }
+
+#[test]
+fn full_target_keeps_the_earlier_copy_of_a_file_that_a_rename_has_replaced() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+mount_target("-t", "tmpfs", "-o", "size=2m", "tmpfs")
+write_file("source/checkpoint", b"earlier")
+run_backup()
+write_file("source/new", b"x" * (3 << 20)), os.rename("source/new", "source/checkpoint")
+run_varve("backup", "source", BACKUP, "--keep-days", "0", status=1)
+assert open(f"{BACKUP}/current/checkpoint").read() == "earlier"
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn renamed_file_whose_new_name_lacks_space_does_not_expire() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+mount_target("-t", "tmpfs", "-o", "size=2m,nr_inodes=60", "tmpfs")
+write_file("source/result", b"earlier")
+run_backup()
+os.makedirs(path := "source" + "/d" * 80), os.rename("source/result", f"{path}/result")
+for _ in range(2):
+    run_varve("backup", "source", BACKUP, "--keep-days", "0", status=1)
+    assert read_versions("result") == [b"earlier"]
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn directory_with_the_name_of_a_conflict_is_backed_up_like_others() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+os.makedirs("source/.varve-1/run/secret"), os.mkdir("source/run")
+write_file("source/run/file", b"1"), write_file("source/.varve-1/run/secret/file", b"2")
+run_backup()
+os.rename("source/run/file", "source/first"), os.rename("source/run", "source/run2")
+os.rename("source/.varve-1/run/secret/file", "source/second")
+run_backup()
+"#;
+    run_backup_script(&mounts, script);
+}

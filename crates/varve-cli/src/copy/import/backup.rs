@@ -73,6 +73,8 @@ struct State {
     birth_time: Option<SystemTime>,
     /// Is set if `current` equals this directory of `base`. Otherwise it may hold anything.
     copied_directory: Option<InodeId>,
+    /// From this time on, `removed` may have the only names of renamed files, which must not expire.
+    protected_time: Option<SystemTime>,
 }
 
 impl State {
@@ -195,6 +197,7 @@ impl BackupRun<'_> {
     /// changes for which there is space.
     async fn update_backup(&mut self) -> Result<bool> {
         let directory = &self.directory.clone();
+        self.state.protected_time.get_or_insert(directory.start_time);
         directory.clear_staging()?;
         let base = self.delete_obsolete_snapshots().await?;
         self.state.run_count += 1;
@@ -229,6 +232,9 @@ impl BackupRun<'_> {
         directory.sync_changes()?;
         if failures.reported_count == 0 && failures.space_error.is_none() {
             self.state.copied_directory = Some(top.inode);
+        }
+        if !failures.lacks_names {
+            self.state.protected_time = None;
             directory.write_state(&self.state)?;
         }
         self.delete_obsolete_snapshots().await?;
@@ -237,15 +243,15 @@ impl BackupRun<'_> {
 
     /// Returns whether `current` is complete.
     async fn update_and_expire(&mut self, keep_days: u16) -> Result<bool> {
-        let directory = self.directory.clone();
+        let max_age = Duration::from_hours(24) * u32::from(keep_days);
         let expire_files =
-            || directory.expire_removed_files(Duration::from_hours(24) * u32::from(keep_days));
+            |run: &Self| run.directory.expire_removed_files(max_age, run.state.protected_time);
         // After an incomplete run, `removed` may have the only names of renamed files.
         if self.state.copied_directory.is_some() {
-            expire_files()?;
+            expire_files(self)?;
         }
         let mut result = self.update_backup().await;
-        if result.as_ref().is_err_and(is_space_error) && expire_files()? {
+        if result.as_ref().is_err_and(is_space_error) && expire_files(self)? {
             result = self.update_backup().await;
         }
         let is_complete = result.map_err(|error| match is_space_error(&error) {
@@ -254,7 +260,7 @@ impl BackupRun<'_> {
             )),
             false => error,
         })?;
-        expire_files().map(|_| is_complete)
+        expire_files(self).map(|_| is_complete)
     }
 }
 

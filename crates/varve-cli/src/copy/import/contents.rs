@@ -56,7 +56,11 @@ impl Chunks {
                     if bytes.iter().any(|byte| *byte != 0) {
                         return Ok(Some((offset, bytes)));
                     }
-                    let data_offset = file.find_extent(*next_offset, ExtentKind::Data).await?;
+                    let data_offset = match file.find_extent(*next_offset, ExtentKind::Data).await {
+                        // A mount's socket has no such call.
+                        Err(Error::Errno(Errno::EOPNOTSUPP)) => Some(*next_offset),
+                        result => result?,
+                    };
                     *next_offset = data_offset.map_or(u64::MAX, |it| it - it % STRIPE_UNIT_BYTES);
                 }
                 Ok(None)

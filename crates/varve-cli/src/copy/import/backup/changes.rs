@@ -56,8 +56,9 @@ impl Transfer<'_> {
         EntryChange { node: change.node, old_path, new_path, kind: change.kind }
     }
 
-    /// Removes and renames entries, and creates the directories.
-    fn change_names(&self, changes: &mut [EntryChange<'_>]) -> io::Result<()> {
+    /// Removes and renames entries, and creates the directories. Returns the paths of the removed files that
+    /// stay until the files which replace them are copied.
+    fn change_names<'a>(&self, changes: &mut [EntryChange<'a>]) -> io::Result<BTreeSet<&'a Path>> {
         // For each directory that loses its name, whether it is removed.
         let old_directories = changes.iter().filter(|change| change.node.is_directory());
         let old_directories = BTreeMap::from_iter(
@@ -66,6 +67,18 @@ impl Transfer<'_> {
         let is_in_removed_tree = |path: &Path| {
             path.ancestors().skip(1).find_map(|it| old_directories.get(it)) == Some(&true)
         };
+        let list_files = |kind| {
+            changes.iter().filter(move |change| change.kind == kind && !change.node.is_directory())
+        };
+        let added_paths =
+            BTreeSet::from_iter(list_files(SnapshotChangeKind::Added).filter_map(|it| it.new_path));
+        let mut replaced_paths = BTreeSet::from_iter(
+            list_files(SnapshotChangeKind::Removed).filter_map(|it| it.old_path),
+        );
+        replaced_paths.retain(|path| {
+            added_paths.contains(path)
+                && !path.ancestors().any(|it| old_directories.contains_key(it))
+        });
         // Entries before their directories, so that each old path is still valid.
         changes.sort_unstable_by_key(|change| change.old_path);
         let mut new_entries = BTreeMap::new();
@@ -74,7 +87,9 @@ impl Transfer<'_> {
                 (Some(old_path), Some(path)) => {
                     new_entries.insert(path, Some(self.directory.renamed.move_entry(old_path)?));
                 }
-                (Some(path), None) if !is_in_removed_tree(path) => {
+                (Some(path), None)
+                    if !is_in_removed_tree(path) && !replaced_paths.contains(path) =>
+                {
                     self.directory.discard_entry(path)?
                 }
                 (None, Some(path))
@@ -91,7 +106,7 @@ impl Transfer<'_> {
                 None => self.directory.create_directory(path)?,
             }
         }
-        self.directory.finish_renames()
+        self.directory.finish_renames().map(|()| replaced_paths)
     }
 
     /// Requires that `current` equals the earlier snapshot of `changes`. Returns false if the target has
@@ -113,16 +128,15 @@ impl Transfer<'_> {
             change.new_path.take_if(|path| is_in_entering_tree(path));
         }
 
-        if self.change_names(&mut changes).is_err() {
-            return Ok(false);
-        }
+        let Ok(replaced_paths) = self.change_names(&mut changes) else { return Ok(false) };
 
         // A file can be both added and modified.
         let mut files = BTreeMap::new();
         for change in changes.iter().filter(|change| !change.node.is_directory()) {
             let Some(path) = change.new_path else { continue };
-            files.entry(path).or_insert((change.node, true)).1 &=
-                change.old_path.is_some() || change.kind == SnapshotChangeKind::Modified;
+            files.entry(path).or_insert((change.node, true)).1 &= replaced_paths.contains(path)
+                || change.old_path.is_some()
+                || change.kind == SnapshotChangeKind::Modified;
         }
         let copy_file = |(path, (node, has_old_version)): (&Path, _)| {
             self.copy_file(path.into(), node, has_old_version)

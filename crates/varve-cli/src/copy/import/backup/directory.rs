@@ -38,6 +38,8 @@ pub(super) struct BackupDirectory {
     path: PathBuf,
     /// Holds the lock that excludes other runs.
     file: File,
+    /// Precedes the times of this run's directories in `removed`.
+    pub start_time: SystemTime,
     pub index: Index,
     removed: DisplacedTree,
     pub renamed: DisplacedTree,
@@ -77,6 +79,7 @@ impl BackupDirectory {
         Ok(Self {
             path: path.into(),
             file,
+            start_time: SystemTime::now() - Duration::from_millis(1),
             index: Index { path: path.join("index") },
             removed: DisplacedTree::new(create_removed_path(path), path.join("current")),
             renamed: DisplacedTree::new(path.join(RENAMED_PATH), path.join("current")),
@@ -213,12 +216,17 @@ impl BackupDirectory {
     }
 
     /// Deletes what has been in `removed` for `max_age`, and then the files that only the index has.
-    /// Returns whether anything had that age.
-    pub(super) fn expire_removed_files(&self, max_age: Duration) -> Result<bool> {
+    /// It spares what was removed from `protected_time` on. Returns whether it has deleted anything.
+    pub(super) fn expire_removed_files(
+        &self,
+        max_age: Duration,
+        protected_time: Option<SystemTime>,
+    ) -> Result<bool> {
         let mut expired_paths = Vec::new();
         for entry in fs::read_dir(self.path.join("removed"))? {
             let entry = entry?;
             let time = entry.file_name().to_str().and_then(|it| humantime::parse_rfc3339(it).ok());
+            let time = time.filter(|time| protected_time.is_none_or(|it| *time < it));
             if time.is_some_and(|time| time + max_age <= SystemTime::now()) {
                 expired_paths.push(entry.path());
             }

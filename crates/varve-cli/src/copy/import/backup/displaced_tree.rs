@@ -15,13 +15,13 @@ pub(super) struct DisplacedTree {
     /// It is created for the first entry.
     path: PathBuf,
     current_path: PathBuf,
-    /// Its lock also keeps other calls from moving an ancestor.
-    conflict_count: Mutex<u64>,
+    /// Keeps other calls from moving an ancestor.
+    lock: Mutex<()>,
 }
 
 impl DisplacedTree {
     pub(super) fn new(path: PathBuf, current_path: PathBuf) -> Self {
-        Self { path, current_path, conflict_count: Mutex::new(0) }
+        Self { path, current_path, lock: Mutex::new(()) }
     }
 
     /// Moves the entry `path` of `current` to that path in this tree, or in its subdirectory
@@ -37,12 +37,12 @@ impl DisplacedTree {
         path: &Path,
         create_entry: impl FnOnce(&Path) -> io::Result<()>,
     ) -> io::Result<PathBuf> {
-        let mut conflict_count = self.conflict_count.lock();
+        let _guard = self.lock.lock();
 
         let mut top = self.path.clone();
         while !self.create_parents(&top, path)? {
-            *conflict_count += 1;
-            top = self.path.join(format!(".varve-{conflict_count}"));
+            // No entry of the source may have this name.
+            top = self.path.join(format!(".varve-{}", fastrand::u64(..)));
         }
         let new_path = top.join(path);
         create_entry(&ShortPath::open_path(&new_path)?).map(|()| new_path)

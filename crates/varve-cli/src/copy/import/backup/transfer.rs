@@ -49,6 +49,8 @@ pub(super) struct TransferFailures {
     pub reported_count: u64,
     /// The first error for a lack of space. None of those is reported.
     pub space_error: Option<anyhow::Error>,
+    /// A name has lacked space, so `removed` may have the only names of renamed files.
+    pub lacks_names: bool,
 }
 
 pub(super) struct Transfer<'a> {
@@ -126,7 +128,8 @@ impl<'a> Transfer<'a> {
         E: Into<anyhow::Error> + Send + 'static,
     {
         let (directory, path) = (self.directory.clone(), path.to_owned());
-        spawn_blocking(move || call(&directory, &path)).await?.map_err(Into::into)
+        let result = spawn_blocking(move || call(&directory, &path)).await?.map_err(Into::into);
+        result.inspect_err(|error| self.failures.lock().lacks_names |= is_space_error(error))
     }
 
     async fn read_source(&self, path: &Path, node: Node) -> Result<Arc<Source>> {
