@@ -17,6 +17,9 @@ sends the notification at each open, and before each reply to an ACL's GETXATTR 
 
 So `O_PATH` and FIFO descriptors keep the bug, under names-7. Default ACLs and the mask after `chmod` are covered. A snapshot's ACLs never change.
 
+**Still open (names-7).** A path that ends in `..` or at a bind mount has no revalidation of its last inode, so `getxattr` returns the cached ACL too (find 5 of the commands' tester). Such an inode need not be open,
+so the fix would be the second option above, with its risk of a check against an old mode. `parent_path_and_bind_mount_return_the_acl_that_another_node_has_set` expects that failure.
+
 **Test.** `descriptor_returns_the_acl_that_another_node_has_set`. **Cost.** One write to `/dev/fuse` for each `open` and `opendir`, and one for each check of an open inode by a user who does not own it.
 
 ## The removed directory

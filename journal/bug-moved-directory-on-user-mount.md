@@ -21,3 +21,14 @@ Without kernel stacks, a lookup of the new name got an alias. That split `flock`
 rename's ancestors need. That was judged by reading, and not tried.
 
 **Tests.** `moved_directory_keeps_its_lock_on_a_user_mount`, `working_directory_survives_a_lookup_of_its_new_path_on_a_user_mount`. **Cost.** One read of `/proc` for the first lookup of a moved directory.
+
+## `mkdir` gave `ESTALE`
+
+**Found by** a model tester of the fix above (find 1 of the commands' tester): 60 of 60 calls on the new path, beside unrelated renames.
+
+**Cause.** The kernel's move fails with `ESTALE` while another call holds the rename lock. A walk, `rmdir` and `unlink` repeat their lookup, but `filename_create` does not repeat that of its last component.
+
+**Fix.** For `mkdir`, `mknod`, `symlink`, `link` and `bind`, in their native and i386 forms, the mount reads the path from the caller's memory. Its last component is an operand, and gets a temporary alias, as on root's mount.
+The system call's number alone is insufficient: `mkdir MOVED/output` walks through the directory, which must keep its number. In `mkdir run/run`, both components count as operands.
+
+**Test.** `creation_at_the_path_of_a_moved_directory_gives_eexist_during_a_rename`, which covers neither `bind` nor i386. **Cost.** One thread and one read of the caller's memory, if such a call makes the first lookup of a moved directory.

@@ -159,6 +159,26 @@ impl SystemCall {
             .then(|| (i64::from_ne_bytes(start), i64::from_ne_bytes(length)))
     }
 
+    /// Returns the last component of the path that this call creates, unless it is an `open` or a rename.
+    pub(crate) async fn find_created_name(self) -> Option<Vec<u8>> {
+        let address = match self.number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_mkdir | libc::SYS_mknod => self.arguments[0],
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_symlink | libc::SYS_link => self.arguments[1],
+            libc::SYS_mkdirat | libc::SYS_mknodat => self.arguments[1],
+            libc::SYS_symlinkat => self.arguments[2],
+            libc::SYS_linkat => self.arguments[3],
+            libc::SYS_bind => self.arguments[1].checked_add(SOCKET_PATH_OFFSET as u64)?,
+            _ => return None,
+        };
+        let read_name = move |_| {
+            let path = self.read_string(address, 0)?;
+            path.split(|&byte| byte == b'/').rfind(|name| !name.is_empty()).map(<[u8]>::to_vec)
+        };
+        tokio::task::spawn_blocking(move || run_on_own_thread(read_name)).await.ok()?.ok()?
+    }
+
     /// Returns false if this call has string arguments, and none of them contains `..`.
     pub(crate) async fn may_have_parent_component(self) -> bool {
         // A page fault in the caller's memory can send a request to this mount.
@@ -170,16 +190,21 @@ impl SystemCall {
         if self.number == libc::SYS_io_uring_enter {
             return None;
         }
-        let memory = File::open(format!("/proc/{}/mem", self.thread_id)).ok()?;
         let search_string = |&address: &u64| {
-            let mut buffer = [0; libc::PATH_MAX as usize];
-            let byte_count = memory.read_at(&mut buffer, address).ok()?;
-            let bytes = &buffer[..byte_count];
-            let length = (SOCKET_PATH_OFFSET..byte_count).find(|&index| bytes[index] == 0);
-            Some(bytes[..length.unwrap_or(byte_count)].windows(2).any(|pair| pair == b".."))
+            let bytes = self.read_string(address, SOCKET_PATH_OFFSET)?;
+            Some(bytes.windows(2).any(|pair| pair == b".."))
         };
         // No call has a path after its fourth argument.
         let addresses = self.arguments[..4].iter().filter(|&&argument| argument >= MIN_ADDRESS);
         addresses.filter_map(search_string).max()
+    }
+
+    /// Returns the caller's bytes at `address`, up to the first NUL that follows `min_length` bytes.
+    fn read_string(&self, address: u64, min_length: usize) -> Option<Vec<u8>> {
+        let memory = File::open(format!("/proc/{}/mem", self.thread_id)).ok()?;
+        let mut buffer = [0; libc::PATH_MAX as usize];
+        let byte_count = memory.read_at(&mut buffer, address).ok()?;
+        let length = (min_length..byte_count).find(|&index| buffer[index] == 0);
+        Some(buffer[..length.unwrap_or(byte_count)].to_vec())
     }
 }

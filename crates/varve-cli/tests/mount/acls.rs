@@ -278,3 +278,32 @@ print(read_acl(descriptor) == read_acl(f"{SECOND}/fifo"))
         Ok(())
     });
 }
+
+#[test]
+fn parent_path_and_bind_mount_return_the_acl_that_another_node_has_set() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script(
+        r#"mkdir -p parent/child directory "$LOCAL/directory"; touch file "$LOCAL/file"
+        setfacl -m u:7:r,u:8:r parent directory file"#,
+    );
+    let script = r#"
+import subprocess
+CLONE_NEWNS, LOCAL = 0x20000, os.environ["LOCAL"]
+assert LIBC.unshare(CLONE_NEWNS) == 0
+subprocess.run(["mount", "--make-rslave", "/"], check=True)
+for name in ("directory", "file"):
+    subprocess.run(["mount", "--bind", f"{FIRST}/{name}", f"{LOCAL}/{name}"], check=True)
+read_acl = lambda path: os.getxattr(path, "system.posix_acl_access")
+os.chdir("parent/child")
+for name, path in (("parent", ".."), ("directory", f"{LOCAL}/directory"), ("file", f"{LOCAL}/file")):
+    read_acl(path)
+    subprocess.run(["setfacl", "-x", "u:7", f"{SECOND}/{name}"], check=True)
+    if read_acl(path) != read_acl(f"{SECOND}/{name}"):
+        print(name)
+"#;
+    let stale_names = mounts.run_race(script);
+    expect_failure("names-7", || {
+        anyhow::ensure!(stale_names.is_empty(), "the old list is returned for {stale_names:?}");
+        Ok(())
+    });
+}

@@ -234,6 +234,34 @@ print({split_directory(call, target) for call in calls for target in ("scratch",
     assert_eq!(run_in_user_mount(&mounts, &[SPLIT_DIRECTORY, script].concat()), "{False}\n");
 }
 
+/// A listing holds the lock of `source` during a page fault on a paused mount. A rename waits for that
+/// lock while it holds the rename lock, without which the kernel cannot move a dentry.
+#[test]
+fn creation_at_the_path_of_a_moved_directory_gives_eexist_during_a_rename() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+os.mkdir(PAUSED_MOUNT := f"{LOCAL}/paused")
+subprocess.run([f"{LOCAL}/varve", "mount", "--config", f"{CLUSTER}/cluster.toml", PAUSED_MOUNT], check=True)
+atexit.register(subprocess.run, ["fusermount3", "-u", "-z", PAUSED_MOUNT], check=True)
+permit_tracing(), write_file(f"{SECOND}/buffer", bytes(4096))
+calls = [os.mkdir, lambda path: os.mkdir(f"{path}/"), os.mkfifo, lambda path: os.symlink("buffer", path), lambda path: os.link("buffer", path)]
+os.mkdir("source"), os.mkdir("target"), os.mkdir("archive"), create_file("source/file")
+for index in range(len(calls)):
+    os.makedirs(f"scratch/{index}"), os.rename(f"{SECOND}/scratch/{index}", f"{SECOND}/archive/{index}")
+buffer = mmap.mmap(os.open(f"{PAUSED_MOUNT}/buffer", os.O_RDONLY), 4096, mmap.MAP_PRIVATE)
+source = os.open("source", os.O_RDONLY)
+with pause_processes([find_mount_process(PAUSED_MOUNT)]):
+    listing = Call(lambda: LIBC.getdents64(source, ctypes.byref(ctypes.c_char.from_buffer(buffer)), ctypes.c_size_t(4096)))
+    wait_until(lambda: any(name in read_file(f"/proc/{listing.process_id}/wchan") for name in (b"folio_wait", b"on_page", b"lock_page")), lambda: read_file(f"/proc/{listing.process_id}/wchan"))
+    rename = Call(os.rename, "source/file", "target/file")
+    wait_until(lambda: b"State:\tD" in read_file(f"/proc/{rename.process_id}/status"))
+    print({capture_errno(call, f"archive/{index}") for index, call in enumerate(calls)})
+print(listing.wait_for_result(), rename.wait_for_result())
+buffer.close()
+"#;
+    assert_eq!(run_contents_script(&mounts, script), "{'EEXIST'}\nok ok\n");
+}
+
 #[test]
 fn working_directory_survives_a_lookup_of_its_new_path_on_a_user_mount() {
     let Some(mounts) = start_accessible_mounts() else { return };

@@ -229,19 +229,22 @@ impl Namespace {
                 .filter(|&it| !self.inodes.lock().dentries.is_shared(it));
             let may_retry = retry_time.is_none_or(|time| time.elapsed() > RETRY_DURATION)
                 && self.relocator.get().is_some_and(|it| it.mount_point.is_attached());
-            hints = Some((read_move_origin(caller).await, may_retry));
+            hints = Some((Box::pin(read_move_origin(caller, key)).await, may_retry));
         }
     }
 }
 
 /// Classifies the LOOKUP of a moved directory. Without a stack, it counts as a walk if the system call
 /// is no rename, because only a rename holds the lock that a move needs. If it is a revalidation, the
-/// kernel's next LOOKUP makes the move.
-async fn read_move_origin(caller: Caller) -> LookupOrigin {
+/// kernel's next LOOKUP makes the move. The name that a call such as `mkdir` creates is an operand,
+/// because the kernel does not repeat that LOOKUP after the `ESTALE` of a failed move.
+async fn read_move_origin(caller: Caller, key: &DentryKey) -> LookupOrigin {
     let origin = LookupOrigin::read_origin(caller.thread_id).await;
     if origin != LookupOrigin::default() {
         return origin;
     }
     let call = SystemCall::read_call(caller.thread_id).await;
-    LookupOrigin { is_walk: call.is_some_and(|it| it.find_rename_kind().is_none()), ..origin }
+    let Some(call) = call.filter(|it| it.find_rename_kind().is_none()) else { return origin };
+    let is_operand = call.find_created_name().await.is_some_and(|name| name == key.name.as_bytes());
+    LookupOrigin { is_walk: !is_operand, is_operand, ..origin }
 }

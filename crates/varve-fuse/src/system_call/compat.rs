@@ -20,10 +20,18 @@ fn convert_i386_number(number: i64) -> i64 {
     match number {
         3 => libc::SYS_read,
         4 => libc::SYS_write,
+        #[cfg(target_arch = "x86_64")]
+        9 => libc::SYS_link,
         11 => libc::SYS_execve,
+        #[cfg(target_arch = "x86_64")]
+        14 => libc::SYS_mknod,
         #[cfg(target_arch = "x86_64")]
         33 => libc::SYS_access,
         38 | 302 => super::FLAGLESS_RENAME_NUMBERS[0],
+        #[cfg(target_arch = "x86_64")]
+        39 => libc::SYS_mkdir,
+        #[cfg(target_arch = "x86_64")]
+        83 => libc::SYS_symlink,
         93 | 194 => libc::SYS_ftruncate,
         145 => libc::SYS_readv,
         146 => libc::SYS_writev,
@@ -33,13 +41,18 @@ fn convert_i386_number(number: i64) -> i64 {
         248 => libc::SYS_io_submit,
         292 => libc::SYS_inotify_add_watch,
         295 => libc::SYS_openat,
+        296 => libc::SYS_mkdirat,
+        297 => libc::SYS_mknodat,
         300 => libc::SYS_newfstatat,
+        303 => libc::SYS_linkat,
+        304 => libc::SYS_symlinkat,
         307 => libc::SYS_faccessat,
         313 => libc::SYS_splice,
         333 => libc::SYS_preadv,
         334 => libc::SYS_pwritev,
         353 => libc::SYS_renameat2,
         358 => libc::SYS_execveat,
+        361 => libc::SYS_bind,
         377 => libc::SYS_copy_file_range,
         378 => libc::SYS_preadv2,
         379 => libc::SYS_pwritev2,
