@@ -27,6 +27,10 @@ Tests: `replacement_reaches_only_the_namespaces_that_have_an_exact_copy`, `repla
 
 **Cost.** A service with a restricted view gets `ENOTCONN` until it is restarted, and keeps the old loop device until then.
 
+A second tester broke the first version twice. It covered a private namespace's own mount on that directory, and walked to every bind mount, so that a stalled file system blocked it. It now touches only the mounts
+that the chosen placement can propagate to (`replacement_neither_covers_nor_waits_for_unrelated_mounts`). The placement on top, for Linux before 6.5, has not run. The same tester removed a directory of the unresolved
+program path below, which stopped restarts and replacements; the resolved path now follows it (`mount_is_replaced_after_the_removal_of_a_directory_in_its_programs_path`).
+
 ## Smaller ones
 
 | Bug | Cause and fix | Test |

@@ -25,11 +25,14 @@ pub(crate) fn find_start_directory() -> Option<PathBuf> {
 }
 
 /// Returns the path by which this process was started, which may lead to a new version now. Its symbolic
-/// links are unresolved, since an upgrade may redirect one. The first call precedes any `chdir`.
+/// links are unresolved, since an upgrade may redirect one. Once a link or a directory of it is gone, this
+/// returns the path that the binary had at the first call, which precedes any `chdir`.
 pub(crate) fn get_program_path() -> io::Result<&'static Path> {
-    static PATH: OnceLock<PathBuf> = OnceLock::new();
-    let path = std::path::absolute(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()))?;
-    Ok(PATH.get_or_init(|| path))
+    static PATHS: OnceLock<[PathBuf; 2]> = OnceLock::new();
+    let start_path = OsStr::from_bytes(rustix::param::linux_execfn().to_bytes());
+    let paths = [std::path::absolute(start_path)?, std::env::current_exe()?];
+    let [start_path, resolved_path] = PATHS.get_or_init(|| paths);
+    Ok(if start_path.exists() { start_path } else { resolved_path })
 }
 
 /// Returns this process's command line with another `subcommand`, for a background process.

@@ -20,19 +20,31 @@ use varve_net::{MountTableEntry, parse_mount_table, read_mount_table, select_vis
 /// namespaces.
 type Location = (u64, PathBuf);
 
-fn find_location(mount: &MountTableEntry, table: &[MountTableEntry]) -> Option<Location> {
+/// Returns the mount that `mount` is attached to, and where.
+fn find_parent<'a>(
+    mount: &MountTableEntry,
+    table: &'a [MountTableEntry],
+) -> Option<(&'a MountTableEntry, Location)> {
     let parent = table.iter().find(|it| it.id == mount.parent_id)?;
     let path = mount.mount_point.strip_prefix(&parent.mount_point).ok()?;
-    Some((parent.device, parent.root.join(path)))
+    Some((parent, (parent.device, parent.root.join(path))))
 }
 
 fn has_submounts(mount: &MountTableEntry, table: &[MountTableEntry]) -> bool {
     table.iter().any(|it| it.parent_id == mount.id)
 }
 
+/// Where the replacement is attached, which decides the mounts that it propagates to.
+#[derive(Clone, Copy)]
+pub(crate) enum Placement {
+    Beneath,
+    OnTop,
+}
+
 pub(crate) struct CrashedMount {
     entry: MountTableEntry,
-    location: Option<Location>,
+    /// With the peer group of its parent. `None` if that mount propagates nothing.
+    shared_location: Option<(u64, Location)>,
 }
 
 impl CrashedMount {
@@ -47,7 +59,9 @@ impl CrashedMount {
             !has_submounts(entry, &table),
             "the crashed mount {path:?} contains other mounts: run `umount --lazy` on it, and mount all again"
         );
-        Ok(Self { entry: entry.clone(), location: find_location(entry, &table) })
+        let shared_location = find_parent(entry, &table)
+            .and_then(|(parent, location)| Some((parent.peer_group?, location)));
+        Ok(Self { entry: entry.clone(), shared_location })
     }
 
     /// Returns the flags that restrict it, which a remount may have added.
@@ -62,7 +76,7 @@ impl CrashedMount {
 
     /// Keeps the replacement from each path, in any process's namespace, that shows something else than
     /// an exact copy of this mount. A copy with other flags thus stays disconnected.
-    pub(crate) fn isolate_restricted_views(&self) -> anyhow::Result<()> {
+    pub(crate) fn isolate_restricted_views(&self, placement: Placement) -> anyhow::Result<()> {
         let isolate_all_views = || {
             // The other namespaces may lack it.
             let proc_directory = File::open("/proc")?;
@@ -80,7 +94,7 @@ impl CrashedMount {
                 let path = "thread-self/mountinfo";
                 File::from(rustix::fs::openat(&proc_directory, path, flags, Mode::empty())?)
                     .read_to_end(&mut bytes)?;
-                self.isolate_views(&parse_mount_table(&bytes))?;
+                self.isolate_views(&parse_mount_table(&bytes), placement)?;
             }
             anyhow::Ok(())
         };
@@ -90,31 +104,48 @@ impl CrashedMount {
         .context("cannot keep the new mount from the restricted copies of the crashed one")
     }
 
+    /// Returns whether the unmount of this mount may propagate to `view`.
+    fn is_unmounted_with(&self, view: &MountTableEntry, table: &[MountTableEntry]) -> bool {
+        let Some((peer_group, location)) = &self.shared_location else { return false };
+        find_parent(view, table).is_some_and(|(parent, view_location)| {
+            // A master may itself be a slave of `peer_group`.
+            let is_receiver =
+                parent.peer_group == Some(*peer_group) || parent.master_group.is_some();
+            is_receiver && view_location == *location
+        })
+    }
+
     /// `table` is that of this thread's namespace.
-    fn isolate_views(&self, table: &[MountTableEntry]) -> anyhow::Result<()> {
-        let Self { entry, location } = self;
+    fn isolate_views(&self, table: &[MountTableEntry], placement: Placement) -> anyhow::Result<()> {
+        let entry = &self.entry;
         for view in select_visible_mounts(table) {
             let is_copy = view.device == entry.device;
-            let is_replaced = location.is_some() && find_location(&view, table) == *location;
             let is_exact = is_copy
                 && (&view.root, &view.flags) == (&entry.root, &entry.flags)
                 && !has_submounts(&view, table);
-            if is_exact || !(is_copy || is_replaced) {
+            // The walk to any other mount might wait for an unrelated file system.
+            let is_affected = match placement {
+                Placement::Beneath => self.is_unmounted_with(&view, table),
+                Placement::OnTop => is_copy && view.root == entry.root,
+            };
+            if is_exact || !is_affected {
                 continue;
             }
             let path = &view.mount_point;
             // It then neither receives a mount on its root, nor passes on the next one.
-            match rustix::mount::mount_change(path, MountPropagationFlags::PRIVATE) {
-                Ok(()) if is_replaced => {
+            match (rustix::mount::mount_change(path, MountPropagationFlags::PRIVATE), placement) {
+                (Ok(()), Placement::Beneath) => {
                     cover_with_copy(path).with_context(|| format!("cannot cover {path:?}"))?;
                     tracing::warn!(
                         ?path,
                         "another mount namespace restricts the mount, and keeps its copy"
                     );
                 }
-                Ok(()) => {}
+                (Ok(()), Placement::OnTop) => {}
                 // Any user can put a copy below a directory that root cannot search.
-                Err(error) => tracing::warn!(?path, %error, "cannot reach a copy of the mount"),
+                (Err(error), _) => {
+                    tracing::warn!(?path, %error, "cannot reach a copy of the mount")
+                }
             }
         }
         Ok(())

@@ -22,7 +22,6 @@ use crate::call_stack::{StackClassifier, verify_symbols};
 use crate::caller::verify_procfs;
 use crate::command::TRANSITION_TIMEOUT;
 use crate::convert::convert_inode;
-use crate::crashed_mount::CrashedMount;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
 use crate::durability::{Buffering, CrashTable, Durability, Predecessor, inherit_table};
@@ -326,7 +325,6 @@ fn open_session<F: fuser::Filesystem>(
     if replaces_mount {
         inherit_table(MountPoint::new(path)?.device, mount.read_device()?)
             .context("cannot copy the crashed mount's list of unsynced files")?;
-        CrashedMount::find_replaceable(path)?.isolate_restricted_views()?;
     }
     let connection = mount.attach(path, replaces_mount)?;
     let unmount = create_unmounter(path.into());

@@ -47,11 +47,9 @@ pub(crate) fn disable_oom_kill() -> std::io::Result<()> {
 pub(crate) fn supervise_mount(mount_point: &Path, log_path: Option<&Path>) -> anyhow::Result<()> {
     // The mount's process reports a failure.
     _ = disable_oom_kill();
-    let mut command = create_command("mount")?;
-    let mut process = start_process(&mut command)?;
+    let mut process = start_process(&mut create_command("mount")?)?;
     let mut mount_point = MountPoint::new(&mount_point.canonicalize()?)?;
     detach_process(&open_log(log_path)?)?;
-    command.env(REPLACEMENT_VARIABLE, &mount_point.path);
     let mut earliest_start_time = Instant::now();
     loop {
         let status = wait_for_exit(&mut process, mount_point.device)?;
@@ -61,6 +59,8 @@ pub(crate) fn supervise_mount(mount_point: &Path, log_path: Option<&Path>) -> an
         let path = &mount_point.path;
         CrashedMount::find_replaceable(path)?;
         tracing::error!(?path, "mounting again, because the process has ended with {status}");
+        let mut command = create_command("mount")?;
+        command.env(REPLACEMENT_VARIABLE, path);
         match start_replacement(&mut command, path, &mut earliest_start_time) {
             Some(replacement) => (process, mount_point) = (replacement, MountPoint::new(path)?),
             None => return Ok(()),

@@ -24,6 +24,10 @@ pub struct MountTableEntry {
     pub mount_point: PathBuf,
     /// The flags of this mount, such as `ro,nodev`. They omit those of its file system.
     pub flags: String,
+    /// The mounts with which it exchanges mounts and unmounts.
+    pub peer_group: Option<u64>,
+    /// Those from which it only receives them.
+    pub master_group: Option<u64>,
     pub is_read_only: bool,
     /// A lookup below it may mount another file system.
     pub is_automount: bool,
@@ -78,7 +82,10 @@ fn parse_mount_line(line: &[u8]) -> Option<MountTableEntry> {
     let root = unescape_field(fields.next()?);
     let mount_point = unescape_field(fields.next()?);
     let mount_options = fields.next()?;
-    fields.find(|field| field == b"-")?;
+    let tags = Vec::from_iter(fields.by_ref().take_while(|field| field != b"-"));
+    let find_group = |prefix: &[u8]| {
+        str::from_utf8(tags.iter().find_map(|tag| tag.strip_prefix(prefix))?).ok()?.parse().ok()
+    };
     let file_system_type = fields.next()?;
     let (is_varve, is_automount) = (
         matches!(file_system_type, b"fuse.varve" | b"fuseblk.varve"),
@@ -98,6 +105,8 @@ fn parse_mount_line(line: &[u8]) -> Option<MountTableEntry> {
         root,
         mount_point,
         flags: str::from_utf8(mount_options).ok()?.into(),
+        peer_group: find_group(b"shared:"),
+        master_group: find_group(b"master:"),
         is_read_only,
         is_automount,
     })
@@ -149,6 +158,8 @@ mod tests {
             root: "/project".into(),
             mount_point: "/m\\1".into(),
             flags: "ro,nodev".into(),
+            peer_group: Some(7),
+            master_group: None,
             is_read_only: true,
             is_automount: false,
         };

@@ -354,6 +354,35 @@ finally:
 }
 
 #[test]
+fn replacement_neither_covers_nor_waits_for_unrelated_mounts() {
+    run_script(
+        r#"
+subprocess.run([*MOUNT_COMMAND, "./mount"], check=True)
+os.mkdir(f"{SECOND}/inner"), os.mkdir(f"{SECOND}/bound")
+setup = f'mount --bind "$0/inner" {SECOND}/bound && umount --lazy "$0" && mount -t tmpfs none "$0" && echo && read line'
+command = ["unshare", "--mount", "--propagation", "private", "sh", "-c", setup, PATH]
+with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as container:
+    assert container.stdout.readline() == b"\n"
+    with pause_processes([find_mount_process(SECOND)]):
+        kill_mount(), wait_until(is_served)
+    assert read_file(f"/proc/{container.pid}/mountinfo").count(f" {PATH} ".encode()) == 1
+"#,
+    );
+}
+
+#[test]
+fn mount_is_replaced_after_the_removal_of_a_directory_in_its_programs_path() {
+    run_script(
+        r#"
+os.mkdir("setup")
+subprocess.run([f"setup/../{os.path.relpath(VARVE)}", *MOUNT_COMMAND[1:], "./mount"], check=True)
+os.rmdir("setup")
+kill_mount(), wait_until(is_served)
+"#,
+    );
+}
+
+#[test]
 fn replacement_keeps_the_flags_of_a_remount() {
     run_script(
         r#"

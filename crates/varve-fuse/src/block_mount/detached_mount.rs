@@ -8,6 +8,8 @@ use rustix::fs::{CWD, Dev, FileType, Mode, OFlags};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags};
 use rustix::thread::UnshareFlags;
 
+use crate::crashed_mount::{CrashedMount, Placement};
+
 /// Returns the root of a new file system. An option without a value is a flag.
 fn create_mount(
     file_system_type: &str,
@@ -114,17 +116,22 @@ impl DetachedMount {
 
     /// Mounts the file system on `path`, and returns its `/dev/fuse`. With `replaces_mount`, it takes
     /// the position of a disconnected mount, so that no call reaches the directory below both.
-    pub(crate) fn attach(self, path: &Path, replaces_mount: bool) -> std::io::Result<OwnedFd> {
+    pub(crate) fn attach(self, path: &Path, replaces_mount: bool) -> anyhow::Result<OwnedFd> {
         let move_mount = |flags: MoveMountFlags| {
             let flags = flags | MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH;
             rustix::mount::move_mount(&self.root, "", CWD, path, flags)
         };
-        if replaces_mount && move_mount(MoveMountFlags::MOVE_MOUNT_BENEATH).is_ok() {
-            rustix::mount::unmount(path, UnmountFlags::DETACH)?;
-        } else {
+        if replaces_mount {
+            let crashed_mount = CrashedMount::find_replaceable(path)?;
+            crashed_mount.isolate_restricted_views(Placement::Beneath)?;
+            if move_mount(MoveMountFlags::MOVE_MOUNT_BENEATH).is_ok() {
+                rustix::mount::unmount(path, UnmountFlags::DETACH)?;
+                return Ok(self.connection);
+            }
             // Before Linux 6.5, the disconnected mount stays below this one.
-            move_mount(MoveMountFlags::empty())?;
+            crashed_mount.isolate_restricted_views(Placement::OnTop)?;
         }
+        move_mount(MoveMountFlags::empty())?;
         Ok(self.connection)
     }
 
