@@ -1,6 +1,7 @@
 //! Replicated clusters of real processes, under load.
 
 mod advice;
+mod backups;
 mod damaged_stores;
 mod empty_disks;
 mod faults;

@@ -23,7 +23,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::BinaryBytes;
 use serde::{Deserialize, Serialize};
-use varve_client::{Client, SnapshotChange, Symlinks};
+use varve_client::{Client, Connector, SnapshotChange, Symlinks};
+use varve_cluster::Redundancy;
 use varve_net::ClusterConfig;
 use varve_proto::{
     DirectoryHandle, Errno, InodeId, Name, Node, Snapshot, SnapshotCut, SnapshotName,
@@ -124,8 +125,20 @@ async fn resolve_source(client: &Client, path: &Path) -> Result<DirectoryHandle>
     Ok(directory)
 }
 
+/// Returns whether the cluster may ever have had a forced recovery. That can leave wrong parents and link
+/// counts, which hide changes from a comparison of snapshots, and nothing records their repair.
+async fn may_have_recovered(connector: &Connector) -> bool {
+    let table = connector.get_server_table();
+    let config = table.refresh_config(Duration::ZERO).await;
+    match Redundancy::fetch_reports(&config, table.get_credentials()).await {
+        Some(redundancy) => redundancy.map.groups.iter().any(|group| group.recovery_epoch.0 > 0),
+        None => config.replica_count > 1,
+    }
+}
+
 struct BackupRun<'a> {
     clients: &'a [Client],
+    connector: Connector,
     source_path: PathBuf,
     directory: Arc<BackupDirectory>,
     state: State,
@@ -208,6 +221,9 @@ impl BackupRun<'_> {
         let readers = self.clients.iter().map(|client| client.at_snapshot(cut.epoch));
         let readers = readers.collect::<Result<Vec<_>, _>>()?;
         let top = resolve_source(&readers[0], &self.source_path).await?;
+        if self.state.copied_directory.is_some() && may_have_recovered(&self.connector).await {
+            self.state.copied_directory = None;
+        }
         let changes = self.invalidate_copies(base, cut, top.inode).await?;
         (self.state.base, self.state.base_id) = (Some(name), Some(snapshot.id));
         self.state.copied_directory = None;
@@ -304,8 +320,8 @@ pub(crate) fn run_backup(args: BackupArgs) -> Result<ExitCode> {
         };
         let (directory, state) =
             open_directory.await.with_context(|| format!("cannot use {path:?}"))?;
-        let mut run =
-            BackupRun { clients, source_path, directory, state, counts: Default::default() };
+        let (connector, counts) = (client_args.create_connector()?, CopiedCounts::default());
+        let mut run = BackupRun { clients, connector, source_path, directory, state, counts };
         let is_complete = run.update_and_expire(*keep_days).await?;
         let CopiedCounts { file_count, byte_count } = run.counts;
         let (file_count, bytes) = (file_count.into_inner(), BinaryBytes(byte_count.into_inner()));
