@@ -89,6 +89,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [intermittent-failures](intermittent-failures.md) | Why did tests with real processes sometimes fail? |
 | | [deterministic-ci](deterministic-ci.md) | Which tests depended on the speed of the machine, and which still do? |
 | | [changed-tests](changed-tests.md) | Did a changed test become less strict? |
+| | [review-of-changed-tests-0.3.1](review-of-changed-tests-0.3.1.md) | Which tests have the fixes of 0.3.1 made less strict? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
 | | `bug-ID-name.md`, one file for each later bug | Who found it, how did it show, what caused it, how was it fixed or why is it open, and which test shows it? The ID names the area: `bytes` and `names` on a mount, `commands`, `data` and `files` for contents, `shards` for metadata servers. `B9` is about imports. Entries since 0.3.0 are `bug-name.md`, and have an ID only if the [known issues](../docs/known-issues.md) give one |
 | Speed | [roofline](roofline.md) | What does the hardware allow? |
@@ -120,6 +121,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [comparison-with-0.1](comparison-with-0.1.md) | What became faster or slower since 0.1, and what do three replicas cost? |
 | | [comparison-with-format-2](comparison-with-format-2.md) | What do the defaults of format 3 cost on one machine? |
 | | [release-0.3.0-figures](release-0.3.0-figures.md), [figures-before-0.3.0](figures-before-0.3.0.md) | Which targets does 0.3.0 meet, and what did earlier versions reach? |
+| | [cost-of-0.3.1-fixes](cost-of-0.3.1-fixes.md) | What became slower with the fixes of 0.3.1? |
 | | [performance](figures-0.1/performance.md), [scale](figures-0.1/scale.md), [fault-tolerance](figures-0.1/fault-tolerance.md) | What were the figures of 0.1? |
 | Format 5 | [format-5](format-5.md) | What does the format hold for rolling upgrades, and how do old disks open? |
 | | [snapshots](snapshots.md), [snapshot-contents](snapshot-contents.md) | How does a snapshot keep names and contents? |
