@@ -6,7 +6,7 @@
 
 **Cause.** A file that stayed open was reported at its close, to a collection, and hourly. A crash lost up to an hour.
 
-**Fix.** The owner shard takes each renewal of an open lease for a use that lasts until the next renewal is due. That needs no new format, and covers 0.3.0's mounts. The hourly report is deleted.
+**Fix.** The owner shard takes each renewal of an open lease for a use that lasts until the next renewal is due. That needs no new format, and covers 0.3.0's mounts. The hourly report remains only until `finalize`: a model tester saw, by reading, that without it a new mount on servers of 0.3.0 would report no open file at all. No test runs that case, which needs those servers and an hour.
 
 **Rejected.** Recording the use when a holder's lease expires is cheaper, but open leases are volatile, so a power loss of the node and the server together would still lose the hour.
 

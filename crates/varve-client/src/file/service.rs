@@ -23,7 +23,7 @@ use super::state::block_cache::{BlockCache, FileBlocks};
 use super::state::buffer::BufferUsage;
 use super::state::{QueryStart, State};
 use super::subscription::Subscriptions;
-use super::use_report::{REPORT_PERIOD, UnreportedUses};
+use super::use_report::{OPEN_FILE_REPORT_PERIOD, REPORT_PERIOD, UnreportedUses};
 use crate::data_engine::DataEngine;
 use crate::{Client, Error};
 
@@ -307,7 +307,7 @@ async fn run_maintenance(
     // One task per shard, so that a dead one delays no other's renewals.
     let mut renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
     let mut reports = BTreeMap::<ShardId, RemoteHandle<()>>::new();
-    let mut report_time = engine.get_time();
+    let (mut report_time, mut open_file_report_time) = (engine.get_time(), engine.get_time());
     loop {
         let check_period = get_renewal_check_period(engine.get_driver().get_open_lease_term());
         engine.sleep(check_period.min(WRITEBACK_DELAY.min(lease_term) / 2)).await;
@@ -321,6 +321,12 @@ async fn run_maintenance(
             });
         }
         let now = engine.get_time();
+        if now - open_file_report_time >= OPEN_FILE_REPORT_PERIOD
+            && client.upgrade().is_some_and(|it| Client::from_shared(it).get_active_version() < 6)
+        {
+            open_file_report_time = now;
+            service.record_open_files(|_| true);
+        }
         if now - report_time >= REPORT_PERIOD
             && let Some(client) = client.upgrade().map(Client::from_shared)
         {

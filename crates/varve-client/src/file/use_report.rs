@@ -16,6 +16,8 @@ use crate::{Client, Error};
 
 /// A node that crashes loses the uses of this last period. It equals the delay of buffered writes.
 pub(super) const REPORT_PERIOD: Duration = Duration::from_secs(1);
+/// How often an open file is reported while servers may be of 0.3.0, which count no renewals.
+pub(super) const OPEN_FILE_REPORT_PERIOD: Duration = Duration::from_secs(3600);
 
 /// The time of each file's last use, by owner shard, until that shard has confirmed its report.
 #[derive(Default)]
