@@ -113,18 +113,20 @@ impl ClientArgs {
         // A container may have a mount without its cluster file.
         let config_path = self.config.canonicalize().unwrap_or_else(|_| self.config.clone());
         let mut mounts = read_visible_mounts().ok()?;
-        mounts.retain(|mount| {
-            mount.config_path.as_ref() == Some(&config_path) && !has_foreign_config(mount)
-        });
+        mounts.retain(|mount| mount.config_path.as_ref() == Some(&config_path));
         mounts.sort_by_cached_key(|mount| {
             let is_insufficient = |other: &MountTableEntry| {
                 !other.root.starts_with(&mount.root) || mount.is_read_only && !other.is_read_only
             };
             let shortfalls: Vec<_> = list_operand_mounts().iter().map(is_insufficient).collect();
-            (shortfalls, mount.root.components().count(), mount.is_read_only)
+            let has_operand = list_operand_mounts().iter().any(|other| other.id == mount.id);
+            (shortfalls, mount.root.components().count(), mount.is_read_only, !has_operand)
         });
-        let results =
-            mounts.iter().map(|mount| MountConnector::from_mount_id(&mount.mount_point, mount.id));
+        // A paused mount blocks each request, so none after the selected mount gets one.
+        let results = mounts
+            .iter()
+            .filter(|mount| !has_foreign_config(mount))
+            .map(|mount| MountConnector::from_mount_id(&mount.mount_point, mount.id));
         results.find_or_first(Result::is_ok)
     }
 

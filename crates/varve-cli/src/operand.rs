@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, bail, ensure};
+use rustix::fs::{Mode, OFlags, open};
 use serde::Serialize;
 use varve_client::{Client, Error, Symlinks};
 use varve_cluster::{MountTableEntry, read_visible_mounts};
@@ -21,7 +22,7 @@ use varve_proto::{Errno, FileKind, Node};
 
 pub(crate) use self::cluster_path::ClusterPath;
 pub(crate) use self::walk::list_entries_from_root;
-use self::walk::{Level, Walk};
+use self::walk::{Level, MAX_ATTEMPT_COUNT, Walk};
 use crate::client::find_client_error;
 use crate::default_cluster::{find_containing_mount, is_same_cluster};
 use crate::mount_identity::{Membership, classify_file, has_mounted_file, is_in_overlay};
@@ -114,6 +115,8 @@ pub(crate) struct ResolvedOperand {
     pub path: ClusterPath,
     /// Without symbolic links. `None` unless the operand leads through a mount.
     local_path: Option<PathBuf>,
+    /// The mount table against which `local_path` was resolved.
+    mounts: Arc<[Mount]>,
     is_mount_point: bool,
     /// Whether the path leads through a mount, and through a symbolic link to a missing name.
     pub has_dangling_link: bool,
@@ -124,6 +127,7 @@ impl ResolvedOperand {
         Self {
             path: VarvePath(text.into()).into(),
             local_path: None,
+            mounts: Arc::default(),
             is_mount_point: false,
             has_dangling_link: false,
         }
@@ -201,7 +205,16 @@ impl OperandResolver {
         Ok(*mount.membership.get_or_init(|| membership))
     }
 
-    /// Returns whether `local_path` is in an overlay, and its tree may show files of this cluster.
+    /// Returns the mounts at and below `local_path`. A link is copied, and not followed.
+    fn iterate_inner_mounts(&self, local_path: &Path) -> impl Iterator<Item = &Mount> {
+        let real_path = local_path.canonicalize().ok().filter(|_| !local_path.is_symlink());
+        let is_inner = move |mount: &&Mount| {
+            real_path.as_ref().is_some_and(|path| mount.mount_point.starts_with(path))
+        };
+        self.mounts.iter().filter(is_inner)
+    }
+
+    /// Returns whether an overlay may show files of this cluster in the tree at `local_path`.
     /// Their paths in the cluster are unknown.
     pub(crate) fn is_overlay_of_cluster(
         &self,
@@ -209,7 +222,13 @@ impl OperandResolver {
         local_path: &Path,
     ) -> anyhow::Result<bool> {
         let may_be_own = |path: &Path| Ok(self.classify_file(client, path)?.may_be_own());
-        Ok(is_in_overlay(local_path) && has_mounted_file(local_path, may_be_own)?)
+        let mounts = self.iterate_inner_mounts(local_path).filter(|mount| !mount.is_varve);
+        for path in mounts.map(|mount| mount.mount_point.as_path()).chain([local_path]) {
+            if is_in_overlay(path) && has_mounted_file(path, may_be_own)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns a resolver for the paths that a changing command only inspects.
@@ -289,7 +308,7 @@ impl OperandResolver {
                 && (!mount.is_read_only || self.access == Access::Read);
             (!is_equivalent && !suffix.as_os_str().is_empty()).then_some(path)
         };
-        self.mounts.iter().filter_map(convert_mount).collect()
+        operand.mounts.iter().filter_map(convert_mount).collect()
     }
 
     /// Returns the paths of `cluster_path` in the mounts that show it.
@@ -309,25 +328,27 @@ impl OperandResolver {
         client: &Client,
         local_path: &Path,
     ) -> anyhow::Result<Vec<ClusterPath>> {
+        let resolver = self.with_read_access();
+        let locate_path = async |path: &Path| {
+            let text = path.as_os_str().as_bytes();
+            let resolved = resolver.resolve_shell_path(client, text, Symlinks::Follow).await?;
+            ensure!(resolved.is_mounted(), OutsideCluster(path.into()));
+            Ok(resolved.path)
+        };
+        let context = || format!("cannot tell whether {local_path:?} overlaps the target");
         let mut paths = Vec::new();
-        // A link is copied, and not followed.
-        if let Some(real_path) = local_path.canonicalize().ok().filter(|_| !local_path.is_symlink())
-        {
-            for mount in self.mounts.iter().filter(|it| it.mount_point.starts_with(&real_path)) {
-                if self.classify_mount(client, mount)?.may_be_own() {
-                    paths.push(VarvePath(mount.root.as_os_str().as_bytes().into()).into());
-                }
+        for mount in self.iterate_inner_mounts(local_path) {
+            if !self.classify_mount(client, mount)?.may_be_own() {
+                continue;
             }
+            paths.push(match mount.root.parent() {
+                None => VarvePath(b"/".into()).into(),
+                // The table keeps the old `root` of a directory that another node has moved.
+                Some(_) => locate_path(&mount.mount_point).await.with_context(context)?,
+            });
         }
         if self.classify_file(client, local_path)?.may_be_own() && !is_in_overlay(local_path) {
-            let locate_path = async {
-                let (resolver, text) = (self.with_read_access(), local_path.as_os_str().as_bytes());
-                let resolved = resolver.resolve_shell_path(client, text, Symlinks::Follow).await?;
-                ensure!(resolved.is_mounted(), OutsideCluster(local_path.into()));
-                Ok(resolved.path)
-            };
-            let context = || format!("cannot tell whether {local_path:?} overlaps the target");
-            paths.push(locate_path.await.with_context(context)?);
+            paths.push(locate_path(local_path).await.with_context(context)?);
         }
         Ok(paths)
     }
@@ -368,7 +389,47 @@ impl OperandResolver {
         }
     }
 
+    /// Returns the IDs and paths of the mounts inside the Varve mounts that contain `local_path`.
+    fn list_nested_mounts(&self, local_path: &Path) -> Vec<(u64, &Path)> {
+        let is_outer = |it: &&Mount| it.is_varve && local_path.starts_with(&it.mount_point);
+        let outer_mounts = Vec::from_iter(self.mounts.iter().filter(is_outer));
+        let is_nested = |mount: &&Mount| {
+            let mut others = outer_mounts.iter().filter(|outer| outer.id != mount.id);
+            others.any(|outer| mount.mount_point.starts_with(&outer.mount_point))
+        };
+        self.mounts.iter().filter(is_nested).map(|it| (it.id, it.mount_point.as_path())).collect()
+    }
+
+    /// After another node has moved a directory, the mount table has the old paths of the mounts
+    /// below it until the kernel looks up its new name. So if such mounts can exist, this makes the
+    /// kernel resolve `text` too, and repeats the resolution if that has changed the table.
     async fn resolve_shell_path(
+        &self,
+        client: &Client,
+        text: &[u8],
+        symlinks: Symlinks,
+    ) -> anyhow::Result<ResolvedOperand> {
+        let mut flags = OFlags::PATH | OFlags::CLOEXEC;
+        flags.set(OFlags::NOFOLLOW, symlinks == Symlinks::NoFollow);
+        let mut resolver = self.clone();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let resolved = resolver.resolve_with_mount_table(client, text, symlinks).await?;
+            let Some(local_path) = &resolved.local_path else { return Ok(resolved) };
+            let nested_mounts = resolver.list_nested_mounts(local_path);
+            if nested_mounts.is_empty() {
+                return Ok(resolved);
+            }
+            _ = open(text, flags, Mode::empty());
+            let current_resolver = Self::new(&self.config_path, self.access)?;
+            if current_resolver.list_nested_mounts(local_path) == nested_mounts {
+                return Ok(resolved);
+            }
+            resolver = current_resolver;
+        }
+        bail!(Error::from(Errno::ESTALE))
+    }
+
+    async fn resolve_with_mount_table(
         &self,
         client: &Client,
         text: &[u8],
@@ -401,6 +462,7 @@ impl OperandResolver {
         Ok(ResolvedOperand {
             path,
             local_path: Some(walk.local_path),
+            mounts: self.mounts.clone(),
             is_mount_point,
             has_dangling_link: walk.has_dangling_link,
         })

@@ -1,5 +1,6 @@
 //! `varve rm` and `varve rmdir`.
 
+use std::cell::Cell;
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -8,10 +9,10 @@ use futures::future::join_all;
 use serde::Serialize;
 use tokio::sync::OnceCell;
 use varve_client::{Client, Error, PathChange, Symlinks};
-use varve_proto::{Change, Errno, Node, Preconditions};
+use varve_proto::{Change, Errno, Node, PathEntry, Preconditions};
 
 use super::change_runner::{ChangeArgs, StepRunner};
-use super::ignore_errno;
+use super::{has_errno, ignore_errno};
 use crate::operand::{Operand, OperandResolver};
 use crate::tree::{
     Directory, Entry, TreeWalker, Visitor, acquire_removal_permit, get_worker_count,
@@ -57,8 +58,17 @@ pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
         for (index, operand) in args.paths.iter().enumerate() {
             let mut step = runner.start_operand(client, index);
             let resolver = step.resolver;
-            let plan = async || plan_removal(client, resolver, &walker, &args, operand).await;
-            let result = ignore_errno(step.apply_change(plan).await, Errno::ENOENT, args.force);
+            let directory = Cell::new(None);
+            let plan =
+                async || plan_removal(client, resolver, &walker, &args, operand, &directory).await;
+            let mut result = step.apply_change(plan).await;
+            if args.force
+                && has_errno(&result, Errno::ENOENT)
+                && let Some((entry, node)) = directory.take()
+            {
+                result = check_entry_removed(client, entry, node).await;
+            }
+            let result = ignore_errno(result, Errno::ENOENT, args.force);
             let result = ignore_errno(result, Errno::ENOTDIR, args.force);
             walker.check_result(result.with_context(|| format!("cannot remove '{operand}'")));
         }
@@ -66,13 +76,26 @@ pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// Removes the contents of a tree, and returns the change that removes `operand` itself.
+/// Gives `ESTALE` if the entry still names `node`. A removal also gives `ENOENT` if only an ancestor
+/// has moved.
+async fn check_entry_removed(
+    client: &Client,
+    (parent, name): PathEntry,
+    node: Node,
+) -> anyhow::Result<()> {
+    ensure!(client.lookup_at(parent, name).await? != node, Error::from(Errno::ESTALE));
+    Ok(())
+}
+
+/// Removes the contents of a tree, and returns the change that removes `operand` itself. If that is
+/// a directory, `directory` receives its entry and its node.
 async fn plan_removal(
     client: &Client,
     resolver: &OperandResolver,
     walker: &Arc<TreeWalker<Remover>>,
     args: &RmArgs,
     operand: &Operand,
+    directory: &Cell<Option<(PathEntry, Node)>>,
 ) -> anyhow::Result<Option<Change>> {
     let resolved = resolver.resolve_operand(client, operand, Symlinks::NoFollow).await?;
     let path = resolved.get_entry_path();
@@ -83,6 +106,7 @@ async fn plan_removal(
         // This ignores trailing slashes, so a link to a directory is never followed.
         let (parent, name) = path.resolve_parent(client).await?;
         if let node @ Node::Directory(handle) = client.lookup_at(parent, name.clone()).await? {
+            directory.set(Some(((parent, name.clone()), node)));
             let mut expected_path = Vec::new();
             if args.recursive {
                 let mount_paths = resolver.list_inner_mount_points(&resolved);

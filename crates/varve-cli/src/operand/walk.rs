@@ -20,8 +20,8 @@ use crate::file::ignore_unresolvable;
 use crate::mount_identity::Membership;
 use crate::text::VarvePath;
 
-/// Each attempt to resolve the working directory fails only if it has been moved again.
-const MAX_ATTEMPT_COUNT: usize = 8;
+/// Each attempt to resolve a path fails only if a directory has been moved again.
+pub(super) const MAX_ATTEMPT_COUNT: usize = 8;
 
 /// One component of the local path that a walk has reached.
 #[derive(Default)]

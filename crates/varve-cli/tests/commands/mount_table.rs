@@ -6,7 +6,7 @@ use std::process::Command;
 use varve_cluster::testing::{CommandOutput, TestCluster, require_root};
 
 use crate::operands::{assert_tree, start_mounted_cluster};
-use crate::support::PROGRAM;
+use crate::support::{PROGRAM, run_lines};
 
 const INITIAL_TREE: &str = "/ /output /output/keep /project /project/output /project/output/result";
 
@@ -162,4 +162,78 @@ fn import_never_deletes_a_source_that_the_mount_table_hides() {
             .expect_failure(1, &[expected_message]);
     }
     assert_tree(&cluster, INITIAL_TREE);
+}
+
+#[test]
+fn mounts_below_a_moved_directory_protect_their_files() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    for (options, expected_message) in
+        [("--bind -o ro output", "EROFS"), ("-t tmpfs none", "not in a mount")]
+    {
+        for (line, expected_message) in [
+            ("rm output/result", expected_message),
+            ("rm $top/moved/output/result", expected_message),
+            ("rm -r $top/moved", "mount"),
+        ] {
+            let script = format!(
+                "top=$PWD; cd project; mount {options} output
+                $0 mv varve:/project varve:/moved; $0 {line}"
+            );
+            run_in_namespace(&cluster, &mount, &script).expect_failure(1, &[expected_message]);
+            run_lines(&cluster, &["mv varve:/moved varve:/project"]);
+            assert_tree(&cluster, INITIAL_TREE);
+        }
+    }
+}
+
+#[test]
+fn import_never_deletes_the_source_of_an_inner_mount() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    for script in [
+        "mount -t overlay none -o lowerdir=mount/project/output:lower stage/inner",
+        "$0 mv varve:/project/output varve:/old; mount --bind mount/old stage/inner
+        $0 mv varve:/old varve:/project/output",
+    ] {
+        let script = format!(
+            "mkdir -p lower stage/inner; {script}; $0 cp -aT --delete stage varve:/project"
+        );
+        run_in_namespace(&cluster, mount.parent().unwrap(), &script)
+            .expect_failure(1, &["overlaps the target"]);
+        assert_tree(&cluster, INITIAL_TREE);
+    }
+}
+
+#[test]
+fn command_without_credentials_ignores_an_unrelated_paused_mount() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    // The paused mount follows the operand's in the mount table, and then precedes it.
+    let script = format!(
+        "mkdir paused later; $0 mount --foreground paused > paused.log 2>&1 & pid=$!
+        trap 'kill -CONT $pid; kill $pid; wait' EXIT
+        until grep -q mounted paused.log; do kill -0 $pid; sleep 0.05; done
+        mount --bind /dev/null {:?}/client.pem
+        kill -STOP $pid; until grep -q '^State:.T' /proc/$pid/status; do sleep 0.05; done
+        timeout -s KILL 60 $0 rm $PWD/mount/output/keep
+        mount --bind mount later; umount --lazy mount
+        timeout -s KILL 60 $0 rmdir $PWD/later/output",
+        cluster.get_directory()
+    );
+    run_in_namespace(&cluster, mount.parent().unwrap(), &script).expect_success();
+    assert_tree(&cluster, "/ /project /project/output /project/output/result");
+}
+
+/// The assertion holds for every order of the moves and the removal.
+#[test]
+fn forced_removal_succeeds_only_if_its_directory_is_removed() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    let script = "top=$PWD; cd mount/project/output
+        until [ -e $top/stop ]; do
+            $0 mv varve:/project varve:/moved; $0 mv varve:/moved varve:/project
+        done &
+        trap 'touch $top/stop; wait' EXIT
+        for index in $(seq 150); do
+            $0 mkdir tree-$index || continue
+            if $0 rm -rf tree-$index && [ -e tree-$index ]; then echo tree-$index; fi
+        done";
+    assert_eq!(run_in_namespace(&cluster, mount.parent().unwrap(), script).expect_success(), "");
 }
