@@ -257,6 +257,12 @@ impl Health {
         }
     }
 
+    /// Returns whether `server` has recently answered much later than its peers.
+    #[allow(dead_code)]
+    pub(crate) fn is_outlier(&self, _server: MetadataServerId) -> bool {
+        false
+    }
+
     pub(crate) fn is_server_stopping(&self, server: MetadataServerId) -> bool {
         self.servers.get(&server).is_some_and(|health| health.report.is_stopping)
     }

@@ -222,6 +222,9 @@ impl Cluster {
             Event::DataServer { server, generation, event } => {
                 data_servers[server.to_index()].handle_event(generation, *event, environment);
             }
+            Event::ToggleStall { server, generation, is_start } => {
+                servers[server.to_index()].toggle_stall(generation, is_start, environment)
+            }
             Event::WakeClient(index) => clients[index].run_process(environment),
         }
         true

@@ -8,7 +8,7 @@ use crate::cluster::Cluster;
 use crate::data_server::DataFault;
 use crate::disk::DiskSpace;
 use crate::scheduler::{Machine, trace};
-use crate::server::ServerEvent;
+use crate::server::{ServerEvent, Stalls};
 
 /// The longest time until one end of a broken connection notices.
 const MAX_RESET_DELAY: Duration = Duration::from_millis(300);
@@ -24,6 +24,7 @@ pub enum Fault {
     InterruptStart(MetadataServerId),
     PauseServer(MetadataServerId),
     ResumeServer(MetadataServerId),
+    SetStalls(MetadataServerId, Option<Stalls>),
     SetDiskLatency(MetadataServerId, Duration),
     SetDiskSpace(MetadataServerId, DiskSpace),
     /// Sets whether the next fsync of the log fails, and loses the pages that it was to write.
@@ -73,6 +74,7 @@ impl Cluster {
             Fault::InterruptStart(id) => servers[id.to_index()].interrupt_start(environment),
             Fault::PauseServer(id) => servers[id.to_index()].pause_process(),
             Fault::ResumeServer(id) => servers[id.to_index()].resume_process(environment),
+            Fault::SetStalls(id, stalls) => servers[id.to_index()].set_stalls(stalls, environment),
             Fault::SetDiskLatency(id, latency) => {
                 servers[id.to_index()].host.disk_latency = latency
             }

@@ -53,9 +53,9 @@ pub use probe::Probe;
 pub use run::{
     ACL_SEED_OFFSETS, FIRST_ADMINISTRATION_SEED, FIRST_LATE_VOTE_SEED, FIRST_ORPHAN_SEED,
     FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, QUOTA_AND_ACL_SEED_OFFSETS, QUOTA_SEED_OFFSETS,
-    RunReport, TEMPORARY_FILE_SEED_OFFSETS, run_seed,
+    RunReport, SLOW_SERVER_SEEDS, TEMPORARY_FILE_SEED_OFFSETS, run_seed,
 };
 pub use scheduler::Machine;
-pub use server::ExitCause;
+pub use server::{ExitCause, Stalls};
 pub use snapshot_load::SNAPSHOT_SEED_OFFSET;
 pub use time::SimulatedTime;

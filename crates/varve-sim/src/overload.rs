@@ -12,12 +12,15 @@
 //! | `overload-with-lost-server` | Only that server's shards move, and 75% of the rate remains |
 //! | `flood` | The other clients keep 95% of their rate and a p99 below 300 ms, with no recovery and no change of the map |
 //! | `slow-server` | 98% of the rate, with no recovery and no change of the map |
+//! | `stalled-server`, `briefly-stalled-server`, `rarely-stalled-server`, `randomly-stalled-server`, `distant-server`, `two-stalled-servers`, `rotating-stalls` | 95% of the rate |
+//! | `starved-servers` | The same, with no recovery and no change of the map |
 //! | `killed-server`, `paused-server`, `isolated-server`, `hung-disk` | 90% of the rate in the third second, and no call over 2 s |
 //! | `power-loss` | 90% of the rate in the fifth second after the start |
 //! | `restarted-server` | No call over 500 ms. The longest calls miss that limit, which is a known issue |
 
 mod generator;
 mod scenario;
+mod slow_servers;
 mod window;
 mod workload;
 
@@ -48,7 +51,7 @@ const STEP: Duration = Duration::from_millis(1);
 #[derive(Debug, Clone, Copy, clap::Args)]
 pub struct LoadShape {
     /// The count of metadata servers.
-    #[arg(long = "servers", default_value_t = 8, value_parser = clap::value_parser!(u8).range(6..=32))]
+    #[arg(long = "servers", default_value_t = 8, value_parser = clap::value_parser!(u8).range(4..=32))]
     pub server_count: u8,
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=4))]
     pub shards_per_server: u8,

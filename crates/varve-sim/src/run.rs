@@ -33,6 +33,7 @@
 
 mod administration;
 mod replicated;
+mod slow_servers;
 mod storage;
 
 use std::rc::Rc;
@@ -46,6 +47,7 @@ use varve_proto::{LayoutRequest, MetadataServerId, MetadataServerSet, Name, Quot
 use varve_txn::coverage::record_mark;
 
 pub use self::administration::FIRST_ADMINISTRATION_SEED;
+use self::slow_servers::SlowServers;
 pub use self::storage::FIRST_STORAGE_SEED;
 use crate::cache_audit::{AuditedClient, CacheAudit};
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
@@ -68,6 +70,9 @@ pub const FIRST_REPLICATED_SEED: u64 = 1_000_000_000_000;
 /// Seeds from this one on have three replicas, and leaders that fail with records that others hold.
 pub const FIRST_ORPHAN_SEED: u64 = 1_050_000_000_000;
 const ORPHAN_SEED_COUNT: u64 = 50_000_000_000;
+/// These seeds have replicas and servers that stay slow. The odd ones also have the faults of
+/// [`FIRST_ORPHAN_SEED`].
+pub const SLOW_SERVER_SEEDS: std::ops::Range<u64> = 1_020_000_000_000..1_030_000_000_000;
 
 /// The seeds at these offsets from 0 and from [`FIRST_REPLICATED_SEED`] have quotas, project IDs and
 /// immutable inodes.
@@ -115,11 +120,13 @@ struct Run {
     /// A workload has run with faults that can fill a disk.
     allows_full_disk: bool,
     has_quotas: bool,
+    slow_servers: Option<SlowServers>,
 }
 
 fn is_orphan_seed(seed: u64) -> bool {
     let first_seeds = [FIRST_ORPHAN_SEED, FIRST_ORPHAN_SEED + SNAPSHOT_SEED_OFFSET];
     first_seeds.iter().any(|&first| (first..first + ORPHAN_SEED_COUNT).contains(&seed))
+        || (SLOW_SERVER_SEEDS.contains(&seed) && seed % 2 == 1)
 }
 
 /// Runs `seed`, and panics on any violation.
@@ -242,7 +249,10 @@ impl Run {
         let snapshots = has_snapshots.then(|| {
             SnapshotLoad::new(random.fork(), recorder.clone(), probe.get_directory_count())
         });
+        let slow_servers =
+            SLOW_SERVER_SEEDS.contains(&seed).then(|| SlowServers::new(random.fork()));
         Self {
+            slow_servers,
             random,
             cluster,
             recorder,
@@ -259,6 +269,7 @@ impl Run {
 
     /// Checks the history and the stores, and returns the count of checked operations.
     fn finish_workload(&mut self) -> usize {
+        self.slow_servers.iter_mut().for_each(|it| it.end_stalls(&mut self.cluster));
         self.run_with_all_servers();
         self.check_snapshots();
 
@@ -339,6 +350,12 @@ impl Run {
                     // Lets leases run out.
                     start_time =
                         now + self.random.draw_duration(STALL_TIMEOUT, Duration::from_millis(1500));
+                } else if let Some(slow_servers) = &mut self.slow_servers {
+                    slow_servers.rotate_stalls(&mut self.cluster);
+                    if self.random.draw_one_in(concurrency as u32) {
+                        start_time =
+                            now + self.random.draw_duration(STALL_TIMEOUT, STALL_TIMEOUT * 8);
+                    }
                 }
                 continue;
             }

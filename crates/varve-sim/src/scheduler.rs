@@ -46,6 +46,11 @@ pub(crate) enum Event {
         event: Box<DataServerEvent>,
     },
     WakeClient(usize),
+    ToggleStall {
+        server: MetadataServerId,
+        generation: u64,
+        is_start: bool,
+    },
 }
 
 /// A heavy tail on the latency of packets and disk operations, which lets any overtake any other.

@@ -4,6 +4,7 @@ mod connections;
 mod event_loop;
 mod jobs;
 mod process;
+mod stalls;
 
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use varve_proto::{LeaderEpoch, MetadataServerId, ShardId};
 use self::event_loop::EventLoop;
 use self::process::Process;
 pub(crate) use self::process::ServerEvent;
+use self::stalls::StallState;
+pub use self::stalls::Stalls;
 use crate::config::ClusterConfig;
 use crate::disk::{Disk, DiskSpace};
 use crate::environment::Environment;
@@ -46,6 +49,7 @@ pub(crate) struct ServerMachine {
     event_loop: EventLoop,
     /// `Some` while the process is paused: the events that wait for it.
     deferred_events: Option<Vec<ServerEvent>>,
+    stall_state: StallState,
 }
 
 /// Why a server's process ended without being killed.
@@ -77,6 +81,7 @@ impl ServerMachine {
             process: None,
             event_loop: EventLoop::default(),
             deferred_events: None,
+            stall_state: StallState::default(),
         }
     }
 
@@ -132,6 +137,7 @@ impl ServerMachine {
     pub(crate) fn kill_process(&mut self, is_power_lost: bool, environment: &mut Environment) {
         let Environment { scheduler, network, .. } = environment;
         self.deferred_events = None;
+        self.stall_state.is_stalled = false;
         self.event_loop = EventLoop::default();
         if let Some(process) = self.process.take() {
             process.interrupt_log_write(&self.host, &mut scheduler.random);
@@ -154,6 +160,7 @@ impl ServerMachine {
     }
 
     pub(crate) fn pause_process(&mut self) {
+        self.stall_state.is_stalled = false;
         if self.process.is_some() {
             self.deferred_events.get_or_insert_default();
         }
@@ -162,6 +169,7 @@ impl ServerMachine {
     /// The process sees its overdue timers and its sockets in a random order.
     pub(crate) fn resume_process(&mut self, environment: &mut Environment) {
         let Environment { scheduler, network, .. } = environment;
+        self.stall_state.is_stalled = false;
         let Some(events) = self.deferred_events.take() else { return };
         let (server, generation) = (self.host.id, self.host.generation);
         for event in events {

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
+use super::slow_servers::{Slowness, USUAL_STALLS};
 use super::workload::flood_cluster;
 use super::{LoadShape, LoadedCluster, PROCESSES_PER_SERVER, Window};
 use crate::fault::Fault;
 use crate::scheduler::Machine;
+use crate::server::Stalls;
 
 /// These two are multiples of the usual rate.
 const OVERLOAD: f64 = 4.0;
@@ -38,6 +40,21 @@ pub enum Scenario {
     HungDisk,
     /// A server runs for 10 ms in every 20 ms.
     SlowServer,
+    /// A server stalls for 30 ms in every 100 ms, for 30 s.
+    StalledServer,
+    /// The same for 10 ms in every 200 ms.
+    BrieflyStalledServer,
+    /// The same for 100 ms in every second.
+    RarelyStalledServer,
+    /// The same at random times and for random durations.
+    RandomlyStalledServer,
+    /// The packets that a server sends take 10 ms longer.
+    DistantServer,
+    TwoStalledServers,
+    /// Every 5 s, another server is the one that stalls.
+    RotatingStalls,
+    /// All servers stall at random.
+    StarvedServers,
     /// A server hands over its shards, restarts, and receives them back.
     RestartedServer,
     /// All servers lose power for 2 s, and one stays down.
@@ -119,6 +136,22 @@ impl Scenario {
             Self::HungDisk => check
                 .check_failover([Fault::SetDiskLatency(FAULTY_SERVER, Duration::from_secs(1000))]),
             Self::SlowServer => check.check_slow_server(),
+            Self::StalledServer => check.check_stalls(USUAL_STALLS),
+            Self::BrieflyStalledServer => check.check_stalls(Stalls::from_millis(10, 200)),
+            Self::RarelyStalledServer => check.check_stalls(Stalls::from_millis(100, 1000)),
+            Self::RandomlyStalledServer => {
+                check.check_stalls(Stalls { is_random: true, ..Stalls::from_millis(30, 200) })
+            }
+            Self::DistantServer => check.check_slow_servers(
+                FAULTY_SERVER.into(),
+                Slowness::Latency(Duration::from_millis(10)),
+            ),
+            Self::TwoStalledServers => check.check_slow_servers(
+                [MetadataServerId(0), FAULTY_SERVER].into_iter().collect(),
+                Slowness::Stalls(USUAL_STALLS),
+            ),
+            Self::RotatingStalls => check.check_rotating_stalls(),
+            Self::StarvedServers => check.check_starved_servers(),
             Self::RestartedServer => check.check_restart(),
             Self::PowerLoss => check.check_power_loss(),
         }
@@ -290,6 +323,39 @@ impl Check<'_> {
         }
         let [.., window] = windows;
         expect!(violations, window, window.rate >= window.offered_rate * 0.9);
+    }
+
+    fn expect_full_rate(&mut self, windows: &[Window]) {
+        for window in windows {
+            expect!(
+                self.violations,
+                window,
+                window.errors.is_empty(),
+                window.rate >= window.offered_rate * 0.95
+            );
+        }
+    }
+
+    fn check_stalls(&mut self, stalls: Stalls) {
+        self.check_slow_servers(FAULTY_SERVER.into(), Slowness::Stalls(stalls));
+    }
+
+    fn check_slow_servers(&mut self, servers: MetadataServerSet, slowness: Slowness) {
+        let windows = self.run.run_with_slow_servers(servers, slowness, 6);
+        self.expect_full_rate(&windows);
+    }
+
+    fn check_rotating_stalls(&mut self) {
+        let windows = self.run.run_with_rotating_stalls(8);
+        self.expect_full_rate(&windows);
+    }
+
+    fn check_starved_servers(&mut self) {
+        let stalls = Stalls { is_random: true, ..Stalls::from_millis(20, 1000) };
+        let servers = self.run.cluster.get_all_servers();
+        let windows = self.run.run_with_slow_servers(servers, Slowness::Stalls(stalls), 8);
+        windows.iter().for_each(|window| self.violations.expect_no_failure(window));
+        self.expect_full_rate(&windows);
     }
 
     fn check_slow_server(&mut self) {

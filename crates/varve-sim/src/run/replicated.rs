@@ -37,8 +37,10 @@ impl Run {
     ) {
         injector.repair_faults(&mut self.cluster, MetadataServerSet::EMPTY);
         self.run_late_operations(PROGRESS_TIMEOUT);
+        self.slow_servers.iter_mut().for_each(|it| it.end_stalls(&mut self.cluster));
         self.cluster.wait_until_replicated();
         if self.random.bool() {
+            self.slow_servers.iter_mut().for_each(|it| it.rotate_stalls(&mut self.cluster));
             self.run_failover();
         } else {
             self.run_with_bad_disk(id, backup);

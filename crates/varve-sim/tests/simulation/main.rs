@@ -50,6 +50,7 @@ mod requests;
 mod rollback;
 mod seeds;
 mod shared_files;
+mod slow_servers;
 mod snapshot_contents;
 mod snapshots;
 mod stale_refusals;
