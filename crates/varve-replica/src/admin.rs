@@ -66,7 +66,7 @@ pub struct ReplicationStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// The server hears a quorum of the voters, so the map can change.
     pub has_quorum: bool,
-    /// Its disk is much slower than the others, or hangs.
+    /// It or its disk is much slower than the others, or the disk hangs.
     pub is_disk_slow: bool,
     /// Its free space, and the condition of its stores.
     pub storage: StorageReport,

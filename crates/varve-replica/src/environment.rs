@@ -11,6 +11,7 @@ use varve_proto::{MetadataServerId, MonotonicTime};
 use crate::connectivity::Connectivity;
 use crate::disk_monitor::{DiskMonitor, WriteNumber};
 use crate::effect::StateKey;
+use crate::evacuation::Evacuations;
 use crate::health::Health;
 use crate::message::Body;
 use crate::storage::StorageReports;
@@ -25,6 +26,7 @@ pub(crate) struct Environment {
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) connectivity: Connectivity,
     pub(crate) health: Health,
+    pub(crate) evacuations: Evacuations,
     pub(crate) disk: DiskMonitor,
     pub(crate) storage: StorageReports,
     /// Of all archives, deleted ones included.
@@ -61,6 +63,11 @@ impl Environment {
 
     pub(crate) fn write_state(&mut self, key: StateKey, value: &impl Serialize) -> WriteNumber {
         self.start_write(Write::State { key: key.to_number(), bytes: encode_value(value).into() })
+    }
+
+    /// Returns whether `server` should be given replicas and leaderships.
+    pub(crate) fn is_eligible(&self, server: MetadataServerId) -> bool {
+        self.health.is_stable(server, self.now) && !self.evacuations.is_evacuated(server)
     }
 
     /// Returns whether `peer` can reach a quorum of the voters.

@@ -14,6 +14,7 @@ use self::in_sync_set::InSyncSet;
 use self::stream::Stream;
 use self::voter_lease::VoterLease;
 use crate::environment::Environment;
+use crate::evacuation::EVACUATION_CAUSE;
 use crate::log::ReplicaLog;
 use crate::message::{FollowerMessage, LeaderMessage};
 use crate::watermark::{Watermark, WatermarkSender, needs_watermark};
@@ -356,6 +357,7 @@ impl Leader {
                 (
                     environment.health.is_isolated_from_clients(server),
                     environment.storage.get_leader_penalty(server, self.group),
+                    environment.evacuations.is_evacuated(server),
                 )
             })
     }
@@ -387,7 +389,7 @@ impl Leader {
         environment: &Environment,
     ) -> Option<&'static str> {
         let is_return_due = entry.targets.first() == Some(&successor)
-            && environment.health.is_stable(successor, environment.now)
+            && environment.is_eligible(successor)
             && self.in_sync_set.get_membership_time(successor, environment)
                 >= Some(self.compute_return_delay(successor, environment));
         let [penalty, own_penalty] = [successor, environment.server]
@@ -402,6 +404,11 @@ impl Leader {
             Some("no client reaches it")
         } else if penalty < own_penalty {
             Some("its store is damaged or its disk is full")
+        } else if penalty == own_penalty
+            && environment.evacuations.is_evacuated(environment.server)
+            && !environment.evacuations.is_evacuated(successor)
+        {
+            Some(EVACUATION_CAUSE)
         } else if is_return_due && penalty == own_penalty {
             Some("it is not the preferred leader")
         } else if penalty > own_penalty && entry.pending_verification.is_some() {

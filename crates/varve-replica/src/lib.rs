@@ -18,6 +18,7 @@
 //! | Remove a follower | After 0.5 s without a response, or 0.8 s of lag that is four times another follower's. The leader waits for it until the map has changed |
 //! | Remove the last follower | Never for lag. After 1.2 s without a response or with a hung disk, when it has stopped or lost its copy, or after 5 s without any progress |
 //! | Give up a copy | The entry records the version of the request. Surplus targets, members and stores stay until the targets in the set have verified their stores since that version |
+//! | Evacuate a server | One that stays much slower than its peers hands over its shards, and leaves each set once a substitute is in it. `evacuation.rs` has the rules |
 //! | Depose a leader | After 0.5 s in which it is unresponsive or stuck, or does not hear the follower. A leader that still reaches a majority removes that follower instead |
 //! | Yield | Each heartbeat lists the servers that its sender hears. Of two that have lost each other, the one with more broken links, or else the higher index, gives up all its shards |
 //! | Add a follower | It fetches the missing log or a full copy. The leader starts to wait for it, and proposes it once it has acknowledged the whole log and a later message. The wait ends only when the entry's version changes |
@@ -37,6 +38,7 @@ mod connectivity;
 mod disk_monitor;
 mod effect;
 mod environment;
+mod evacuation;
 mod follower;
 mod health;
 mod leader;

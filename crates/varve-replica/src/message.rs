@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use varve_proto::{LeaderEpoch, LogPosition, PeerTraffic};
 
 use crate::connectivity::LinkReport;
+use crate::evacuation::EvacuationReport;
 use crate::health::HealthReport;
 use crate::log::LogSummary;
 use crate::map::MapChange;
@@ -97,6 +98,8 @@ pub(crate) enum Body {
         group: GroupId,
         watermark: Watermark,
     },
+    /// Since version 6. A heartbeat that does not follow one ends the sender's evacuation.
+    Evacuation(EvacuationReport),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

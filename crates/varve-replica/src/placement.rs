@@ -16,20 +16,25 @@
 //! each server keeps 1 GiB in memory, and 16 GiB on its disk.
 
 mod distribution;
+mod substitutes;
 mod verification;
 mod voters;
 
 use std::cmp::Reverse;
 
-use varve_proto::MetadataServerId;
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use self::distribution::Distribution;
 use self::verification::{is_verification_complete, plan_verification};
 use crate::environment::Environment;
+use crate::evacuation::Stage;
 use crate::map::MapChange;
 use crate::usage::GroupWeights;
 use crate::watermark::needs_watermark;
 use crate::{ClusterMap, GroupEntry, GroupId, ServerState};
+
+/// Beside an evacuated member, a failed server is replaced after this many stabilization delays.
+const SUBSTITUTE_DELAY_FACTOR: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Placement {
@@ -74,6 +79,7 @@ impl Placement {
         for index in 0..map.groups.len() {
             plan.update_targets(index, |plan| Some(plan.repair_targets(index)));
         }
+        plan.candidates.retain(|&server| environment.is_eligible(server));
         let state = Some((map.sequence, plan.candidates.clone(), self.weights.clone()));
         let is_settled = plan.is_settled();
         self.lacks_usage = is_settled && usages.is_none();
@@ -102,7 +108,8 @@ impl Placement {
 /// Gives each group of the first map its followers. No copy exists yet, so all moves are free.
 pub(crate) fn place_first_followers(map: &mut ClusterMap) {
     let servers = Vec::from_iter(map.iterate_active_servers());
-    let mut distribution = Distribution::new(map, GroupWeights::default());
+    let mut distribution =
+        Distribution::new(map, GroupWeights::default(), MetadataServerSet::EMPTY);
     let mut has_changed = true;
     while std::mem::take(&mut has_changed) {
         for index in 0..map.groups.len() {
@@ -158,7 +165,11 @@ impl<'a> Plan<'a> {
             environment,
             candidates: candidates.collect(),
             targets: map.groups.iter().map(|entry| entry.targets.clone()).collect(),
-            distribution: Distribution::new(map, weights),
+            distribution: Distribution::new(
+                map,
+                weights,
+                environment.evacuations.list_evacuated_servers(),
+            ),
         }
     }
 
@@ -183,10 +194,11 @@ impl<'a> Plan<'a> {
                 self.may_keep(entry, **server) && !self.has_failed(entry, **server)
             });
         while targets.len() < replica_count
-            && let Some(server) = self.choose_target(index, &targets)
+            && let Some(server) = self.choose_target(index, &targets, |_| true)
         {
             targets.push(server);
         }
+        self.add_substitutes(index, &mut targets);
         // A failed server remains a target beside its substitute, and rejoins if it is ready first.
         for server in replaceable {
             let may_rejoin = entry.is_established && self.may_keep(entry, server);
@@ -202,17 +214,24 @@ impl<'a> Plan<'a> {
         // A surplus target may be the only intact one, so it must be able to rejoin after a failure.
         let is_verified = entry.pending_verification.is_none()
             || is_verification_complete(GroupId(index as u16), entry, self.environment);
-        if is_verified
-            && targets.iter().filter(|server| entry.has_member(**server)).count() >= replica_count
-        {
-            targets.retain(|server| entry.has_member(*server));
-            while targets.len() > replica_count {
-                let subsets = (1..targets.len()).rev();
+        let mut members = targets.clone();
+        members
+            .retain(|&it| entry.has_member(it) && !self.environment.evacuations.is_evacuated(it));
+        if is_verified && members.len() >= replica_count {
+            // The substitutes are last. Without them, the balance is that from before the evacuation.
+            let is_returning = (members.iter())
+                .any(|&it| self.environment.evacuations.get_stage(it) == Some(Stage::Returning));
+            while members.len() > replica_count {
+                let subsets = (1..members.len()).rev();
                 let subsets =
-                    subsets.map(|index| [&targets[..index], &targets[index + 1..]].concat());
-                let subset = subsets.min_by_key(|subset| self.distribution.compute_cost(subset));
-                targets = subset.expect("replica_count is at least 1");
+                    subsets.map(|index| [&members[..index], &members[index + 1..]].concat());
+                let subset = subsets.min_by_key(|subset| {
+                    let cost = self.distribution.compute_cost(subset);
+                    (cost.domain_pair_count, (!is_returning).then_some(cost))
+                });
+                members = subset.expect("replica_count is at least 1");
             }
+            targets.retain(|&server| members.contains(&server) || self.is_standby(entry, server));
         }
         targets
     }
@@ -224,10 +243,14 @@ impl<'a> Plan<'a> {
     }
 
     fn has_failed(&self, entry: &GroupEntry, server: MetadataServerId) -> bool {
-        let Environment { health, settings, .. } = self.environment;
+        let Environment { health, settings, evacuations, .. } = self.environment;
         let delay = match entry.members.len() {
             1 if entry.is_established => settings.failure_timeout,
             1 => settings.stabilization_delay,
+            // The evacuated member delays each commit until the failed server has been replaced.
+            _ if entry.members.iter().any(|member| evacuations.is_evacuated(member.server)) => {
+                settings.stabilization_delay * SUBSTITUTE_DELAY_FACTOR
+            }
             _ => settings.rebuild_delay,
         };
         !entry.has_member(server)
@@ -238,14 +261,17 @@ impl<'a> Plan<'a> {
         &self,
         index: usize,
         targets: &[MetadataServerId],
+        is_acceptable: impl Fn(MetadataServerId) -> bool,
     ) -> Option<MetadataServerId> {
         let entry = &self.map.groups[index];
         let candidates = self.candidates.iter().copied().filter(|server| !targets.contains(server));
-        candidates.min_by_key(|&server| {
+        candidates.filter(|&server| is_acceptable(server)).min_by_key(|&server| {
             let cost = self.distribution.compute_cost(&[targets, &[server]].concat());
             let free_bytes = self.environment.storage.get_free_bytes(server);
             (
                 !entry.has_member(server),
+                cost.domain_pair_count,
+                self.environment.evacuations.is_evacuated(server),
                 cost,
                 Reverse(free_bytes),
                 compute_distance(self.map, index, server),
@@ -259,7 +285,7 @@ impl<'a> Plan<'a> {
             let is_ready = |&server: &MetadataServerId| {
                 entry.has_member(server)
                     && self.may_keep(entry, server)
-                    && self.environment.health.is_stable(server, self.environment.now)
+                    && self.environment.is_eligible(server)
             };
             entry.members.len() == targets.len()
                 && targets.len() <= self.map.replica_count

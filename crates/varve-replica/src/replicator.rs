@@ -13,6 +13,7 @@ use crate::connectivity::Connectivity;
 use crate::disk_monitor::DiskMonitor;
 use crate::effect::StateKey;
 use crate::environment::Environment;
+use crate::evacuation::{Evacuations, Stage};
 use crate::health::Health;
 use crate::log::{ReplicaLog, Retention};
 use crate::map::{MapChange, format_servers};
@@ -85,6 +86,7 @@ impl Replicator {
                 map: Arc::new(map),
                 connectivity: Connectivity::new(server),
                 health: Health::new(server, now),
+                evacuations: Evacuations::new(server, now),
                 disk: DiskMonitor::default(),
                 storage: StorageReports::default(),
                 segment_count: 0,
@@ -201,12 +203,13 @@ impl Replicator {
         if self.environment.now < self.get_next_deadline() {
             return;
         }
-        let Environment { now, settings, health, disk, map, connectivity, .. } =
+        let Environment { now, settings, health, disk, map, connectivity, evacuations, .. } =
             &mut self.environment;
         self.next_tick_time = *now + settings.tick_interval;
         health.update_state(*now, disk, map, settings);
         health.set_yielding(connectivity.update_report(*now, health, settings));
         let backoffs = health.update_stability(*now, settings);
+        let new_stage = evacuations.update_own_stage(*now, health, map, settings);
         let log_count = self.replicas.iter().filter_map(Replica::get_log).count();
         let archive_count = self.replicas.iter().filter(|replica| replica.needs_archive()).count();
         let retention = Retention {
@@ -219,12 +222,16 @@ impl Replicator {
             );
             self.environment.log_event(true, text);
         }
+        if let Some(stage) = new_stage {
+            let text = stage.describe_start(self.environment.server);
+            self.environment.log_event(stage != Stage::Returning, text);
+        }
         for replica in &mut self.replicas {
             replica.handle_tick(retention, &mut self.environment);
         }
         if self.is_heartbeat_due {
             self.heartbeat_time = self.environment.now;
-            self.environment.broadcast_message(&self.create_heartbeat());
+            self.broadcast_heartbeat();
         }
         if self.is_heartbeat_due && self.is_active() {
             self.send_group_heartbeats();
@@ -246,10 +253,16 @@ impl Replicator {
         }
     }
 
-    fn create_heartbeat(&self) -> Body {
+    fn broadcast_heartbeat(&mut self) {
+        self.create_heartbeat().for_each(|body| self.environment.broadcast_message(&body));
+    }
+
+    fn create_heartbeat(&self) -> impl Iterator<Item = Body> + use<> {
         let report = self.environment.health.get_own_report();
         let links = self.environment.connectivity.get_own_report();
-        Body::Heartbeat { map_sequence: self.environment.map.sequence, report, links }
+        let map_sequence = self.environment.map.sequence;
+        let evacuation = self.environment.evacuations.get_own_report().map(Body::Evacuation);
+        evacuation.into_iter().chain([Body::Heartbeat { map_sequence, report, links }])
     }
 
     /// Collects the changes that this server needs now, and forwards them or starts a ballot.
@@ -285,7 +298,7 @@ impl Replicator {
     pub fn connect_peer(&mut self, peer: MetadataServerId) {
         self.environment.health.set_connected(peer, true);
         self.environment.connectivity.record_connection(peer);
-        self.environment.send_message(peer, self.create_heartbeat());
+        self.create_heartbeat().for_each(|body| self.environment.send_message(peer, body));
         self.proposer.handle_connection(peer, &mut self.environment);
         for replica in &mut self.replicas {
             replica.handle_connection(peer, &mut self.environment);
@@ -313,9 +326,14 @@ impl Replicator {
         match body {
             Body::Heartbeat { map_sequence, report, links } => {
                 self.environment.health.record_report(peer, report);
+                self.environment.evacuations.record_heartbeat(peer);
                 let Environment { connectivity, now, settings, .. } = &mut self.environment;
                 connectivity.record_report(peer, links, *now, settings);
                 self.send_later_map(peer, map_sequence);
+            }
+            Body::Evacuation(report) => {
+                let Environment { evacuations, now, settings, .. } = &mut self.environment;
+                evacuations.record_report(peer, report, *now, settings);
             }
             Body::Map(map) => self.adopt_map(map),
             Body::Propose(changes) => {
@@ -617,6 +635,16 @@ impl Replicator {
         self.environment.health.set_isolated_from_clients(is_isolated);
     }
 
+    /// Returns whether `server` gives up its roles, because it is much slower than its peers.
+    pub fn is_evacuated(&self, server: MetadataServerId) -> bool {
+        self.environment.evacuations.is_evacuated(server)
+    }
+
+    /// For fault injection: makes this server count as much slower than its peers.
+    pub fn set_simulated_outlier(&mut self, is_outlier: bool) {
+        self.environment.evacuations.simulates_outlier = is_outlier;
+    }
+
     /// Replaces the report of `server`, which may be this one.
     pub fn set_storage_report(&mut self, server: MetadataServerId, report: StorageReport) {
         self.environment.storage.set_report(server, report);
@@ -655,7 +683,7 @@ impl Replicator {
     /// Starts to hand over all groups and to leave all in-sync sets.
     pub fn begin_shutdown(&mut self) {
         self.environment.health.begin_shutdown();
-        self.environment.broadcast_message(&self.create_heartbeat());
+        self.broadcast_heartbeat();
     }
 
     /// Returns whether the shutdown has moved everything that the other servers can take.
@@ -673,7 +701,7 @@ impl Replicator {
             map: ClusterMap::clone(&self.environment.map),
             replicas: self.replicas.iter().filter_map(|replica| replica.get_status(*now)).collect(),
             has_quorum: self.environment.map.has_quorum(|voter| health.is_reachable(voter)),
-            is_disk_slow: health.is_disk_slow(),
+            is_disk_slow: health.is_disk_slow() || self.is_evacuated(*server),
             storage: self.environment.storage.find_report(*server).cloned().unwrap_or_default(),
             is_yielding: health.is_yielding(),
             is_isolated_from_clients: health.is_isolated_from_clients(*server),

@@ -227,7 +227,10 @@ impl Takeover {
             return false;
         }
         let mut preferred_servers = entry.iterate_servers().filter(|&other| {
-            other != entry.leader && entry.has_member(other) && environment.health.is_usable(other)
+            other != entry.leader
+                && entry.has_member(other)
+                && environment.health.is_usable(other)
+                && !environment.evacuations.is_evacuated(other)
         });
         let rank =
             preferred_servers.position(|other| other == server).unwrap_or(entry.members.len());

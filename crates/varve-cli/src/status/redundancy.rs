@@ -121,7 +121,8 @@ fn is_flapping(server: MetadataServerId, redundancy: &Redundancy) -> bool {
 fn list_conditions(status: &ReplicationStatus) -> Vec<(&'static str, String)> {
     let mut conditions = Vec::new();
     if status.is_disk_slow {
-        conditions.push(("slow", "its shards move away, because its disk is slow or hangs".into()));
+        conditions
+            .push(("slow", "its shards move away, because it or its disk is slow or hangs".into()));
     }
     if !status.has_quorum {
         let voters = join_servers(&status.map.voters);

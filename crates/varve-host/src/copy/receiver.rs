@@ -337,7 +337,7 @@ impl IncomingCopy {
     fn request_keys(&mut self, context: &mut Context) {
         let start_key = self.next_key.clone();
         let primary = self.sources.get_primary();
-        let (source, lost_end) = match self.sources.select_source(&start_key) {
+        let (source, lost_end) = match self.sources.select_source(&start_key, context) {
             Selection::Pending => return,
             Selection::Source(source) => (source, None),
             // A store without the shard's last key has no checkpoint.

@@ -158,12 +158,14 @@ impl Sources {
             self.sources.iter().position(|source| source.server == server).map_or(0, |it| it + 1);
     }
 
-    /// Returns a source that has not failed at `key`.
-    pub(super) fn select_source(&self, key: &Bytes) -> Selection {
+    /// Returns a source that has not failed at `key`. Evacuated servers come last.
+    pub(super) fn select_source(&self, key: &Bytes, context: &Context) -> Selection {
         let mut gap_ends = Vec::new();
         let mut is_pending = false;
         let (earlier_sources, later_sources) = self.sources.split_at(self.preferred_index);
-        for source in later_sources.iter().chain(earlier_sources) {
+        let mut sources = Vec::from_iter(later_sources.iter().chain(earlier_sources));
+        sources.sort_by_key(|source| context.logs.replicator.is_evacuated(source.server));
+        for source in sources {
             match (source.state, &source.gap) {
                 (SourceState::Open, Some(gap)) if gap.start == *key => gap_ends.push(&gap.end),
                 (SourceState::Open, _) => {

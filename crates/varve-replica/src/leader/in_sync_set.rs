@@ -10,9 +10,13 @@ use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
 
 use super::awaited_follower::{AwaitedFollower, Condition, Stage, TimedPosition};
 use crate::environment::Environment;
+use crate::evacuation::EVACUATION_CAUSE;
 use crate::log::ReplicaLog;
 use crate::map::format_servers;
-use crate::{GroupEntry, GroupId, Member};
+use crate::{GroupEntry, GroupId, Member, StoreCondition};
+
+/// The `removal_condition` of a healthy follower that has been replaced because it is evacuated.
+const EVACUATED: Condition = Condition::Impaired(EVACUATION_CAUSE);
 
 pub(super) struct InSyncSet {
     lease_term: Duration,
@@ -54,7 +58,7 @@ impl InSyncSet {
                 *follower;
             if follower.is_listed() && !entry.has_member(server) {
                 changes.push(format!("server {server} has left, because {removal_condition}"));
-                has_loss |= removal_condition != Condition::Healthy;
+                has_loss |= ![Condition::Healthy, EVACUATED].contains(&removal_condition);
             } else if !follower.is_listed() && entry.members.contains(&follower.member) {
                 changes.push(format!("server {server} has caught up"));
             }
@@ -147,7 +151,13 @@ impl InSyncSet {
             health.is_stable(server, now)
                 || (self.lacks_second_copy() && !health.is_server_stopping(server))
         };
+        let is_dispensable = || {
+            let entry = &environment.map.groups[usize::from(self.group.0)];
+            environment.evacuations.is_evacuated(server)
+                && self.has_full_replacement(entry, Duration::ZERO, environment)
+        };
         if self.is_awaited(member)
+            || is_dispensable()
             || !is_acceptable()
             || self.rejoin_times.get(&server).is_some_and(|time| now < *time)
         {
@@ -160,6 +170,27 @@ impl InSyncSet {
         follower.lease_deadline = now + self.lease_term;
         self.followers.push(follower);
         true
+    }
+
+    /// Returns whether `entry` has its full count of healthy and intact targets in the set without the
+    /// evacuated servers. A follower counts once it has been awaited for `min_wait_time`.
+    fn has_full_replacement(
+        &self,
+        entry: &GroupEntry,
+        min_wait_time: Duration,
+        environment: &Environment,
+    ) -> bool {
+        let followers = self.iterate_listed().filter(|follower| {
+            environment.now - follower.wait_start_time >= min_wait_time
+                && follower.get_condition(self.group, environment) == Condition::Healthy
+        });
+        let servers = followers.map(|follower| follower.member.server).chain([environment.server]);
+        let replacements = servers.filter(|&server| {
+            entry.targets.contains(&server)
+                && !environment.evacuations.is_evacuated(server)
+                && environment.storage.get_condition(server, self.group) == StoreCondition::Intact
+        });
+        replacements.count() >= environment.map.replica_count
     }
 
     /// Returns the worst condition in which a follower can become a member.
@@ -236,7 +267,9 @@ impl InSyncSet {
         // The targets that were ready first have won, so the other copies can be cancelled.
         let is_member = |server: &MetadataServerId| proposal.has_member(*server);
         let ready_targets = Vec::from_iter(proposal.targets.iter().copied().filter(is_member));
+        // During an evacuation, only the map proposer removes targets.
         if ready_targets.len() == environment.map.replica_count
+            && entry.targets.iter().all(|&it| environment.evacuations.get_stage(it).is_none())
             && entry.pending_verification.is_none()
         {
             proposal.targets = ready_targets;
@@ -245,14 +278,27 @@ impl InSyncSet {
     }
 
     fn remove_members(&mut self, proposal: &mut GroupEntry, environment: &Environment) {
+        // A substitute's disk counts as empty until it has recorded its membership.
+        let is_replaced = self.has_full_replacement(proposal, self.lease_term, environment);
+        let is_dispensable = |server| is_replaced && environment.evacuations.is_evacuated(server);
         let has_all_targets = proposal.targets.iter().all(|&server| {
-            server == environment.server || self.get_membership_time(server, environment).is_some()
+            server == environment.server
+                || is_dispensable(server)
+                || self.get_membership_time(server, environment).is_some()
         });
         for index in 0..self.followers.len() {
             let follower = &self.followers[index];
-            let condition = follower.get_condition(self.group, environment);
+            let mut condition = follower.get_condition(self.group, environment);
             let is_removed = match condition {
                 _ if !follower.is_listed() => false,
+                // It needs no verification, because a target keeps its store and can rejoin.
+                Condition::Healthy
+                    if is_dispensable(follower.member.server)
+                        && proposal.targets.contains(&follower.member.server) =>
+                {
+                    condition = EVACUATED;
+                    true
+                }
                 Condition::Failed(_) => true,
                 Condition::Healthy => {
                     has_all_targets

@@ -4,7 +4,7 @@
 //! it lowers the cost of one group against all others, so it lowers that sum in the whole cluster, and
 //! moves never cycle while the weights stay.
 
-use varve_proto::MetadataServerId;
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use crate::ClusterMap;
 use crate::usage::GroupWeights;
@@ -39,10 +39,16 @@ pub(super) struct Distribution {
     /// Per leader, and then per successor.
     successor_counts: Vec<Vec<usize>>,
     weights: GroupWeights,
+    /// These carry no load, and the next target leads in their place.
+    evacuated_servers: MetadataServerSet,
 }
 
 impl Distribution {
-    pub(super) fn new(map: &ClusterMap, weights: GroupWeights) -> Self {
+    pub(super) fn new(
+        map: &ClusterMap,
+        weights: GroupWeights,
+        evacuated_servers: MetadataServerSet,
+    ) -> Self {
         let counts = vec![0; map.servers.len()];
         let servers = map.iterate_servers();
         let mut distribution = Self {
@@ -51,6 +57,7 @@ impl Distribution {
             leader_weights: counts.clone(),
             replica_loads: counts,
             weights,
+            evacuated_servers,
         };
         for (index, entry) in map.groups.iter().enumerate() {
             distribution.add_targets(index, &entry.targets);
@@ -73,11 +80,15 @@ impl Distribution {
         update: impl Fn(&mut usize, usize),
     ) {
         let weight = self.weights.get_weight(index);
-        update(&mut self.leader_weights[targets[0].to_index()], weight);
-        if let [leader, successor, ..] = targets {
+        let mut targets = targets.to_vec();
+        targets.retain(|&server| !self.evacuated_servers.contains(server));
+        if let Some(leader) = targets.first() {
+            update(&mut self.leader_weights[leader.to_index()], weight);
+        }
+        if let [leader, successor, ..] = targets[..] {
             update(&mut self.successor_counts[leader.to_index()][successor.to_index()], 1);
         }
-        for (server_index, load) in iterate_loads(targets) {
+        for (server_index, load) in iterate_loads(&targets) {
             update(&mut self.replica_loads[server_index], load * weight);
         }
     }

@@ -42,8 +42,11 @@ pub(super) fn plan_verification(
 ) -> Option<u64> {
     let is_complete = is_verification_complete(group, entry, environment);
     let adds_target = targets.iter().any(|server| !entry.targets.contains(server));
+    // An evacuated server has left the set without a verification, and has kept its store.
+    let has_copy =
+        |server| entry.has_member(server) || environment.evacuations.is_evacuated(server);
     let removes_member =
-        entry.targets.iter().any(|server| entry.has_member(*server) && !targets.contains(server));
+        entry.targets.iter().any(|server| has_copy(*server) && !targets.contains(server));
     if removes_member && (adds_target || !is_complete) {
         Some(entry.version + 1)
     } else {

@@ -4,6 +4,7 @@ mod administration;
 mod archive;
 mod cluster;
 mod disk;
+mod evacuation;
 mod large_failures;
 mod lost_disks;
 mod network;
