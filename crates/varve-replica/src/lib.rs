@@ -56,6 +56,7 @@ mod settings;
 mod storage;
 mod surplus;
 mod takeover;
+mod trial;
 mod usage;
 mod watermark;
 
@@ -70,4 +71,5 @@ pub use recovery::RecoverySource;
 pub use replicator::{Replicator, decode_stored_map};
 pub use settings::*;
 pub use storage::{StorageReport, StorageReports, StoreCondition};
+pub use trial::{COMMIT_RULE, CommitRule};
 pub use usage::{GroupUsage, USAGE_SAMPLE_INTERVAL};
