@@ -45,8 +45,6 @@ pub(crate) struct Throughput {
     cross_server_p99_ms: Option<f64>,
     /// Of all operations that change something.
     change_p99_ms: f64,
-    /// For each percentage from 50 to 99, in steps of a half.
-    change_quantiles_ms: Vec<f64>,
     total_ops_per_second: f64,
     by_participant_count: BTreeMap<usize, u64>,
     operations: BTreeMap<OperationKind, OperationSummary>,
@@ -84,9 +82,6 @@ impl Throughput {
                 .map(|counts| compute_ratio(counts.count, duration_seconds)),
             cross_server_p99_ms: cross_server.map(|counts| counts.latencies.get_quantile_ms(0.99)),
             change_p99_ms: change_latencies.get_quantile_ms(0.99),
-            change_quantiles_ms: (100..200)
-                .map(|step| change_latencies.get_quantile_ms(f64::from(step) / 200.0))
-                .collect(),
             total_ops_per_second: compute_ratio(counts.get_operation_count(), duration_seconds),
             by_participant_count: by_participant_count.filter(|(_, count)| *count > 0).collect(),
             operations: operations

@@ -17,7 +17,6 @@ use crate::environment::Environment;
 use crate::evacuation::EVACUATION_CAUSE;
 use crate::log::ReplicaLog;
 use crate::message::{FollowerMessage, LeaderMessage};
-use crate::trial::{COMMIT_RULE, CommitRule, TailSender};
 use crate::watermark::{Watermark, WatermarkSender, needs_watermark};
 use crate::{Batch, Effect, GroupEntry, GroupId, LogPoint, Member, SegmentId, Settings};
 
@@ -43,7 +42,6 @@ pub(crate) struct Leader {
     /// Before a handover, the latest end of any lease that clients were granted.
     grant_limit: Option<MonotonicTime>,
     is_handing_over: bool,
-    pub(crate) tail: TailSender,
 }
 
 impl Leader {
@@ -68,7 +66,6 @@ impl Leader {
             tick_end_position: log.get_end().position,
             grant_limit: None,
             is_handing_over: false,
-            tail: TailSender::default(),
         }
     }
 
@@ -195,14 +192,7 @@ impl Leader {
     ) {
         let common_position = self.in_sync_set.get_common_position(log);
         if self.covers_start_record(common_position) {
-            let positions = [common_position, self.in_sync_set.get_partial_position(log)];
-            let mut position = match *COMMIT_RULE {
-                CommitRule::AllMembers => common_position,
-                CommitRule::AllButOneFollower => positions[1],
-                CommitRule::TailOnVoters(delay) => {
-                    self.tail.send_tail(self.group, positions, delay, log, environment)
-                }
-            };
+            let mut position = common_position;
             if let Some(sender) = &mut self.watermarks {
                 sender.raise_watermark(LogPoint { epoch: self.epoch, position }, environment);
                 position = position.min(sender.get_recorded_position());

@@ -56,7 +56,6 @@ mod settings;
 mod storage;
 mod surplus;
 mod takeover;
-mod trial;
 mod usage;
 mod watermark;
 
@@ -71,5 +70,4 @@ pub use recovery::RecoverySource;
 pub use replicator::{Replicator, decode_stored_map};
 pub use settings::*;
 pub use storage::{StorageReport, StorageReports, StoreCondition};
-pub use trial::{COMMIT_RULE, CommitRule};
 pub use usage::{GroupUsage, USAGE_SAMPLE_INTERVAL};

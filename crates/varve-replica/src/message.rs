@@ -27,8 +27,6 @@ impl Message {
         match self.0 {
             Body::FromLeader { .. }
             | Body::FromFollower { .. }
-            | Body::TailRequest { .. }
-            | Body::TailResponse { .. }
             | Body::WatermarkRequest { .. }
             | Body::WatermarkResponse { .. } => PeerTraffic::Commit,
             _ => PeerTraffic::Control,
@@ -102,15 +100,6 @@ pub(crate) enum Body {
     },
     /// Since version 6. A heartbeat that does not follow one ends the sender's evacuation.
     Evacuation(EvacuationReport),
-    TailRequest {
-        group: GroupId,
-        position: LogPosition,
-        bytes: Bytes,
-    },
-    TailResponse {
-        group: GroupId,
-        position: LogPosition,
-    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

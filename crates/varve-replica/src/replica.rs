@@ -257,24 +257,6 @@ impl Replica {
             log.append_batch(batch, environment.start_write(write));
             leader.handle_append(log, environment);
         }
-        self.update_tail(None, environment);
-    }
-
-    pub(crate) fn update_tail(
-        &mut self,
-        response: Option<(MetadataServerId, LogPosition)>,
-        environment: &mut Environment,
-    ) {
-        if let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log)
-            && matches!(*crate::COMMIT_RULE, crate::CommitRule::TailOnVoters(_))
-        {
-            leader.tail.stored_positions.extend(response);
-            leader.update_durable_position(log, environment);
-        }
-    }
-
-    pub(crate) fn is_sending_tail(&self) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.tail.sent_position.is_some())
     }
 
     pub(crate) fn handle_writes_durable(&mut self, environment: &mut Environment) {

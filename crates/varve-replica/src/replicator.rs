@@ -39,7 +39,6 @@ pub struct Replicator {
     /// The restored logs of such groups.
     unlisted_logs: BTreeMap<GroupId, ReplicaLog>,
     watermarks: WatermarkRecorder,
-    tails: crate::trial::TailRecorder,
     acceptor: Acceptor,
     proposer: Proposer,
     proposals: Proposals,
@@ -98,7 +97,6 @@ impl Replicator {
             disk_states,
             unlisted_logs: BTreeMap::new(),
             watermarks,
-            tails: Default::default(),
             acceptor: decode_state(&states, StateKey::Acceptor)?.unwrap_or_default(),
             proposer: Proposer::new(incarnation, now),
             proposals: Proposals::default(),
@@ -202,9 +200,6 @@ impl Replicator {
 
     /// Does nothing before `get_next_deadline`.
     pub fn handle_tick(&mut self) {
-        for replica in &mut self.replicas {
-            replica.update_tail(None, &mut self.environment);
-        }
         if self.environment.now < self.get_next_deadline() {
             return;
         }
@@ -339,14 +334,6 @@ impl Replicator {
             Body::Evacuation(report) => {
                 let Environment { evacuations, now, settings, .. } = &mut self.environment;
                 evacuations.record_report(peer, report, *now, settings);
-            }
-            Body::TailRequest { group, position, bytes } => {
-                self.tails.handle_request(peer, group, position, bytes, &mut self.environment)
-            }
-            Body::TailResponse { group, position } => {
-                self.update_replica(group, |replica, environment| {
-                    replica.update_tail(Some((peer, position)), environment)
-                });
             }
             Body::Map(map) => self.adopt_map(map),
             Body::Propose(changes) => {
@@ -509,7 +496,6 @@ impl Replicator {
         environment.disk.complete_writes(write_count, sync_duration);
         self.acceptor.send_durable_responses(environment);
         self.watermarks.send_durable_responses(environment);
-        self.tails.send_durable_responses(environment);
         for replica in &mut self.replicas {
             replica.handle_writes_durable(environment);
         }
@@ -543,10 +529,6 @@ impl Replicator {
     /// that, so that the replicas' own reports prove nothing.
     pub fn awaits_watermarks(&self, group: GroupId) -> bool {
         self.get_replica(group).is_some_and(Replica::awaits_watermarks)
-    }
-
-    pub fn is_sending_tail(&self, group: GroupId) -> bool {
-        self.get_replica(group).is_some_and(Replica::is_sending_tail)
     }
 
     /// Returns `None` unless this server leads the group, or its log is matched with a leader's.

@@ -48,7 +48,7 @@ pub use files::{
     FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED, PUNCH_SEED_OFFSETS, STRICT_QUOTA_SEED_OFFSETS,
     SimulatedShardAccess,
 };
-pub use overload::{LoadShape, Scenario, Window, measure_moving_stall};
+pub use overload::{LoadShape, Scenario, Window};
 pub use probe::Probe;
 pub use run::{
     ACL_SEED_OFFSETS, FIRST_ADMINISTRATION_SEED, FIRST_LATE_VOTE_SEED, FIRST_ORPHAN_SEED,

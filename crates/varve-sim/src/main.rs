@@ -37,13 +37,6 @@ enum Command {
         #[command(flatten)]
         shape: LoadShape,
     },
-    /// Measure the share of changes that wait for a stalling server.
-    MovingStall {
-        #[command(flatten)]
-        shape: LoadShape,
-        #[arg(long)]
-        limited: bool,
-    },
     /// Run one seed, and print every message, log record and fault.
     Replay { seed: u64 },
     /// Build the simulator with each bug of seeded-bugs.toml. Exits 1 if one is not caught.
@@ -104,10 +97,6 @@ fn main() -> anyhow::Result<ExitCode> {
             report.failures.is_empty()
         }
         Command::Overload { scenarios, shape } => run_scenarios(&scenarios, shape),
-        Command::MovingStall { shape, limited } => {
-            varve_sim::measure_moving_stall(shape, limited);
-            true
-        }
         Command::Replay { seed } => {
             println!("seed {seed} passed: {:?}", run_seed(seed, true));
             true

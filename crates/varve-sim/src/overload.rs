@@ -19,7 +19,6 @@
 //! | `restarted-server` | No call over 500 ms. The longest calls miss that limit, which is a known issue |
 
 mod generator;
-mod moving_stall;
 mod scenario;
 mod slow_servers;
 mod window;
@@ -32,7 +31,6 @@ use std::time::Duration;
 use varve_client::ClientOptions;
 
 use self::generator::Generator;
-pub use self::moving_stall::measure_moving_stall;
 pub use self::scenario::Scenario;
 use self::window::Totals;
 pub use self::window::Window;
@@ -62,11 +60,6 @@ pub struct LoadShape {
     pub scale: u32,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    #[arg(long, default_value_t = 3)]
-    pub replicas: usize,
-    /// The least one-way latency, in microseconds.
-    #[arg(long, default_value_t = 2000)]
-    pub latency: u64,
 }
 
 impl LoadShape {
@@ -77,12 +70,12 @@ impl LoadShape {
     fn create_config(self) -> ClusterConfig {
         let mut config = ClusterConfig {
             shards_per_server: self.shards_per_server.into(),
-            replica_count: self.replicas,
+            replica_count: 3,
             client_options: vec![
                 ClientOptions::default();
                 1 + self.scale_count(CLIENTS_PER_SERVER)
             ],
-            network_latency: Duration::from_micros(self.latency),
+            network_latency: Duration::from_millis(2),
             segment_bytes: 256 << 10,
             is_auditing: false,
             ..ClusterConfig::new(self.server_count.into(), self.seed)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use varve_proto::MetadataServerId;
-use varve_replica::{COMMIT_RULE, CommitRule, SyncReport};
+use varve_replica::SyncReport;
 
 use super::{AwaitedSet, LogPrefix, Stamp};
 use crate::Leadership;
@@ -65,19 +65,16 @@ impl HeldFrames {
     fn is_durable(&self, held: &HeldFrame) -> bool {
         let LogPrefix { epoch, position, .. } = held.prefix;
         let members = held.awaited_set.as_ref().map_or(&[][..], |set| &set.members);
-        let lacks_report = |member: &&varve_replica::Member| {
-            !self.reports.iter().any(|(server, report)| {
-                *server == member.server
-                    && report.incarnation == member.incarnation
-                    && report.epoch == epoch
-                    && report.position >= position
-            })
-        };
-        let may_omit_follower = *COMMIT_RULE == CommitRule::AllButOneFollower && members.len() > 2;
-        // The last member is the leader.
         self.announced_prefix.is_some_and(|it| it.epoch == epoch && it.position >= position)
-            || members.last().is_some_and(|leader| !lacks_report(&leader))
-                && members.iter().filter(lacks_report).count() <= usize::from(may_omit_follower)
+            || !members.is_empty()
+                && members.iter().all(|member| {
+                    self.reports.iter().any(|(server, report)| {
+                        *server == member.server
+                            && report.incarnation == member.incarnation
+                            && report.epoch == epoch
+                            && report.position >= position
+                    })
+                })
     }
 
     /// Removes the oldest frame if its batch is durable, and returns it with its destination.

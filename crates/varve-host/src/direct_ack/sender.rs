@@ -136,8 +136,7 @@ impl EarlySender {
             receivers = receivers | servers;
         }
         receivers.remove(context.config.server);
-        let is_urgent = context.logs.replicator.is_sending_tail(to_group(durable.shard));
-        let deadline = context.now + MAX_ANNOUNCEMENT_DELAY * u32::from(!is_urgent);
+        let deadline = context.now + MAX_ANNOUNCEMENT_DELAY;
         let announcement = HostMessage::DirectAck(DirectAckMessage::Durable(durable));
         for receiver in receivers.iter() {
             announcement.send_deferred(receiver, deadline, &mut context.queues);

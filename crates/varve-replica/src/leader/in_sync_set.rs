@@ -95,16 +95,6 @@ impl InSyncSet {
         positions.fold(log.get_synced_position(), LogPosition::min)
     }
 
-    /// Like `get_common_position`, without the slowest of several listed followers.
-    pub(super) fn get_partial_position(&self, log: &ReplicaLog) -> LogPosition {
-        if self.followers.len() < 2 || !self.followers.iter().all(AwaitedFollower::is_listed) {
-            return self.get_common_position(log);
-        }
-        let positions = self.followers.iter().map(|follower| follower.acknowledged_position);
-        let initial = [log.get_synced_position(); 2];
-        positions.fold(initial, |[lowest, next], it| [lowest.min(it), next.min(lowest.max(it))])[1]
-    }
-
     pub(super) fn get_lease_deadline(&self, now: MonotonicTime) -> MonotonicTime {
         let deadlines = self.followers.iter().map(|follower| follower.lease_deadline);
         deadlines.min().unwrap_or(now + self.lease_term)

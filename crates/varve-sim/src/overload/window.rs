@@ -58,7 +58,6 @@ pub struct Window {
     pub p50: Duration,
     pub p99: Duration,
     pub longest_call: Duration,
-    pub change_durations: Vec<Duration>,
     pub errors: Vec<Error>,
     /// Changes, queries, probes and confirmations.
     pub requests_per_operation: f64,
@@ -100,7 +99,6 @@ impl Window {
             p50,
             p99,
             longest_call: calls.longest_call,
-            change_durations: calls.change_durations,
             errors: calls.errors,
             requests_per_operation: (end.request_count - start.request_count) as f64
                 / operation_count,

@@ -2,14 +2,7 @@
 
 use varve_sim::{LoadShape, Scenario};
 
-const SHAPE: LoadShape = LoadShape {
-    server_count: 6,
-    shards_per_server: 4,
-    scale: 30,
-    seed: 1,
-    replicas: 3,
-    latency: 2000,
-};
+const SHAPE: LoadShape = LoadShape { server_count: 6, shards_per_server: 4, scale: 30, seed: 1 };
 
 fn check_shape(scenario: Scenario, shape: LoadShape) {
     let violations = scenario.run_scenario(shape, |window| println!("{window}"));
