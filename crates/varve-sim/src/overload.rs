@@ -14,12 +14,14 @@
 //! | `slow-server` | 98% of the rate, with no recovery and no change of the map |
 //! | `stalled-server`, `briefly-stalled-server`, `rarely-stalled-server`, `randomly-stalled-server`, `distant-server`, `two-stalled-servers`, `rotating-stalls` | 95% of the rate |
 //! | `starved-servers` | The same, with no recovery and no change of the map |
+//! | `distant-clients`, `stalled-clients`, `cold-start`, `brief-congestion` | 95% of the rate, and no call over 2 s |
 //! | `killed-server`, `paused-server`, `isolated-server`, `hung-disk` | 90% of the rate in the third second, and no call over 2 s |
 //! | `power-loss` | 90% of the rate in the fifth second after the start |
 //! | `restarted-server` | No call over 500 ms. The longest calls miss that limit, which is a known issue |
 
 mod generator;
 mod scenario;
+mod slow_clients;
 mod slow_servers;
 mod window;
 mod workload;

@@ -143,6 +143,7 @@ pub(crate) struct Harness {
     /// By server: the probe that it has received while unresponsive.
     pub(crate) unanswered_probes: BTreeMap<u8, RenewalRequest>,
     pub(crate) queue_delay_milliseconds: u16,
+    pub(crate) link_delay_milliseconds: u16,
     /// The revocation that renewals require.
     pub(crate) last_revocation: u64,
     pub(crate) session_count: u64,
@@ -184,6 +185,7 @@ impl Harness {
             ignored_open_count: 0,
             unanswered_probes: BTreeMap::new(),
             queue_delay_milliseconds: 0,
+            link_delay_milliseconds: 0,
             last_revocation: 0,
             session_count: 0,
             renewal_count: 0,
@@ -249,7 +251,7 @@ impl Harness {
         }
     }
 
-    fn send_section(&self, server: u8, header: ChannelHeader, body: &[u8]) {
+    pub(crate) fn send_section(&self, server: u8, header: ChannelHeader, body: &[u8]) {
         self.engine
             .handle_frame(self.connections[&server].0, &header.encode_section(body))
             .unwrap();
@@ -289,7 +291,7 @@ impl Harness {
             socket: 0,
             hold_microseconds: 0,
             queue_delay_milliseconds: self.queue_delay_milliseconds,
-            link_delay_milliseconds: 0,
+            link_delay_milliseconds: self.link_delay_milliseconds,
             shards: shards.iter().map(|shard| (shard, Some(renew_timer(shard)))).collect(),
         };
         self.send_section(
@@ -346,7 +348,7 @@ impl Harness {
         self.inboxes.entry(shard).or_default().push(received);
     }
 
-    fn get_attachment(&self, shard: u8) -> Attachment {
+    pub(crate) fn get_attachment(&self, shard: u8) -> Attachment {
         Attachment { incarnation: ShardIncarnation(1), connection: self.channels[&shard].1.into() }
     }
 

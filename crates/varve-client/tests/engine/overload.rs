@@ -104,6 +104,68 @@ fn slow_round_trips_space_probes_until_fast_ones_follow() {
     assert_eq!(count_probes_in_two_seconds(&mut harness), 8);
 }
 
+/// Returns after how many milliseconds a new change is sent to shard 2.
+fn measure_send_delay(harness: &mut Harness) -> u64 {
+    let _task = harness.start_change(create_unlink(2));
+    let delay = (0..3000).find(|_| {
+        let is_sent = !harness.take_messages(2).is_empty();
+        harness.advance_milliseconds(u64::from(!is_sent));
+        is_sent
+    });
+    delay.expect("the change is sent within 3 s")
+}
+
+/// Returns a harness whose server 2 has just reported a link delay of 220 ms.
+fn create_congested_harness() -> Harness {
+    let mut harness = Harness::new();
+    harness.link_delay_milliseconds = 220;
+    let task = harness.start_change(create_unlink(2));
+    let (tag, _) = harness.expect_change(2);
+    let send_nanoseconds = harness.engine.get_time().0;
+    harness.answer_probe(
+        2,
+        RenewalRequest { send_nanoseconds, is_probe: false, unreachable_server: None },
+    );
+    harness.send_done(2, tag);
+    task.take_output().unwrap();
+    harness
+}
+
+#[test]
+fn slow_round_trips_delay_no_request() {
+    let mut harness = Harness::new();
+    let task = harness.start_change(create_unlink(2));
+    let (tag, _) = harness.expect_change(2);
+    harness.advance_milliseconds(300);
+    answer_probes_slowly(&mut harness, 2, 8);
+    harness.send_done(2, tag);
+    task.take_output().unwrap();
+    for _ in 0..3 {
+        assert_eq!(measure_send_delay(&mut harness), 0);
+    }
+}
+
+#[test]
+fn reported_link_delay_spaces_requests() {
+    assert_eq!(measure_send_delay(&mut create_congested_harness()), 1200);
+}
+
+#[test]
+fn fast_relayed_renewal_shortens_the_spacing() {
+    let mut harness = create_congested_harness();
+    let send_nanoseconds = harness.engine.get_time().0;
+    harness.advance_milliseconds(70);
+    let timer = TimerRenewal {
+        attachment: harness.get_attachment(2),
+        last_revocation: 0,
+        term_milliseconds: 1000,
+    };
+    let renewal = RelayedRenewal { send_nanoseconds, timers: vec![(ShardId(2), timer)] };
+    let header = ChannelHeader::from_kind(SectionKind::Relay);
+    harness.send_section(2, header, &codec::encode_value(&renewal));
+    assert_eq!(measure_send_delay(&mut harness), 300 - 70);
+}
+
 #[test]
 fn congestion_delays_only_retries_to_its_server() {
     let mut harness = Harness::new();

@@ -17,6 +17,7 @@ const MIN_PEAK_LOAD: f64 = 5.0 / 3.0;
 const FAULTY_SERVER: MetadataServerId = MetadataServerId(2);
 const MAX_REQUESTS_PER_OPERATION: f64 = 2.2;
 const MAX_FAILOVER_CALL_DURATION: Duration = Duration::from_secs(2);
+const MAX_FAULTLESS_CALL_DURATION: Duration = Duration::from_secs(2);
 const MAX_HANDOVER_CALL_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -55,6 +56,14 @@ pub enum Scenario {
     RotatingStalls,
     /// All servers stall at random.
     StarvedServers,
+    /// The clients' round trip is 50, 100, 200 and then 300 ms longer, at two thirds of the load.
+    DistantClients,
+    /// A tenth of the clients stall for 200 ms in every 300 ms, and then for longer than a lease term.
+    StalledClients,
+    /// All clients connect again, with empty caches.
+    ColdStart,
+    /// One server's link has an eighth of its capacity for 200 ms, and later for 400 and 800 ms.
+    BriefCongestion,
     /// A server hands over its shards, restarts, and receives them back.
     RestartedServer,
     /// All servers lose power for 2 s, and one stays down.
@@ -152,6 +161,13 @@ impl Scenario {
             ),
             Self::RotatingStalls => check.check_rotating_stalls(),
             Self::StarvedServers => check.check_starved_servers(),
+            Self::DistantClients => check.check_distant_clients(),
+            Self::StalledClients => check.check_stalled_clients(),
+            Self::ColdStart => {
+                let window = check.run.run_cold_start();
+                check.expect_short_calls(window)
+            }
+            Self::BriefCongestion => check.check_brief_congestion(),
             Self::RestartedServer => check.check_restart(),
             Self::PowerLoss => check.check_power_loss(),
         }
@@ -333,6 +349,38 @@ impl Check<'_> {
                 window.errors.is_empty(),
                 window.rate >= window.offered_rate * 0.95
             );
+        }
+    }
+
+    fn expect_short_calls(&mut self, window: Window) {
+        expect!(self.violations, window, window.longest_call <= MAX_FAULTLESS_CALL_DURATION);
+        self.expect_full_rate(&[window]);
+    }
+
+    fn check_distant_clients(&mut self) {
+        for round_trip in [50, 100, 200, 300].map(Duration::from_millis) {
+            // At 300 ms, the processes could not make the calls of the usual load.
+            let window = self.run.run_with_distant_clients(round_trip, 2.0 / 3.0);
+            self.expect_short_calls(window);
+        }
+    }
+
+    fn check_stalled_clients(&mut self) {
+        for (stall_milliseconds, period_milliseconds) in [(200, 300), (1200, 3000)] {
+            let window = self.run.run_with_stalled_clients(stall_milliseconds, period_milliseconds);
+            self.expect_short_calls(window);
+        }
+    }
+
+    fn check_brief_congestion(&mut self) {
+        for milliseconds in [200, 400, 800] {
+            self.slow_links(FAULTY_SERVER.into(), 8);
+            self.run.run_window_until("congestion", 1.0, |_, elapsed_time| {
+                elapsed_time.as_millis() >= milliseconds
+            });
+            self.slow_links(FAULTY_SERVER.into(), 1);
+            let window = self.run.run_window("after the congestion", 1.0, 4);
+            self.expect_short_calls(window);
         }
     }
 

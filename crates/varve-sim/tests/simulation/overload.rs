@@ -107,6 +107,26 @@ fn slow_server_keeps_the_rate() {
 }
 
 #[test]
+fn distant_clients_keep_their_rate() {
+    check_scenario(Scenario::DistantClients);
+}
+
+#[test]
+fn stalled_clients_cause_no_long_call() {
+    check_scenario(Scenario::StalledClients);
+}
+
+#[test]
+fn cold_start_causes_no_long_call() {
+    check_scenario(Scenario::ColdStart);
+}
+
+#[test]
+fn brief_congestion_causes_no_long_call() {
+    check_scenario(Scenario::BriefCongestion);
+}
+
+#[test]
 fn restarted_server_fails_no_call() {
     check_with_known_violation(Scenario::RestartedServer, "MAX_HANDOVER_CALL_DURATION");
 }
