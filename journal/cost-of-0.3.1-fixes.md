@@ -15,6 +15,17 @@ fd55b8f8 against c5d895cd, alternately, three runs each on one otherwise idle ma
 | Their first `backup` | 7.7, 8.7, 7.2 | 7.9, 10.5, 7.6 |
 | Their `rm -r` | 0.14, 0.16, 0.16 | 0.16, 0.15, 0.16 |
 
-`chmod -R` takes three times as long, because each change now checks its path. **The library's peak fell by 13%, and the cause is unknown.** Two things besides the fixes differ. `packaging/release.profdata` is that of 0.3.0,
-so each changed function has lost its profile. And the machine's virtual CPUs waited longer for their host in each run of c5d895cd (17, 30 and 96 s against 9, 9 and 27 s), which also makes the mounts' rows noisy.
-The next step is to record the profile again, and then to bisect. `climate` with a quota was not measured.
+`chmod -R` takes three times as long, because each change now checks its path.
+
+## The library's peak did not fall
+
+The first row looked like a loss of 13%. Two things besides the fixes differed: `packaging/release.profdata` was that of 0.3.0, so each changed function had lost its profile, and the machine's virtual CPUs had waited longer for
+their host in each run of c5d895cd. Before a bisection, a second measurement separated those: dac3db52 with each profile, alternately with fd55b8f8, in thousands per second.
+
+| `climate=closed`, 6,144 processes, 6 s | fd55b8f8 | dac3db52, old profile | dac3db52, new profile |
+|---|---|---|---|
+| 4 servers | 269, 256, 265 | 231, 266, 267 | 263, 271, 268 |
+| Then with a quota on the user's inodes and bytes | 257, 266, 264 | 242, 259, 260 | 257, 265, 270 |
+| 16 servers | 198, 235, 243 | 206, 230, 219 | 210, 236, 239 |
+
+The old profile costs about 3% of the user time of clients and servers. The rest was the host: the run with 231 had the longest wait for it, 24 s against 2. With a new profile the fixes cost nothing measurable, and neither does a quota.
