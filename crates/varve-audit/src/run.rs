@@ -49,6 +49,9 @@ pub(crate) struct RunOptions {
     /// Also write at the limits of a project
     #[arg(long)]
     quota: bool,
+    /// Also stall one or two of the faulty servers repeatedly, and others every 3 to 40 s
+    #[arg(long)]
+    slow_servers: bool,
 }
 
 fn wait_until(
@@ -133,6 +136,7 @@ pub(crate) fn record_under_faults(options: &RunOptions) -> anyhow::Result<(Machi
     let mut schedule_options = ScheduleOptions {
         machines: Some((&machines, faulty_servers)),
         client_pids,
+        has_slow_servers: options.slow_servers,
         ..Default::default()
     };
     if options.administration {
@@ -167,6 +171,11 @@ fn inject_faults(
         }
         anyhow::Ok(())
     };
+    // `varve status --check` fails for as long as a slow server is evacuated.
+    let wait_for_copies = |schedule: &FaultSchedule, unrepaired_server| match options.slow_servers {
+        true => schedule.wait_for_copies(unrepaired_server),
+        false => wait_until_healthy(&machines.cluster),
+    };
     if options.replicas >= 3 {
         let server = faulty_servers[fastrand::usize(..faulty_servers.len())];
         run_until(schedule, duration / 4)?;
@@ -179,13 +188,13 @@ fn inject_faults(
         }
         run_until(schedule, duration / 2)?;
         // A shard that earlier faults left with one copy depends on that disk.
-        wait_until_healthy(&machines.cluster)?;
+        wait_for_copies(schedule, None)?;
         schedule.record_fault(kind, server)?;
         machines.kill_servers(&[server])?;
         fault.inject_into(&machines.cluster, server)?;
         machines.start_servers(&[server])?;
         if options.administration {
-            wait_until_healthy(&machines.cluster)?;
+            wait_for_copies(schedule, Some(server))?;
         }
     }
     run_until(schedule, duration.saturating_sub(Duration::from_secs(6)))?;

@@ -6,6 +6,7 @@ mod command_pairs;
 mod disks;
 mod machines;
 mod schedule;
+mod stalls;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use varve_proto::{MetadataServerId, MetadataServerSet};
 
 pub use self::machines::{Machines, cut_disk_power, unmount_disk};
 pub use self::schedule::{FaultKind, FaultSchedule, ScheduleOptions};
+pub use self::stalls::Stalls;
 use crate::LocalCluster;
 
 /// With this environment, servers keep no log for absent replicas and copy stores slowly.

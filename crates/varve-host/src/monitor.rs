@@ -25,6 +25,7 @@
 use serde::{Deserialize, Serialize};
 use varve_core::{Reachability, ShardReport};
 use varve_proto::{LeaderEpoch, MetadataServerId, MonotonicTime, ShardId};
+use varve_replica::ServerLoad;
 
 use crate::context::Context;
 use crate::led_shards::LedShards;
@@ -57,6 +58,8 @@ pub(crate) struct ShardMonitor {
     next_tick_time: MonotonicTime,
     /// The last check was so late that it left the reachability as it was.
     was_late: bool,
+    /// Since the last check.
+    pub(crate) load: ServerLoad,
 }
 
 impl ShardMonitor {
@@ -76,6 +79,10 @@ impl ShardMonitor {
             && self.next_tick_time != MonotonicTime::default()
             && context.now - self.next_tick_time >= failure_timeout / 2;
         (self.next_tick_time, self.was_late) = (replicator.get_next_deadline(), has_resumed);
+        let reports = shards.0.values().filter_map(|led| led.report);
+        self.load.request_rate = reports.map(|report| report.get_request_rate()).sum();
+        context.logs.replicator.record_load(std::mem::take(&mut self.load));
+        let replicator = &context.logs.replicator;
         if self.heartbeat_time != replicator.get_heartbeat_time() {
             self.heartbeat_time = replicator.get_heartbeat_time();
             send_progress(shards, context);

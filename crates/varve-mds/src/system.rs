@@ -2,6 +2,7 @@
 
 use std::io;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use rustix::rand::{GetRandomFlags, getrandom};
 use rustix::time::{ClockId, clock_gettime};
@@ -15,6 +16,32 @@ fn read_nanoseconds(clock: ClockId) -> i64 {
 
 pub(crate) fn read_monotonic_time() -> MonotonicTime {
     MonotonicTime(read_nanoseconds(ClockId::Boottime) as u64)
+}
+
+/// Unlike the other clocks, this one costs a system call.
+fn read_thread_cpu_time() -> Duration {
+    Duration::from_nanos(read_nanoseconds(ClockId::ThreadCPUTime) as u64)
+}
+
+/// Measures the CPU time of a thread's long steps, and reads that clock only every few short ones.
+#[derive(Default)]
+pub(crate) struct CpuMeter {
+    read_time: MonotonicTime,
+    cpu_time: Duration,
+}
+
+impl CpuMeter {
+    const READ_INTERVAL: Duration = Duration::from_millis(2);
+
+    /// Call it after each step. Returns the step's CPU time plus at most `READ_INTERVAL`, or `None`,
+    /// which implies that the step was shorter than that.
+    pub(crate) fn finish_step(&mut self, now: MonotonicTime) -> Option<Duration> {
+        (now - self.read_time >= Self::READ_INTERVAL).then(|| {
+            let previous_time = std::mem::replace(&mut self.cpu_time, read_thread_cpu_time());
+            self.read_time = now;
+            self.cpu_time.saturating_sub(previous_time)
+        })
+    }
 }
 
 pub(crate) fn read_clocks() -> Now {

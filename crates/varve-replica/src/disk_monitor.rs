@@ -16,6 +16,8 @@ pub(crate) struct DiskMonitor {
     start_times: VecDeque<MonotonicTime>,
     /// Their minimum ignores isolated slow syncs.
     recent_latencies: [Duration; 3],
+    /// Since `take_longest_write_time`.
+    longest_sync: Duration,
 }
 
 impl DiskMonitor {
@@ -31,6 +33,7 @@ impl DiskMonitor {
         if write_count > 0 {
             self.recent_latencies.rotate_right(1);
             self.recent_latencies[0] = sync_duration;
+            self.longest_sync = self.longest_sync.max(sync_duration);
         }
     }
 
@@ -45,6 +48,11 @@ impl DiskMonitor {
     /// Returns the age of the oldest write that is not durable.
     pub(crate) fn get_stall_time(&self, now: MonotonicTime) -> Duration {
         self.start_times.front().map_or(Duration::ZERO, |start_time| now - *start_time)
+    }
+
+    /// Returns the duration of the longest sync since the previous call, or of the current one.
+    pub(crate) fn take_longest_write_time(&mut self, now: MonotonicTime) -> Duration {
+        std::mem::take(&mut self.longest_sync).max(self.get_stall_time(now))
     }
 
     /// Returns a latency that all recent syncs reached.

@@ -2,6 +2,7 @@
 //!
 //! Any server may be suspected at any time, so nothing here affects correctness.
 
+mod latency;
 mod stability;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use varve_proto::{MetadataServerId, MonotonicTime};
 
+pub(crate) use self::latency::LatencyMessage;
+use self::latency::LatencyMonitor;
+pub use self::latency::{DelayKind, Outlier, ServerLoad};
 use self::stability::Stability;
 use crate::disk_monitor::DiskMonitor;
 use crate::{ClusterMap, Settings};
@@ -62,6 +66,7 @@ pub(crate) struct Health {
     is_disk_hung: bool,
     /// The volume of the stores hangs, which the log's writes do not show if it is another one.
     is_store_hung: bool,
+    pub(crate) latency: LatencyMonitor,
 }
 
 impl Health {
@@ -76,6 +81,7 @@ impl Health {
             is_disk_suspect: false,
             is_disk_hung: false,
             is_store_hung: false,
+            latency: LatencyMonitor::default(),
         }
     }
 
@@ -258,9 +264,8 @@ impl Health {
     }
 
     /// Returns whether `server` has recently answered much later than its peers.
-    #[allow(dead_code)]
-    pub(crate) fn is_outlier(&self, _server: MetadataServerId) -> bool {
-        false
+    pub(crate) fn is_outlier(&self, server: MetadataServerId) -> bool {
+        self.latency.find_outlier(server).is_some()
     }
 
     pub(crate) fn is_server_stopping(&self, server: MetadataServerId) -> bool {

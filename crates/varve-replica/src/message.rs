@@ -9,7 +9,7 @@ use varve_proto::{LeaderEpoch, LogPosition, PeerTraffic};
 
 use crate::connectivity::LinkReport;
 use crate::evacuation::EvacuationReport;
-use crate::health::HealthReport;
+use crate::health::{HealthReport, LatencyMessage};
 use crate::log::LogSummary;
 use crate::map::MapChange;
 use crate::register::RegisterMessage;
@@ -27,6 +27,7 @@ impl Message {
         match self.0 {
             Body::FromLeader { .. }
             | Body::FromFollower { .. }
+            | Body::Latency(LatencyMessage::Probe { .. } | LatencyMessage::ProbeResponse { .. })
             | Body::WatermarkRequest { .. }
             | Body::WatermarkResponse { .. } => PeerTraffic::Commit,
             _ => PeerTraffic::Control,
@@ -100,6 +101,8 @@ pub(crate) enum Body {
     },
     /// Since version 6. A heartbeat that does not follow one ends the sender's evacuation.
     Evacuation(EvacuationReport),
+    /// Since version 6.
+    Latency(LatencyMessage),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use crate::disk_monitor::DiskMonitor;
 use crate::effect::StateKey;
 use crate::environment::Environment;
 use crate::evacuation::{Evacuations, Stage};
-use crate::health::Health;
+use crate::health::{Health, Outlier, ServerLoad};
 use crate::log::{ReplicaLog, Retention};
 use crate::map::{MapChange, format_servers};
 use crate::message::{Body, LeaderMessage, SyncReport};
@@ -26,7 +26,7 @@ use crate::storage::{StorageReport, StorageReports};
 use crate::watermark::WatermarkRecorder;
 use crate::{
     BALLOT_TIMEOUT, Batch, ClusterMap, Config, Effect, GroupId, LogPoint, Member, Message,
-    ReplicationRequest, ReplicationStatus, SegmentId, migration,
+    ReplicaRole, ReplicationRequest, ReplicationStatus, SegmentId, migration,
 };
 
 /// Replicates all groups of one server. It has no I/O, clock or thread.
@@ -198,11 +198,26 @@ impl Replicator {
         self.environment.now - self.environment.health.get_receive_time(peer)
     }
 
-    /// Does nothing before `get_next_deadline`.
+    /// Returns when `handle_tick` has to send a probe, which may be before `get_next_deadline`.
+    pub fn get_probe_time(&self) -> MonotonicTime {
+        self.environment.health.latency.get_probe_time()
+    }
+
+    /// Reports the work since the previous call. Call it after each tick.
+    pub fn record_load(&mut self, load: ServerLoad) {
+        self.environment.health.latency.record_load(load);
+    }
+
+    /// Does nothing before `get_next_deadline` and `get_probe_time`.
     pub fn handle_tick(&mut self) {
+        self.environment.send_due_probe();
         if self.environment.now < self.get_next_deadline() {
             return;
         }
+        let mut statuses =
+            self.replicas.iter().filter_map(|it| it.get_status(self.environment.now));
+        let is_copying = statuses.any(|status| status.role == ReplicaRole::Copying);
+        self.environment.update_latency_report(is_copying);
         let Environment { now, settings, health, disk, map, connectivity, evacuations, .. } =
             &mut self.environment;
         self.next_tick_time = *now + settings.tick_interval;
@@ -335,6 +350,7 @@ impl Replicator {
                 let Environment { evacuations, now, settings, .. } = &mut self.environment;
                 evacuations.record_report(peer, report, *now, settings);
             }
+            Body::Latency(message) => self.environment.handle_latency_message(peer, message),
             Body::Map(map) => self.adopt_map(map),
             Body::Propose(changes) => {
                 self.proposals.set_forwarded_changes(peer, changes, self.environment.now);
@@ -638,6 +654,11 @@ impl Replicator {
     /// Returns whether `server` gives up its roles, because it is much slower than its peers.
     pub fn is_evacuated(&self, server: MetadataServerId) -> bool {
         self.environment.evacuations.is_evacuated(server)
+    }
+
+    /// Returns why `server` is much slower than its peers, if it is now. An evacuation lags behind that.
+    pub fn find_outlier(&self, server: MetadataServerId) -> Option<Outlier> {
+        self.environment.health.latency.find_outlier(server)
     }
 
     /// For fault injection: makes this server count as much slower than its peers.

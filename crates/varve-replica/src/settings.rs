@@ -48,6 +48,8 @@ pub struct Settings {
     pub outlier_disk_latency: Duration,
     /// A disk is hung if one write takes this long, and much longer than those of other servers.
     pub hung_disk_latency: Duration,
+    /// Clients' requests per second to the whole cluster, from which on servers compare their delays.
+    pub min_probed_request_rate: u64,
     /// How long a server must stay healthy before it rejoins after slowness, or leads again.
     pub stabilization_delay: Duration,
     /// How long a failed server keeps the replicas of groups that have two other copies.
@@ -98,6 +100,7 @@ impl Settings {
             slow_disk_latency: lease_term / 10,
             outlier_disk_latency: lease_term / 50,
             hung_disk_latency: lease_term / 2,
+            min_probed_request_rate: 100,
             stabilization_delay: lease_term * 3,
             rebuild_delay: Duration::from_secs(600),
             voter_replacement_delay: lease_term * 5,

@@ -181,6 +181,9 @@ impl Run {
         } else if is_orphan_seed(seed) {
             config.replica_count = 3;
         }
+        if SLOW_SERVER_SEEDS.contains(&seed) {
+            config.host_settings.replication.min_probed_request_rate = 0;
+        }
         if is_tracing {
             println!("{config:#?}");
         }

@@ -74,6 +74,9 @@ pub struct ChaosArgs {
     /// paused clients. Needs five servers and three replicas
     #[arg(long, conflicts_with_all = ["external_faults", "mounts", "grow", "administration"])]
     command_pairs: bool,
+    /// Also stall one or two servers repeatedly, and others every 3 to 40 s
+    #[arg(long, conflicts_with = "external_faults")]
+    slow_servers: bool,
     /// Groups of four contending callers, each with its own history
     #[arg(long, value_name = "N", default_value = "8")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
@@ -104,7 +107,8 @@ pub struct ChaosArgs {
 impl ChaosArgs {
     fn create_schedule_options(&self) -> ScheduleOptions<'static> {
         use FaultKind::*;
-        let mut options = ScheduleOptions::default();
+        let mut options =
+            ScheduleOptions { has_slow_servers: self.slow_servers, ..Default::default() };
         if self.administration {
             options.administration =
                 vec![FullDisk, BadBlocks, SlowCopy, SetReplicas, Drain, Recover];

@@ -120,8 +120,10 @@ pub(super) fn has_all_copies(
     }))
 }
 
+/// With `has_slow_servers`, the copies may still be moving.
 pub(super) fn wait_for_copies(
     cluster: &LocalCluster,
+    has_slow_servers: bool,
     replaced_server: Option<MetadataServerId>,
 ) -> anyhow::Result<()> {
     if cluster.load_config()?.replica_count == 1 {
@@ -130,7 +132,8 @@ pub(super) fn wait_for_copies(
     let servers = cluster.list_metadata_servers()?;
     let is_repaired = wait_until(|| {
         cluster.check_running(servers)?;
-        let redundancy = cluster.fetch_redundancy()?.filter(|redundancy| redundancy.is_settled());
+        let redundancy =
+            cluster.fetch_redundancy()?.filter(|it| has_slow_servers || it.is_settled());
         redundancy.map_or(Ok(false), |_| has_all_copies(cluster, replaced_server))
     })?;
     ensure!(

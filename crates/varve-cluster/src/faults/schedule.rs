@@ -5,7 +5,7 @@ use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
@@ -15,7 +15,7 @@ use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::administration::{self, Administration};
 use super::command_pairs::CommandPair;
-use super::{Fault, Machines};
+use super::{Fault, Machines, Stalls};
 use crate::LocalCluster;
 
 const MAX_FAULTS_PER_ROUND: usize = 3;
@@ -26,6 +26,12 @@ const HEALTHY_MILLISECONDS: Range<u64> = 0..800;
 const TOTAL_CRASH_PERIOD: u32 = 12;
 /// With three replicas, one round in this many has a disk fault and no other.
 const DISK_FAULT_PERIOD: u32 = 3;
+/// The duration and the period of a slow server's stalls.
+const STALL_MILLISECONDS: [(u64, u64); 4] = [(30, 100), (30, 100), (10, 50), (100, 1000)];
+/// Some servers are slow for too short a time to lose their shards, and some for long enough.
+const SLOW_SERVER_SECONDS: Range<u64> = 3..40;
+/// With slow servers, the time before each round in which their shards can move undisturbed.
+const SLOW_ROUND_MILLISECONDS: Range<u64> = 0..8000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,6 +66,7 @@ pub enum FaultKind {
     Partition,
     PartialPartition,
     PauseClient,
+    Stalls,
 }
 
 const SINGLE_SERVER_FAULTS: [FaultKind; 11] = {
@@ -92,6 +99,8 @@ pub struct ScheduleOptions<'a> {
     pub machines: Option<(&'a Machines, MetadataServerSet)>,
     /// Client processes that the faults of machines include pauses of.
     pub client_pids: Vec<Pid>,
+    /// One or two servers stall repeatedly beside all other faults. Others take over that role.
+    pub has_slow_servers: bool,
     /// Set from before a pair of commands starts until both have ended.
     pub are_clients_paused: Arc<AtomicBool>,
 }
@@ -105,6 +114,8 @@ pub struct FaultSchedule<'a> {
     pending_kinds: Vec<FaultKind>,
     /// The server whose disk was replaced, until the cluster has repaired that.
     unrepaired_server: Option<MetadataServerId>,
+    stalls: Vec<Stalls>,
+    stall_end_time: Instant,
     pub fault_counts: BTreeMap<FaultKind, u64>,
     /// Transactions without an outcome in the logs of restarted servers.
     pub in_doubt_count: u64,
@@ -118,6 +129,8 @@ impl<'a> FaultSchedule<'a> {
             random: Rng::with_seed(seed),
             pending_kinds: Vec::new(),
             unrepaired_server: None,
+            stalls: Vec::new(),
+            stall_end_time: Instant::now(),
             fault_counts: BTreeMap::new(),
             in_doubt_count: 0,
         }
@@ -125,6 +138,10 @@ impl<'a> FaultSchedule<'a> {
 
     /// After a round with administration, every shard must serve and regain all its copies.
     pub fn run_round(&mut self) -> anyhow::Result<()> {
+        if self.options.has_slow_servers {
+            self.rotate_stalls()?;
+            self.sleep_randomly(SLOW_ROUND_MILLISECONDS);
+        }
         let config = self.cluster.load_config()?;
         let server_count = config.metadata_servers.len();
         match self.options.growth_target {
@@ -143,14 +160,46 @@ impl<'a> FaultSchedule<'a> {
                     self.pending_kinds = self.options.administration.clone();
                     self.random.shuffle(&mut self.pending_kinds);
                     self.run_usual_round()?;
-                    administration::wait_for_copies(self.cluster, self.unrepaired_server.take())?;
+                    self.wait_for_copies(self.unrepaired_server)?;
+                    self.unrepaired_server = None;
                 }
                 let kind = self.pending_kinds.pop().expect("the list was just filled");
                 self.run_administration(kind, config.replica_count)?;
             }
         }
         administration::check_progress(self.cluster)?;
-        administration::wait_for_copies(self.cluster, self.unrepaired_server.take())
+        let unrepaired_server = self.unrepaired_server.take();
+        self.wait_for_copies(unrepaired_server)
+    }
+
+    fn rotate_stalls(&mut self) -> anyhow::Result<()> {
+        if Instant::now() < self.stall_end_time {
+            return Ok(());
+        }
+        self.stalls.clear();
+        self.stall_end_time =
+            Instant::now() + Duration::from_secs(self.random.u64(SLOW_SERVER_SECONDS));
+        let mut servers = self.shuffle_servers()?;
+        servers.retain(|&it| self.options.machines.is_none_or(|(_, faulty)| faulty.contains(it)));
+        for server in servers.into_iter().take(self.random.usize(1..=2)) {
+            let pattern = STALL_MILLISECONDS[self.random.usize(..STALL_MILLISECONDS.len())];
+            let [duration, period] = [pattern.0, pattern.1].map(Duration::from_millis);
+            self.record_fault(FaultKind::Stalls, (server.0, duration, period))?;
+            self.stalls.push(Stalls::start_stalls(self.cluster, server, duration, period));
+        }
+        Ok(())
+    }
+
+    /// Waits until every shard has all its copies.
+    pub fn wait_for_copies(
+        &self,
+        unrepaired_server: Option<MetadataServerId>,
+    ) -> anyhow::Result<()> {
+        administration::wait_for_copies(
+            self.cluster,
+            self.options.has_slow_servers,
+            unrepaired_server,
+        )
     }
 
     /// Returns whether each kind of administration has had a round.

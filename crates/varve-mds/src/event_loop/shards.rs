@@ -17,7 +17,7 @@ use crate::inbox::{Event, Inbox, LedShard};
 use crate::panics::contain_panic;
 use crate::report::Report;
 use crate::store::{Store, complete_cached_reads};
-use crate::system::{ThreadGroup, read_clocks, read_monotonic_time};
+use crate::system::{CpuMeter, ThreadGroup, read_clocks, read_monotonic_time};
 
 /// Less input takes less time than the wake-up of a thread.
 const MIN_THREAD_INPUT_BYTES: usize = 1024;
@@ -33,6 +33,9 @@ struct ShardWork {
     inbox: Arc<Inbox>,
     /// The shard is in an undefined state, and waits to be stopped.
     has_panicked: bool,
+    /// When it was sent to its thread, and for how long that thread then did not run.
+    send_time: MonotonicTime,
+    thread_delay: Duration,
 }
 
 impl ShardWork {
@@ -111,8 +114,12 @@ impl ShardRunners {
         thread.spawn_thread(&format!("shard-{}", leadership.shard), move || {
             // A failure costs only speed.
             let _ = sched_setaffinity(None, &cpus);
+            let mut cpu_meter = CpuMeter::default();
             for mut work in receiver {
                 work.run_iteration();
+                let now = read_monotonic_time();
+                let cpu_time = cpu_meter.finish_step(now).unwrap_or(Duration::MAX);
+                work.thread_delay = (now - work.send_time).saturating_sub(cpu_time);
                 let _ = returns.send(work);
                 inbox.push_event(Event::ShardReturned);
             }
@@ -124,6 +131,8 @@ impl ShardRunners {
             input: ShardInput::default(),
             output: ShardOutput::default(),
             has_panicked: false,
+            send_time: MonotonicTime::default(),
+            thread_delay: Duration::ZERO,
             inbox: self.inbox.clone(),
         };
         let work = Some(Box::new(work));
@@ -178,6 +187,7 @@ impl ShardRunners {
             let is_large = host.count_input_bytes(leadership) >= MIN_THREAD_INPUT_BYTES;
             if let Some(mut work) = runner.work.take_if(|_| is_large) {
                 host.take_shard_input(leadership, &mut work.input);
+                work.send_time = read_monotonic_time();
                 runner.sender.send(work).expect("the thread outlives the sender");
             }
         }
@@ -199,6 +209,7 @@ impl ShardRunners {
             let result = self.returns.recv_timeout(deadline - start_time);
             wait_time += read_monotonic_time() - start_time;
             let Ok(mut work) = result else { break };
+            host.record_thread_delay(work.thread_delay);
             host.handle_shard_output(work.leadership, &mut work.output);
             match self.runners.get_mut(&work.leadership) {
                 Some(runner) => runner.work = Some(work),

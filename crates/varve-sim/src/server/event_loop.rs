@@ -110,6 +110,7 @@ impl EventLoop {
         }
         let work = capacity.take_work(index);
         let busy_time = work.get_cpu_time();
+        process.server.record_iteration_cpu_time(busy_time);
         let period =
             self.pacer.end_iteration(busy_time, work.packet_count, config.server_count - 1);
         self.next_start_time = now + period.max(busy_time);
