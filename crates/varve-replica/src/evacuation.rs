@@ -11,7 +11,7 @@
 //! | Leave | Once the group has had its full count of other intact members for 1 s |
 //! | Stand by | It keeps its stores and receives the logs, but no commit waits for it. It rejoins at once where a member fails or is damaged |
 //! | Release | After 10 minutes, it gives up those stores |
-//! | Return | After 30 s without being an outlier. That doubles, up to 16 minutes, if it is evacuated again within 10 minutes. Its shards then return one at a time |
+//! | Return | After a restart, or after 30 s without being an outlier. That time doubles, up to 16 minutes, if it is evacuated again within 10 minutes. Its shards then return one at a time |
 //!
 //! An evacuation was futile if the server recovers within 12 s, or before it has left its groups.
 //! For 10 minutes, all servers then wait twice as long as that server was an outlier. So slowness that
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use varve_proto::{MetadataServerId, MetadataServerSet, MonotonicTime};
 
 use crate::health::Health;
-use crate::{ClusterMap, Settings};
+use crate::{ClusterMap, GroupEntry, Settings};
 
 /// Why an evacuated server gives up a role.
 pub(crate) const EVACUATION_CAUSE: &str = "it is much slower than its peers";
@@ -93,12 +93,27 @@ struct OwnEvacuation {
     has_recovered: bool,
 }
 
+impl OwnEvacuation {
+    fn new(stage: Stage, return_delay: Duration, now: MonotonicTime) -> Self {
+        Self {
+            report: EvacuationReport { stage, start_delay: Duration::ZERO },
+            start_time: now,
+            outlier_time: now,
+            return_delay,
+            has_recovered: false,
+        }
+    }
+}
+
 pub(crate) struct Evacuations {
     server: MetadataServerId,
     /// As of each server's latest heartbeat. It includes this server.
     stages: BTreeMap<MetadataServerId, Stage>,
     /// These wait for the heartbeats that they precede.
     pending_stages: BTreeMap<MetadataServerId, Stage>,
+    /// The servers whose stage is known. After a start, they include only this one.
+    reported_servers: MetadataServerSet,
+    process_start_time: MonotonicTime,
     own_evacuation: Option<OwnEvacuation>,
     /// For how long this server has been an outlier, less half of any pause in that.
     outlier_duration: Duration,
@@ -110,12 +125,24 @@ pub(crate) struct Evacuations {
 }
 
 impl Evacuations {
-    pub(crate) fn new(server: MetadataServerId, now: MonotonicTime) -> Self {
+    /// `map` is the stored one. A restart ends an evacuation, because it may have removed the cause.
+    pub(crate) fn new(server: MetadataServerId, map: &ClusterMap, now: MonotonicTime) -> Self {
+        let is_standby = |entry: &GroupEntry| {
+            !entry.has_member(server)
+                && entry.targets.len() > map.replica_count
+                && entry.members.len() >= map.replica_count
+                && entry.targets[..map.replica_count].contains(&server)
+        };
+        let is_returning =
+            map.active_version >= MIN_ACTIVE_VERSION && map.groups.iter().any(is_standby);
         Self {
             server,
             stages: BTreeMap::new(),
             pending_stages: BTreeMap::new(),
-            own_evacuation: None,
+            reported_servers: server.into(),
+            process_start_time: now,
+            own_evacuation: is_returning
+                .then(|| OwnEvacuation::new(Stage::Returning, Duration::ZERO, now)),
             outlier_duration: Duration::ZERO,
             update_time: now,
             start_delay: RaisedDelay::default(),
@@ -131,6 +158,12 @@ impl Evacuations {
     /// Returns whether `server` should neither lead nor be a member.
     pub(crate) fn is_evacuated(&self, server: MetadataServerId) -> bool {
         matches!(self.get_stage(server), Some(Stage::Standby | Stage::Released))
+    }
+
+    /// Returns whether this server has just started, and has yet to learn the stage of `server`.
+    pub(crate) fn awaits_stage(&self, server: MetadataServerId, settings: &Settings) -> bool {
+        !self.reported_servers.contains(server)
+            && self.update_time - self.process_start_time < settings.stabilization_delay
     }
 
     pub(crate) fn list_evacuated_servers(&self) -> MetadataServerSet {
@@ -154,6 +187,7 @@ impl Evacuations {
 
     pub(crate) fn record_heartbeat(&mut self, peer: MetadataServerId) {
         let stage = self.pending_stages.remove(&peer);
+        self.reported_servers.insert(peer);
         self.set_stage(peer, stage);
     }
 
@@ -206,14 +240,9 @@ impl Evacuations {
 
     fn start_evacuation(&mut self, now: MonotonicTime, settings: &Settings) {
         let unit = settings.stabilization_delay;
-        self.own_evacuation = Some(OwnEvacuation {
-            report: EvacuationReport { stage: Stage::Standby, start_delay: Duration::ZERO },
-            start_time: now,
-            outlier_time: now,
-            return_delay: (self.return_delay.get_delay(now) * 2)
-                .clamp(unit * MIN_RETURN_DELAY_FACTOR, unit * MAX_RETURN_DELAY_FACTOR),
-            has_recovered: false,
-        });
+        let return_delay = (self.return_delay.get_delay(now) * 2)
+            .clamp(unit * MIN_RETURN_DELAY_FACTOR, unit * MAX_RETURN_DELAY_FACTOR);
+        self.own_evacuation = Some(OwnEvacuation::new(Stage::Standby, return_delay, now));
     }
 
     fn advance_evacuation(

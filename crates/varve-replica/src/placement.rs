@@ -214,13 +214,15 @@ impl<'a> Plan<'a> {
         // A surplus target may be the only intact one, so it must be able to rejoin after a failure.
         let is_verified = entry.pending_verification.is_none()
             || is_verification_complete(GroupId(index as u16), entry, self.environment);
+        let Environment { evacuations, settings, .. } = self.environment;
         let mut members = targets.clone();
         members
-            .retain(|&it| entry.has_member(it) && !self.environment.evacuations.is_evacuated(it));
-        if is_verified && members.len() >= replica_count {
+            .retain(|&it| entry.has_member(it) && !evacuations.is_evacuated(it));
+        let awaits_stage = targets.iter().any(|&it| evacuations.awaits_stage(it, settings));
+        if is_verified && !awaits_stage && members.len() >= replica_count {
             // The substitutes are last. Without them, the balance is that from before the evacuation.
             let is_returning = (members.iter())
-                .any(|&it| self.environment.evacuations.get_stage(it) == Some(Stage::Returning));
+                .any(|&it| evacuations.get_stage(it) == Some(Stage::Returning));
             while members.len() > replica_count {
                 let subsets = (1..members.len()).rev();
                 let subsets =

@@ -195,6 +195,37 @@ fn recovery_during_the_copies_cancels_them() {
 }
 
 #[test]
+fn restarted_outlier_returns_through_the_log() {
+    let mut cluster = start_cluster(6);
+    let expected_targets = list_targets(&cluster.get_map());
+    evacuate_server(&mut cluster);
+    let expected_copy_count = count_copies(&cluster);
+    cluster.crash_server(SERVER);
+    run_with_all_copies(&mut cluster, 5 * SECOND);
+    cluster.start_server(SERVER);
+    assert_no_surplus_stores(&mut cluster);
+    assert_eq!(count_copies(&cluster), expected_copy_count);
+    assert_eq!(list_targets(&cluster.get_map()), expected_targets);
+}
+
+#[test]
+fn restarted_map_proposer_keeps_a_standby_that_it_has_not_heard_yet() {
+    let mut cluster = start_cluster(6);
+    evacuate_server(&mut cluster);
+    let count_targets = |cluster: &Cluster| {
+        cluster.get_map().groups.iter().filter(|entry| entry.involves_server(SERVER)).count()
+    };
+    let (expected_count, proposer) = (count_targets(&cluster), MetadataServerId(0));
+    cluster.crash_server(proposer);
+    cluster.world.network.set_blocked(SERVER, proposer, true);
+    cluster.start_server(proposer);
+    cluster.run_for(SECOND);
+    cluster.world.network.set_blocked(SERVER, proposer, false);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(count_targets(&cluster), expected_count);
+}
+
+#[test]
 fn lasting_outlier_gives_up_its_stores_after_a_verification() {
     let mut cluster = Cluster::new(6, 3, 1);
     cluster.settings.rebuild_delay = 20 * SECOND;
