@@ -216,13 +216,12 @@ impl<'a> Plan<'a> {
             || is_verification_complete(GroupId(index as u16), entry, self.environment);
         let Environment { evacuations, settings, .. } = self.environment;
         let mut members = targets.clone();
-        members
-            .retain(|&it| entry.has_member(it) && !evacuations.is_evacuated(it));
+        members.retain(|&it| entry.has_member(it) && !evacuations.is_evacuated(it));
         let awaits_stage = targets.iter().any(|&it| evacuations.awaits_stage(it, settings));
         if is_verified && !awaits_stage && members.len() >= replica_count {
             // The substitutes are last. Without them, the balance is that from before the evacuation.
-            let is_returning = (members.iter())
-                .any(|&it| evacuations.get_stage(it) == Some(Stage::Returning));
+            let is_returning =
+                (members.iter()).any(|&it| evacuations.get_stage(it) == Some(Stage::Returning));
             while members.len() > replica_count {
                 let subsets = (1..members.len()).rev();
                 let subsets =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use varve_host::StoreId;
 use varve_proto::{MetadataServerId, ShardId};
-use varve_sim::{Cluster, ClusterConfig, Disk, Fault};
+use varve_sim::{Cluster, ClusterConfig, Disk, Fault, Stalls};
 use varve_txn::coverage::take_marks;
 
 use crate::support::{SECOND, Script};
@@ -71,6 +71,20 @@ fn copy_reads_from_both_members() {
     erase_disks(&mut cluster, &[receiver]);
     assert!(!cluster.run_until(read_time.mul_f64(0.4), |it| count_members(it) == 3));
     assert!(cluster.run_until(read_time.mul_f64(0.3), |it| count_members(it) == 3));
+}
+
+/// Three sources would take a third of the read time.
+#[test]
+fn substitute_does_not_read_from_the_evacuated_server() {
+    let mut config = ClusterConfig::new(6, 1);
+    config.host_settings.replication.min_probed_request_rate = 0;
+    let mut cluster = start_filled_cluster(config, &[0]);
+    let ([slow_server, ..], read_time) = (get_targets(&cluster), compute_read_time(&cluster));
+    cluster.apply_fault(Fault::SetStalls(slow_server, Some(Stalls::from_millis(30, 100))));
+    assert!(cluster.run_until(15 * SECOND, |it| it.get_map().groups[0].targets.len() == 4));
+    assert_ne!(cluster.get_map().groups[0].leader, slow_server);
+    assert!(!cluster.run_until(read_time.mul_f64(0.45), |it| count_members(it) == 4));
+    assert!(cluster.run_until(read_time.mul_f64(0.25), |it| count_members(it) == 4));
 }
 
 #[test]
