@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use varve_proto::{
-    Attributes, ContentState, DataServerStatus, DirectoryHandle, Errno, FileHandle, FileState,
-    InodeId, MonotonicTime, Name, Node, Query, QueryOutput,
+    Attributes, DataServerStatus, DirectoryHandle, Errno, FileHandle, FileState, InodeId,
+    MonotonicTime, Name, Node, Query, QueryOutput,
 };
 
 use crate::data_engine::DataEngine;
@@ -159,16 +159,16 @@ impl Client {
     }
 
     /// Adds the uncommitted writes of all clients to `attributes` that are
-    /// [`ContentState::Provisional`]. Every stat call does this; [`Self::query`] does not.
+    /// [`varve_proto::ContentState::Provisional`]. Every stat call does this; [`Self::query`] does not.
     #[inline]
     pub async fn complete_attributes(&self, attributes: Attributes) -> Result<Attributes, Error> {
-        if attributes.contents != ContentState::Provisional || self.get_data_service().is_err() {
+        if !file::may_lack_writes(self, &attributes) || self.get_data_service().is_err() {
             return Ok(attributes);
         }
         Box::pin(file::fetch_uncommitted_writes(self, attributes)).await
     }
 
-    /// Like [`Self::get_attributes_of`], but returns [`ContentState::Provisional`] attributes instead of
+    /// Like [`Self::get_attributes_of`], but returns [`varve_proto::ContentState::Provisional`] attributes instead of
     /// waiting for an unresponsive writer or a data server. Their size and times may lack writes.
     pub async fn try_get_attributes_of(&self, node: Node) -> Result<Attributes, Error> {
         let attributes = extract_attributes(self.query(Query::GetAttributes { node }).await?)?;

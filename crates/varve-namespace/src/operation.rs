@@ -11,6 +11,7 @@ mod mkdir;
 mod preserve_contents;
 mod remove;
 mod rename;
+mod required_writes;
 mod set_acl;
 mod set_attributes;
 mod set_field;

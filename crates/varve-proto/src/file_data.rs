@@ -232,6 +232,13 @@ pub enum DataChange {
     /// From version 6 on. Like `TruncateUnderLease`, of bytes whose call has not returned and is refused.
     /// The snapshots that wait for the lease's end do not get them.
     UndoExtension { holder: ClientId, generation: FileGeneration, size: u64 },
+    /// From version 6 on. Gives `holder` a new exclusive lease if its expired one of `generation` was taken,
+    /// and no client has had a lease or truncated the file since. The release withdraws the `WriteLoss`.
+    /// A repetition returns `Done` in place of `Leased`.
+    ResumeLease { holder: ClientId, generation: FileGeneration },
+    /// From version 6 on. States that an unlock has not waited for the buffered writes under the lease of
+    /// `generation`. If `holder` expires or discards them, reads and writes give `EIO` until `ReportWriteLoss`.
+    RequireWrites { holder: ClientId, generation: FileGeneration },
 }
 
 /// An exclusive lease whose buffered writes, if it had any, are not durable.

@@ -12,6 +12,7 @@ use super::open_file::OpenFile;
 use super::protocol::holder_probe::{HolderWait, find_foreign_holder};
 use super::protocol::owner_shard::{OwnerShard, get_data};
 use super::protocol::sharing::{complete_barrier, query_file_use, use_file};
+use super::resumption::find_lapsed_writer;
 use super::set_id_bits::{end_exclusive_lease, end_lease_for_set_id, is_regular_file};
 use super::state::{AccessMode, ExclusiveLease};
 use super::{ChangeKind, FileChange};
@@ -37,8 +38,16 @@ pub async fn stat_file(
         return Ok(None);
     }
     let data = get_data(&state)?;
+    let OwnerShard { client, inode, .. } = owner_shard;
+    if let Some(file) = find_lapsed_writer(client, inode, data.lease.generation) {
+        if holder_wait == HolderWait::Skip {
+            return Ok(None);
+        }
+        file.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
+        return Box::pin(stat_file(owner_shard, holder_wait)).await;
+    }
     // This client's own writes count even if its report was late.
-    let own_file = owner_shard.client.get_data_service()?.find_file(owner_shard.inode);
+    let own_file = client.get_data_service()?.find_file(inode);
     let own_report = own_file.and_then(|file| file.state.lock().get_write_report());
     match (data.lease.sharing, report.or(own_report)) {
         (Sharing::Exclusive(_), Some(report)) if report.generation == data.lease.generation => {
@@ -73,11 +82,22 @@ fn add_writes(state: &mut FileState, size: u64, time: Timestamp) {
     }
 }
 
+/// Returns whether the size and the times of `attributes` may lack uncommitted writes.
+#[inline]
+pub(crate) fn may_lack_writes(client: &Client, attributes: &Attributes) -> bool {
+    match attributes.contents {
+        ContentState::Stable(generation) => {
+            find_lapsed_writer(client, attributes.node.get_inode(), generation).is_some()
+        }
+        contents => contents == ContentState::Provisional,
+    }
+}
+
 /// Like [`Client::complete_attributes`], but leaves them provisional after a failure, so that a name
 /// can be renamed or removed while a data server is down or the file's writer is unresponsive.
 #[inline]
 pub(crate) async fn try_complete_attributes(client: &Client, attributes: Attributes) -> Attributes {
-    if attributes.contents != ContentState::Provisional {
+    if !may_lack_writes(client, &attributes) {
         return attributes;
     }
     let timeout = client.get_timeout().map_or(LOOKUP_TIMEOUT, |it| it.min(LOOKUP_TIMEOUT));
@@ -122,12 +142,15 @@ async fn add_uncommitted_writes(
             let output = client.query(Query::GetAttributes { node: attributes.node }).await?;
             Ok((state, extract_attributes(output)?))
         };
-        let (state, later_attributes) = match read_again.await {
+        let (state, mut later_attributes) = match read_again.await {
             // The file has been reclaimed since `attributes` were read, and their size may be too low.
             Err(Error::Errno(Errno::ENOENT)) => return Err(Errno::ESTALE.into()),
             result => result?,
         };
-        let Some(state) = state else { return Ok(later_attributes) };
+        let Some(state) = state else {
+            overlay_own_writes(client, &mut later_attributes);
+            return Ok(later_attributes);
+        };
         let data = get_data(&state)?;
         let contents = get_content_state(data, owner_shard);
         let get_fixed_part = |it: &Attributes| (it.permissions, it.link_count, it.access_time);
@@ -159,6 +182,9 @@ pub(super) fn get_content_state(data: &DataState, owner_shard: OwnerShard<'_>) -
 /// See [`Client::overlay_attributes`].
 pub(crate) fn overlay_own_writes(client: &Client, attributes: &mut Attributes) {
     if attributes.contents != ContentState::Provisional {
+        if may_lack_writes(client, attributes) {
+            attributes.contents = ContentState::Provisional;
+        }
         return;
     }
     let Ok(service) = client.get_data_service() else { return };

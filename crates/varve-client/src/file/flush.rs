@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use varve_proto::{
     ChangeOutput, CloneMethod, CopyVersions, DataChange, DataEpoch, DataState, Errno,
-    InlineContents, MonotonicTime, Sharing, Timestamp, WriteSummary,
+    FileGeneration, InlineContents, MonotonicTime, Sharing, Timestamp, WriteSummary,
 };
 
 use super::open_file::OpenFile;
@@ -39,7 +39,7 @@ pub(super) async fn flush_batches(file: Arc<OpenFile>) {
 
 /// The writes up to number `last_write`. Their bytes are in [`ExclusiveLease::get_batch`].
 struct Batch<'a> {
-    file: &'a OpenFile,
+    file: &'a Arc<OpenFile>,
     last_write: u64,
     writer: Client,
     write_time: Timestamp,
@@ -61,7 +61,7 @@ struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    async fn take_next(file: &'a OpenFile) -> Option<Self> {
+    async fn take_next(file: &'a Arc<OpenFile>) -> Option<Self> {
         let _order = match file.batch_order.try_write() {
             Ok(order) => order,
             Err(_) => {
@@ -214,8 +214,8 @@ impl<'a> Batch<'a> {
             // Only a release or an eviction ends a lease, and an eviction is recorded.
             let data = file.refresh_state(&self.writer).await?;
             if !is_repetition || data.lease.aborted_generation >= Some(generation) {
-                file.state.lock().lose_lease();
-                return Ok(true);
+                self.resume_lease(generation).await?;
+                return Ok(file.state.lock().get_lease().is_none());
             }
         }
         let mut state = file.state.lock();
@@ -237,6 +237,11 @@ impl<'a> Batch<'a> {
         Ok(true)
     }
 
+    async fn resume_lease(&mut self, generation: FileGeneration) -> Result<(), Error> {
+        self.may_have_released = false;
+        Box::pin(self.file.resume_lease(&self.writer, generation)).await
+    }
+
     /// Makes the buffer durable on the data servers, unless it is committed inline. Returns `None`
     /// if there is no buffer.
     async fn write_buffer(&mut self) -> Result<Option<WriteSummary>, Error> {
@@ -254,18 +259,17 @@ impl<'a> Batch<'a> {
                 self.layout_change = None;
                 self.copy_versions = CopyVersions::default();
             }
-            let (buffer, data, committed_size) = {
-                let mut state = file.state.lock();
+            let (buffer, generation, data, committed_size) = {
+                let state = file.state.lock();
                 let Some(lease) = state.get_lease() else { return Ok(None) };
                 let Some(buffer) = lease.get_batch().cloned() else { return Ok(None) };
-                let data = state.get_data().clone();
-                // The writes must not carry the epoch of a later generation, which admits them.
-                if lease.get_generation() != data.lease.generation && !self.may_have_released {
-                    state.mark_stale();
-                    return Ok(None);
-                }
-                (buffer, data, state.cache.get_size())
+                (buffer, lease.get_generation(), state.get_data().clone(), state.cache.get_size())
             };
+            // The writes must not carry the epoch of a later generation, which admits them.
+            if generation != data.lease.generation && !self.may_have_released {
+                self.resume_lease(generation).await?;
+                continue;
+            }
             if self.contents.is_none() && self.prepare_epoch(&buffer, &data, committed_size).await?
             {
                 continue;

@@ -3,7 +3,6 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures::future::join_all;
 use varve_proto::{DataState, DataStripe, MonotonicTime, STRIPE_UNIT_BYTES};
 
 use super::flush::flush_batches;
@@ -179,22 +178,6 @@ impl OpenFile {
     ) -> Result<tokio::sync::MutexGuard<'_, ()>, Error> {
         let guard = self.service.engine.run_until(deadline, self.append_order.lock()).await;
         guard.ok_or_else(|| self.describe_timeout(&self.state.lock()))
-    }
-
-    /// Waits until the buffered writes of the user `uid` to all files are committed or discarded.
-    /// A refusal is left to the next sync of its file.
-    pub(super) async fn flush_user_writes(&self, client: &Client, uid: u32) -> Result<(), Error> {
-        if self.service.buffer_usage.get_bytes() == 0 {
-            return Ok(());
-        }
-        let mut files = self.service.list_files();
-        files.retain(|file| {
-            let state = file.state.lock();
-            state.get_visible_buffers().any(|buffer| buffer.get_memory_bytes() > 0)
-                && state.flush_queue.has_unfinished_write_by(uid)
-        });
-        let results = join_all(files.iter().map(|file| file.wait_for_flush(client))).await;
-        results.into_iter().find(|it| it.as_ref().is_err_and(is_transient)).unwrap_or(Ok(()))
     }
 
     /// Returns an error that names the file's owner shard.

@@ -3,6 +3,7 @@
 mod change;
 mod close_hint;
 mod deadlock;
+mod node_writes;
 mod owners;
 mod shared_flock;
 
@@ -65,7 +66,7 @@ impl<'a> FileLocks<'a> {
         if request.mode == Some(LockMode::Shared) && self.shared.lock_owners.lock().has_owner(owner)
         {
             // A downgrade admits readers, as an unlock does.
-            self.shared.flush_user_writes(self.client, self.client.credentials.uid).await?;
+            self.shared.flush_node_writes(self.client, self.client.credentials.uid).await?;
         }
         self.shared.wait_for_flush(self.client).await?;
         self.shared.start_lock(request, self.number).wait_for_result(self.client).await

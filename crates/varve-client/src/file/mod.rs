@@ -25,6 +25,7 @@ mod protocol;
 mod publication;
 mod read;
 mod recall;
+mod resumption;
 mod service;
 pub(crate) mod set_id_bits;
 mod shared_write;
@@ -50,8 +51,8 @@ use varve_proto::{
 };
 
 pub(crate) use self::attributes::{
-    change_attributes, fetch_uncommitted_writes, finish_attribute_change, overlay_own_writes,
-    try_complete_attributes,
+    change_attributes, fetch_uncommitted_writes, finish_attribute_change, may_lack_writes,
+    overlay_own_writes, try_complete_attributes,
 };
 pub use self::holes::ExtentKind;
 pub(crate) use self::holes::find_dense_extent;

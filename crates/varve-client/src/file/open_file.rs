@@ -381,6 +381,7 @@ impl OpenFile {
             | Truncate { .. }
             | TruncateUnderLease { .. }
             | DataChange::UndoExtension { .. }
+            | DataChange::ResumeLease { .. }
             | AcquirePageLease { .. } => {
                 let result = self.service.complete_subscription(client, self.inode).await;
                 result.map(|()| None).map_err(Error::into_not_applied)?
@@ -412,6 +413,9 @@ impl OpenFile {
     }
 
     pub(super) fn mark_stale(&self) -> Error {
+        if !self.state.lock().open_lease.is_stale() {
+            self.record_lock_loss();
+        }
         self.state.lock().mark_stale();
         self.progress.notify_waiters();
         Errno::ESTALE.into()

@@ -168,7 +168,12 @@ impl DataService {
         generation: FileGeneration,
     ) -> bool {
         let has_lease = |file: &super::OpenFile| {
-            file.state.lock().get_lease().is_some_and(|lease| lease.get_generation() == generation)
+            let state = file.state.lock();
+            // The recall of a resumed lease can overtake its grant.
+            let may_resume = state.is_lease_ending() && state.get_buffered_bytes() > 0;
+            state.get_lease().map(|lease| lease.get_generation()).is_some_and(|known_generation| {
+                known_generation == generation || (known_generation < generation && may_resume)
+            })
         };
         if !self.find_file(inode).is_some_and(|file| has_lease(&file)) {
             let sequence = self.allocate_sequence();

@@ -44,6 +44,8 @@ pub struct DataService {
     pub(super) pending_creates: PendingCreates,
     /// The calls of `end_exemption` for files that were not open, which a running create may return.
     pub(super) unmatched_notice_count: AtomicU64,
+    /// The `MonotonicTime` at which this client last found that it had lost a lock.
+    pub(super) lock_loss_time: AtomicU64,
     pub(crate) subscriptions: Subscriptions,
     /// The shards that a task reconnects to, and whether it has to start another attempt.
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
@@ -78,6 +80,7 @@ impl DataService {
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
             pending_creates: PendingCreates::default(),
             unmatched_notice_count: AtomicU64::new(0),
+            lock_loss_time: AtomicU64::new(0),
             subscriptions: Subscriptions::new(),
             reconnections: Mutex::default(),
             unreported_loss: Arc::default(),

@@ -322,7 +322,14 @@ impl State {
         }
         // The flush learns the outcome of a lease that is ending.
         if lease_generation.is_some_and(|it| it < generation) && !self.is_lease_ending() {
-            self.lose_lease();
+            let lease = &self.get_data().lease;
+            let may_resume =
+                lease.sharing == Sharing::None && lease.aborted_generation == lease_generation;
+            if may_resume && self.get_buffered_bytes() > 0 {
+                self.release_lease();
+            } else {
+                self.lose_lease();
+            }
         }
     }
 
@@ -380,13 +387,16 @@ impl State {
     }
 
     /// Call this periodically. Returns true if it has started the release of a lease that has had no
-    /// buffered write for `IDLE_LEASE_TIMEOUT`.
+    /// buffered write for `IDLE_LEASE_TIMEOUT`, or whose required writes are committed.
     pub(super) fn release_idle_lease(&mut self, now: MonotonicTime) -> bool {
         let is_used = self.get_buffered_bytes() > 0 || self.page_hold.is_some();
         let Some(lease) = self.lease.as_mut().filter(|it| it.get_end().is_none()) else {
             return false;
         };
-        if is_used {
+        let finished_write = self.flush_queue.get_finished_write();
+        if lease.required_write.is_some_and(|it| it <= finished_write) && self.page_hold.is_none() {
+            lease.start_release();
+        } else if is_used {
             lease.idle_time = None;
         } else if now - *lease.idle_time.get_or_insert(now) >= IDLE_LEASE_TIMEOUT {
             lease.start_release();

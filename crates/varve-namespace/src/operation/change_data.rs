@@ -113,6 +113,9 @@ impl Namespace {
         let now = self.holds.get_time();
         let is_foreign =
             data.lease.sharing != Sharing::None && data.lease.sharing != Sharing::Exclusive(client);
+        if is_foreign && intent != FileIntent::Stat && self.lacks_required_writes(id)? {
+            return Err(Errno::EIO.into());
+        }
         // The recall for a snapshot must not make the file write-shared.
         let is_sealed = data.get_unsealed_epoch().is_none_or(|it| it >= self.get_snapshot_epoch());
         if is_foreign && intent != FileIntent::Stat && (is_sealed || intent == FileIntent::Write) {
@@ -228,6 +231,9 @@ impl Planner<'_> {
             data.count_holes(old_size, inode.size, blocks);
         }
         self.update_frozen_contents((&inode, &mut data), change, &mut output)?;
+        if let DataChange::ResumeLease { .. } = change {
+            inode.record_resumption(data.lease.generation);
+        }
         if (old_epoch < start_epoch || matches!(change, DataChange::InvalidateObjects { .. }))
             && (data.fencing.epoch > old_epoch
                 || (data.lease.sharing.is_shared() && !was_shared)
@@ -279,6 +285,7 @@ impl Planner<'_> {
         let old_inode = self.namespace.get_inode(file)?;
         if self.context.active_version >= 6 {
             inode.record_write_loss(old_inode);
+            inode.track_required_writes(old_inode);
         }
         let old_reason = old_inode.get_queue_reason();
         let reason = inode.get_queue_reason();
@@ -369,6 +376,21 @@ impl FileUpdate<'_> {
             DataChange::DiscardWrites { holder, generation } => {
                 self.check_lease(holder, generation)?;
                 self.data.evict_holder(holder, self.inode.size);
+            }
+            DataChange::ResumeLease { holder, generation } => {
+                if !self.inode.can_resume_lease(self.data, generation) {
+                    return Err(Errno::ESTALE);
+                }
+                if self.data.lease.sharing != Sharing::None {
+                    // This is a repetition, or a delayed copy.
+                    self.check_lease(holder, self.data.lease.generation)?;
+                    return Ok(ChangeOutput::Done);
+                }
+                return Ok(self.grant_lease(holder));
+            }
+            DataChange::RequireWrites { holder, generation } => {
+                self.check_lease(holder, generation)?;
+                self.inode.extension.get_or_insert_default().required_generation = Some(generation);
             }
             DataChange::CommitShared {
                 holder,

@@ -403,6 +403,7 @@ fn check_role(data: &DataState, change: &DataChange) -> Result<(), Errno> {
             InodeRole::Retained(_),
             AcquireLease { .. }
             | AcquirePageLease { .. }
+            | ResumeLease { .. }
             | Truncate { .. }
             | ReserveAppend { .. }
             | ReserveWrite { .. }

@@ -90,6 +90,7 @@ impl Planner<'_> {
             }
             DataChange::AcquireLease { .. }
             | DataChange::AcquirePageLease { .. }
+            | DataChange::ResumeLease { .. }
             | DataChange::Truncate { .. } => inode.check_mutable(),
             _ => Ok(()),
         }

@@ -38,7 +38,9 @@ fn get_rule(change: &Change) -> Rule {
     };
     match change {
         SetAttributes { .. } | SetCopyCount { is_default: false, .. } => Rule::Checked,
-        AcquireLease { .. } | AcquirePageLease { .. } | Truncate { .. } => Rule::StartsWriting,
+        AcquireLease { .. } | AcquirePageLease { .. } | ResumeLease { .. } | Truncate { .. } => {
+            Rule::StartsWriting
+        }
         SetCopyCount { is_default: true, .. }
         | TrimObjects { .. }
         | InvalidateObjects { .. }
@@ -47,6 +49,7 @@ fn get_rule(change: &Change) -> Rule {
         | AbortLease { .. }
         | DiscardWrites { .. }
         | ReportWriteLoss
+        | RequireWrites { .. }
         | AddSegment { .. }
         | BeginClone { .. }
         | CancelReservation { .. }

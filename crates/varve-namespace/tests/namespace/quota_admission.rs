@@ -78,6 +78,8 @@ fn get_data_rule(change: &DataChange) -> Rule {
         | FinishClone { .. }
         | DiscardWrites { .. }
         | ReportWriteLoss
+        | RequireWrites { .. }
+        | ResumeLease { .. }
         | AbandonTemporaryFile => Rule::NeverGrows,
     }
 }
@@ -188,6 +190,8 @@ impl Fixture {
             AbandonTemporaryFile,
             DiscardWrites { holder, generation },
             ReportWriteLoss,
+            RequireWrites { holder, generation },
+            ResumeLease { holder, generation },
         ]
     }
 

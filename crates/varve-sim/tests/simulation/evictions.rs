@@ -248,3 +248,23 @@ fn change_that_waits_in_a_shard_is_not_applied_after_the_eviction() {
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.run_task(1, look_up), Some(Errno::ENOENT.into()));
 }
+
+#[test]
+fn write_that_waits_for_a_layout_blames_the_eviction() {
+    let config = ClusterConfig { server_count: 4, ..create_config(1, 1, 1) };
+    let mut cluster = Cluster::start_cluster(config);
+    let (source, destination) = (Machine::DataServer(DataServerId(0)), Machine::Client(0));
+    cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
+    let files = cluster.run_task(0, async |client| {
+        client.create("/file", 0o666).await.unwrap();
+        let file =
+            client.with_timeout(None).open("/file", varve_client::OpenOptions::READ_WRITE).await;
+        [Rc::new(file.unwrap())]
+    });
+    let file = files[0].clone();
+    let write = cluster.spawn_task(0, async move |_| file.write_at(0, &[1; 1 << 16]).await);
+    cluster.run_for(5 * SECOND);
+    evict_client(&mut cluster, &files);
+    let error = cluster.finish_task(&write).unwrap_err();
+    assert!(!error.is_retryable() && error.to_string().contains("evicted"), "{error}");
+}

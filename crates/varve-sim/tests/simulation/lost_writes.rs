@@ -3,10 +3,10 @@
 use std::rc::Rc;
 
 use varve_client::{Error, File, OpenOptions};
-use varve_proto::{DataServerId, Errno};
+use varve_proto::{AttributeChanges, DataServerId, Errno, LockMode, Node, Sharing, TimeChange};
 use varve_sim::{Cluster, Fault, Machine};
 
-use crate::file_support::{OPEN_LEASE_TERM, open_shared_file, read_bytes};
+use crate::file_support::{OPEN_LEASE_TERM, open_shared_file, read_bytes, read_data_state};
 use crate::support::SECOND;
 
 const EIO: Result<(), Error> = Err(Error::Errno(Errno::EIO));
@@ -96,4 +96,93 @@ fn sync_succeeds_after_a_pause_beyond_the_term_that_has_lost_nothing() {
     cluster.run_for(SECOND);
     assert_eq!(sync_twice(&mut cluster, 1, &files[1]), [Ok(()), Ok(())]);
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+");
+}
+
+/// Pauses client 0 with a buffered write, and ends its lease by an open for writing on client 1.
+fn expire_lease() -> (Cluster, [Rc<File>; 2]) {
+    let (mut cluster, files) = buffer_write();
+    cluster.apply_fault(Fault::PauseClient(0));
+    open_file(&mut cluster, 1, OpenOptions::READ_WRITE);
+    assert_eq!(read_data_state(&mut cluster, &files[1]).lease.sharing, Sharing::None);
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+    (cluster, files)
+}
+
+fn lock_file(cluster: &mut Cluster, client: usize, path: &'static str) -> File {
+    cluster.run_task(client, async move |client| {
+        let file = client.open(path, OpenOptions::READ_WRITE).await.unwrap();
+        let request = crate::lock_files::create_request(Some(LockMode::Exclusive));
+        file.wait_for_lock(request, std::future::pending()).await.unwrap();
+        file
+    })
+}
+
+#[test]
+fn paused_writer_commits_its_writes_if_the_contents_are_unchanged() {
+    for sets_time in [false, true] {
+        let (mut cluster, files) = expire_lease();
+        let node = Node::File(files[0].get_handle());
+        if sets_time {
+            let now = Some(TimeChange::Now);
+            let changes =
+                AttributeChanges { access_time: now, modify_time: now, ..Default::default() };
+            cluster.run_task(1, async move |it| it.set_attributes_of(node, changes).await.unwrap());
+        }
+        let stat = cluster.spawn_task(0, async move |it| it.get_attributes_of(node).await);
+        cluster.apply_fault(Fault::ResumeClient(0));
+        assert_eq!(cluster.finish_task(&stat).unwrap().size, 6);
+        assert_eq!(sync_twice(&mut cluster, 0, &files[0]), [Ok(()), Ok(())]);
+        assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+");
+        assert_eq!(sync_twice(&mut cluster, 1, &files[1]), [Ok(()), Ok(())]);
+        let writer = files[0].clone();
+        cluster.run_task(0, async move |_| assert_eq!(writer.append(b"+").await, Ok(6)));
+    }
+}
+
+#[test]
+fn paused_writer_loses_its_writes_after_any_change_of_the_contents() {
+    for is_truncation in [false, true] {
+        let (mut cluster, files) = expire_lease();
+        let file = files[1].clone();
+        // Both restore the size and the bytes that the lease has left.
+        cluster.run_task(1, async move |client| match is_truncation {
+            true => client.truncate_file(file.get_handle(), 5).await.unwrap(),
+            false => file.write_at(0, b"f").await.and(file.flush().await).unwrap(),
+        });
+        cluster.apply_fault(Fault::ResumeClient(0));
+        assert_eq!(sync_twice(&mut cluster, 0, &files[0])[0], Err(Errno::ESTALE.into()));
+        assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+        assert_eq!(sync_twice(&mut cluster, 1, &files[1]), [EIO, Ok(())]);
+    }
+}
+
+#[test]
+fn paused_writer_that_has_lost_a_lock_on_any_file_commits_nothing() {
+    for path in ["/file", "/lock"] {
+        let (mut cluster, files) = open_shared_file();
+        cluster.run_task(0, async |client| client.create("/lock", 0o666).await.unwrap());
+        let _lock = lock_file(&mut cluster, 0, path);
+        let writer = files[0].clone();
+        cluster.run_task(0, async move |_| writer.write_at(5, b"+").await.unwrap());
+        cluster.apply_fault(Fault::PauseClient(0));
+        let _next_lock = lock_file(&mut cluster, 1, path);
+        open_file(&mut cluster, 1, OpenOptions::READ_WRITE);
+        cluster.apply_fault(Fault::ResumeClient(0));
+        assert_eq!(sync_twice(&mut cluster, 0, &files[0])[0], Err(Errno::ESTALE.into()), "{path}");
+        assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+    }
+}
+
+#[test]
+fn resumed_lease_does_not_hide_an_earlier_loss() {
+    let (mut cluster, file) = lose_write();
+    let writer = open_file(&mut cluster, 0, OpenOptions::READ_WRITE);
+    let first_writer = writer.clone();
+    cluster.run_task(0, async move |_| first_writer.write_at(5, b"+").await.unwrap());
+    cluster.apply_fault(Fault::PauseClient(0));
+    open_file(&mut cluster, 1, OpenOptions::READ_WRITE);
+    cluster.apply_fault(Fault::ResumeClient(0));
+    cluster.run_task(0, async move |_| writer.flush().await.unwrap());
+    assert_eq!(sync_twice(&mut cluster, 1, &file), [EIO, Ok(())]);
+    assert_eq!(read_bytes(&mut cluster, &[file.clone(), file], 1), b"first+");
 }

@@ -65,7 +65,7 @@ impl OpenFile {
         LockChange { file: self, receiver: Some(receiver) }
     }
 
-    /// The unlock follows the earlier writes to this file, and those of the user `uid` to any file.
+    /// The unlock follows the earlier writes to this file, and with the `uid` of its opener those to any file.
     pub(super) fn start_unlock(
         self: &Arc<Self>,
         request: LockRequest,
@@ -104,7 +104,7 @@ impl OpenFile {
         self.spawn_request(owner, async move {
             // A lock file protects other files, whose next user must find them written.
             while let Some(uid) = uid
-                && let Err(error) = file.flush_user_writes(&file.client, uid).await
+                && let Err(error) = file.flush_node_writes(&file.client, uid).await
             {
                 file.delay_unlock(error).await;
             }

@@ -33,8 +33,12 @@ pub async fn seal_contents(
     };
     if !try_seal(None).await? {
         // A second recall could hit the holder's next lease, and make the file write-shared.
-        let file_use =
-            query_file_use(owner_shard, FileIntent::Read, true, HolderWait::Wait, deadline).await?;
+        let query_use = |it| query_file_use(owner_shard, it, true, HolderWait::Wait, deadline);
+        let file_use = match query_use(FileIntent::Read).await {
+            // The file lacks required writes, which must not block the snapshot.
+            Err(error) if error == Errno::EIO => query_use(FileIntent::Stat).await?,
+            result => result?,
+        };
         let generation = get_data(&file_use.state)?.lease.generation;
         let generation = file_use.is_holder_unresponsive.then_some(generation);
         if !try_seal(generation).await? {

@@ -116,7 +116,13 @@ pub(crate) async fn wait_for_layout(
         match engine.run_until(retry_time, any_connection).await {
             Some(Ok(_)) => {}
             None if retry_time < deadline => {}
-            _ => return Err(error),
+            // The cause may have changed during the wait, as by this client's eviction.
+            _ => match error {
+                Error::DataUnavailable { server, .. } => {
+                    return Err(engine.get_status(server).err().unwrap_or(error));
+                }
+                _ => return Err(error),
+            },
         }
     }
 }

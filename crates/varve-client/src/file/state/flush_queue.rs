@@ -49,6 +49,8 @@ pub(crate) struct FlushQueue {
     abandoned_write: u64,
     /// The time of the oldest write that no flush was requested for.
     dirty_time: MonotonicTime,
+    /// The time of the first write since all writes were last finished.
+    first_write_time: MonotonicTime,
     /// The next commit uses this identity, which decides whether setuid is cleared.
     writer: Option<Arc<Credentials>>,
     /// The users that have written since all writes were last finished.
@@ -79,6 +81,10 @@ impl FlushQueue {
 
     pub(crate) fn get_dirty_time(&self) -> MonotonicTime {
         self.dirty_time
+    }
+
+    pub(crate) fn get_first_write_time(&self) -> MonotonicTime {
+        self.first_write_time
     }
 
     pub(crate) fn get_last_attempt(&self) -> u64 {
@@ -113,6 +119,7 @@ impl FlushQueue {
         }
         if self.finished_write == self.last_write {
             self.writer_uids.clear();
+            self.first_write_time = now;
         }
         self.last_write += 1;
         self.record_writer(caller);

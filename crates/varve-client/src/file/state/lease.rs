@@ -45,6 +45,9 @@ pub(crate) struct ExclusiveLease {
     /// The abort has discarded writes that had returned.
     #[serde(skip)]
     has_lost_writes: bool,
+    /// An unlock has not waited for the writes up to this number, so the lease ends after their commit.
+    #[serde(skip)]
+    pub(crate) required_write: Option<u64>,
     /// The next write gets no reservation.
     requires_write_through: bool,
     /// Neither the grant nor a commit has cleared the setuid and setgid bits that the file may have.
@@ -74,6 +77,7 @@ impl ExclusiveLease {
             earlier_write_time: None,
             is_committing: false,
             has_lost_writes: false,
+            required_write: None,
             requires_write_through: false,
             may_have_set_id_bits: false,
             // Only a create grants the first generation.
@@ -87,6 +91,11 @@ impl ExclusiveLease {
 
     pub(crate) fn get_generation(&self) -> FileGeneration {
         self.generation
+    }
+
+    /// Moves the buffered writes to the lease of `generation`, which `DataChange::ResumeLease` has granted.
+    pub(crate) fn resume_lease(&mut self, generation: FileGeneration) {
+        (self.generation, self.permits_holes, self.permits_overwrites) = (generation, false, false);
     }
 
     pub(crate) fn get_write_time(&self) -> Option<Timestamp> {
