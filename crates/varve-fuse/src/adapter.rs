@@ -320,7 +320,7 @@ impl Filesystem for Adapter {
         let namespace = &self.file_system.namespace;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
-        let operation = async move { namespace.link_file(caller, number, key?).await };
+        let operation = async move { namespace.create_link(caller, number, key?).await };
         let operation = self.prepare_reply(AttributeRequest::new(request, RequestType::Change), operation);
         self.run_change(request, parent, reply, operation);
     }
@@ -568,7 +568,7 @@ impl Filesystem for Adapter {
         flags: FallocateFlags, reply: ReplyEmpty,
     ) {
         let range = offset..offset.saturating_add(length);
-        let operation = self.file_system.files.allocate_range(handle, range, flags, request.pid());
+        let operation = self.file_system.files.allocate_range(handle, range, flags, request.into());
         self.dispatcher.run_operation(request, DataChange, AllocationReply(reply), operation);
     }
 

@@ -239,6 +239,8 @@ pub enum DataChange {
     /// From version 6 on. States that an unlock has not waited for the buffered writes under the lease of
     /// `generation`. If `holder` expires or discards them, reads and writes give `EIO` until `ReportWriteLoss`.
     RequireWrites { holder: ClientId, generation: FileGeneration },
+    /// From version 6 on. Clears the setuid and setgid bits that a write by the caller would clear.
+    ClearSetIdBits,
 }
 
 /// An exclusive lease whose buffered writes, if it had any, are not durable.

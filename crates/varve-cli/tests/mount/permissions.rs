@@ -2,7 +2,7 @@
 
 use varve_client::Client;
 use varve_cluster::testing::CommandOutput;
-use varve_proto::{Credentials, Errno};
+use varve_proto::{Change, ChangeOutput, ClientId, Credentials, DataChange, Errno, WriteSummary};
 
 use varve_cluster::testing::{expect_failure, require_root};
 
@@ -273,4 +273,60 @@ print(capture_errno(os.listdir, directory))
         anyhow::ensure!(output == "100755 100755 ok\n", "the results are {output}");
         Ok(())
     });
+}
+
+#[test]
+fn fallocate_by_a_user_clears_set_id_bits_whoever_has_opened_the_file() {
+    let Some(mounts) = crate::local_access::start_accessible_mounts() else { return };
+    let script = r#"
+os.chmod(".", 0o777)
+root_descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
+os.ftruncate(root_descriptor, 1 << 20), os.chown("file", 1002, 1002)
+def print_modes(descriptor):
+    # A punch of a hole, an allocation of it, and an allocation of data.
+    for flags in (3, 0, 0):
+        os.chmod("file", 0o6755)
+        assert LIBC.fallocate(descriptor, flags, ctypes.c_long(0), ctypes.c_long(4096)) == 0
+        print(f"{os.stat('file').st_mode & 0o7777:o}", end=" ")
+    os.ftruncate(descriptor, 0), os.ftruncate(descriptor, 1 << 20)
+print_modes(root_descriptor), become_user()
+print_modes(root_descriptor), print_modes(os.open("file", os.O_RDWR))
+"#;
+    assert_eq!(mounts.run_race(script), ["6755 ".repeat(3), "755 ".repeat(6)].concat());
+}
+
+#[tokio::test]
+async fn each_change_raises_a_change_time_that_a_faster_clock_has_set() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script("touch file");
+    let client = Client::from_cluster_file(mounts.cluster.get_config_path()).unwrap();
+    let inode = client.stat("/file").await.unwrap().node.get_inode();
+    let state = client.get_file_state(inode, 0).await.unwrap();
+    let (holder, data) = (ClientId(1), state.data.unwrap());
+    let send = |change| client.change(Change::Data { inode, change });
+    let generation = data.lease.generation;
+    let changed = send(DataChange::AcquirePageLease { holder, generation }).await.unwrap();
+    let ChangeOutput::Leased { generation } = changed.output else { panic!("{changed:?}") };
+    let time = state.change_time.add_nanoseconds(3_600_000_000_000);
+    let commit = DataChange::CommitExclusive {
+        holder,
+        generation,
+        epoch: data.fencing.epoch,
+        writes: Some(WriteSummary { time, ..Default::default() }),
+        blocks: Default::default(),
+        contents: None,
+        releases_lease: true,
+        subscription_sequence: None,
+    };
+    send(commit).await.unwrap();
+    let script = r#"
+import time
+assert os.stat("file").st_ctime > time.time() + 1000
+calls = [(os.chmod, 0o600), (os.setxattr, "user.key", b"value"), (os.link, "link"), (os.truncate, 1), (os.utime,)]
+for call, *arguments in calls:
+    old_time = os.stat("file").st_ctime_ns
+    call("file", *arguments)
+    assert os.stat("file").st_ctime_ns > old_time, call
+"#;
+    mounts.run_race(script);
 }

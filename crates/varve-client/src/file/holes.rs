@@ -247,6 +247,8 @@ impl OpenFile {
         range: Range<u64>,
         new_kind: ExtentKind,
     ) -> Result<(), Error> {
+        let handle = FileHandle { inode: self.inode, kind: FileKind::Regular };
+        client.clear_set_id_bits(handle).await.map_err(|error| self.convert_error(error))?;
         let mut conversion = Conversion {
             file: self,
             client,

@@ -5,8 +5,8 @@
 //! and a later one only at its commit.
 
 use varve_proto::{
-    AttributeChanges, Errno, FileIntent, FileKind, MODE_SETGID, MODE_SETUID, MonotonicTime, Node,
-    Sharing,
+    AttributeChanges, DataChange, Errno, FileHandle, FileIntent, FileKind, MODE_SETGID,
+    MODE_SETUID, MonotonicTime, Node, Sharing,
 };
 
 use super::protocol::holder_probe::HolderWait;
@@ -21,6 +21,20 @@ pub(super) fn has_set_id_bit(mode: u16) -> bool {
 
 pub(super) fn is_regular_file(node: Node) -> bool {
     matches!(node, Node::File(file) if file.kind == FileKind::Regular)
+}
+
+impl Client {
+    /// Precedes a punch or allocation of `file`, which clears the bits even if it changes no byte.
+    #[doc(hidden)]
+    pub async fn clear_set_id_bits(&self, file: FileHandle) -> Result<(), Error> {
+        if self.get_effective_credentials().keeps_privilege_bits()
+            || self.get_active_version() < 6
+            || !has_set_id_bit(self.get_permissions_of(Node::File(file)).await?.mode)
+        {
+            return Ok(());
+        }
+        OwnerShard::new(self, file.inode)?.change_data(DataChange::ClearSetIdBits).await.map(drop)
+    }
 }
 
 /// Ends the exclusive lease on `node`, if `changes` set such a bit. Call this before and after them.

@@ -7,6 +7,7 @@ use varve_client::{Error, ExtentKind};
 use varve_proto::Errno;
 
 use super::{OpenFile, OpenFiles};
+use crate::caller::Caller;
 use crate::page_cache::{WriteBackMode, WriteCall, WrittenBytes};
 
 /// Returns the parts of `range` that are no whole pages.
@@ -36,23 +37,36 @@ impl OpenFiles {
         handle: HandleNumber,
         range: Range<u64>,
         flags: FallocateFlags,
-        thread_id: u32,
+        caller: Caller,
     ) -> Result<WrittenBytes, Error> {
         let open_file = self.handles.get_handle(handle)?;
         let cached_file = &open_file.reference.file;
         let mut call;
         if flags.is_empty() {
-            call = cached_file.begin_allocation(thread_id, range.end);
+            call = cached_file.begin_allocation(caller.thread_id, range.end);
+            self.clear_set_id_bits(&open_file, caller).await?;
             call.extend_contents(open_file.file.allocate(range)).await?;
         } else if flags
             == FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE
         {
-            call = cached_file.begin_punch(thread_id);
+            call = cached_file.begin_punch(caller.thread_id);
+            self.clear_set_id_bits(&open_file, caller).await?;
             self.punch_hole(&open_file, &mut call, range).await?;
         } else {
             return Err(Errno::EOPNOTSUPP.into());
         }
         call.finish_published().await
+    }
+
+    /// The file's own calls act as its opener, who may have the `CAP_FSETID` that `caller` lacks.
+    async fn clear_set_id_bits(&self, open_file: &OpenFile, caller: Caller) -> Result<(), Error> {
+        if !open_file.keeps_privilege_bits {
+            return Ok(());
+        }
+        // The descriptor permits the call, also by a process that `/proc` does not show.
+        let client = caller.create_client(&self.client);
+        let client = client.unwrap_or_else(|_| caller.create_primary_client(&self.client));
+        client.clear_set_id_bits(open_file.file.get_handle()).await
     }
 
     /// After the reply, the kernel zeroes the range in its partial pages. The lease keeps other nodes

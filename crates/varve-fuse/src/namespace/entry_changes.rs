@@ -3,9 +3,12 @@
 
 use fuser::INodeNo;
 use varve_client::Error;
-use varve_proto::{Change, DirectoryHandle, Errno, Node, Preconditions, RenameMode};
+use varve_proto::{
+    AttributeChanges, Change, DirectoryHandle, Errno, Node, Preconditions, RenameMode,
+};
 
 use super::Namespace;
+use crate::attributes::ReplyAttributes;
 use crate::caller::Caller;
 use crate::inode_table::DentryKey;
 
@@ -17,6 +20,27 @@ struct Operand {
 }
 
 impl Namespace {
+    /// Like [`Self::link_file`], but also raises a change time that a faster clock has set. The owner shard
+    /// leaves that, because concurrent links commit in any order.
+    pub(crate) async fn create_link(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+        key: DentryKey,
+    ) -> Result<ReplyAttributes, Error> {
+        let find_attributes = || self.inodes.lock().find_attributes(number);
+        let old_attributes = find_attributes();
+        let reply = self.link_file(caller, number, key).await?;
+        if let (Some(old), Some(new)) = (old_attributes, find_attributes())
+            && old.change_time == new.change_time
+        {
+            // The link is made, so no error may be returned.
+            let client = caller.create_primary_client(&self.client);
+            _ = client.set_attributes_of(new.node, AttributeChanges::default()).await;
+        }
+        Ok(reply)
+    }
+
     /// Returns the results of the caller's lookups of `keys`. The first one must have succeeded.
     fn find_operands<const N: usize>(
         &self,

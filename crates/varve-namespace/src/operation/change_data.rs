@@ -262,6 +262,7 @@ impl Planner<'_> {
             DataChange::CommitExclusive { .. }
             | DataChange::CommitShared { .. }
             | DataChange::ConfirmEpoch { .. } => self.replace_inode_without_quota(file, inode)?,
+            DataChange::ClearSetIdBits => self.replace_inode_attributes(file, inode)?,
             _ => self.replace_inode(file, inode)?,
         }
         Ok(output)
@@ -522,6 +523,13 @@ impl FileUpdate<'_> {
             {
                 return Err(Errno::EPERM);
             }
+            DataChange::ClearSetIdBits => {
+                let old_mode = self.inode.permissions.mode;
+                self.clear_privilege_bits();
+                if self.inode.permissions.mode != old_mode {
+                    self.inode.raise_change_time(self.time);
+                }
+            }
             DataChange::AbandonTemporaryFile => self.inode.clear_linkable_flag(),
             DataChange::TrimObjects { generation } => {
                 self.check_no_writer(generation)?;
@@ -684,7 +692,7 @@ impl FileUpdate<'_> {
     ) -> Result<ChangeOutput, Errno> {
         let old_size = std::mem::replace(&mut self.inode.size, check_size(size)?);
         self.inode.times.modify = self.time;
-        self.inode.times.change = self.time;
+        self.inode.raise_change_time(self.time);
         self.data.lease.time_floor = None;
         self.clear_privilege_bits();
         let is_shared = self.data.lease.sharing.is_shared();

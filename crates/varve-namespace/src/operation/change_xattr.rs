@@ -34,7 +34,7 @@ impl Planner<'_> {
             Node::File(file) => {
                 let mut inode = self.namespace.get_inode(*file)?.clone();
                 inode.extension.get_or_insert_default().xattrs = xattrs;
-                inode.times.change = self.context.time;
+                inode.raise_change_time(self.context.time);
                 Action::PutInode { id: file.inode, inode, is_new: false }
             }
             Node::Directory(directory) => {

@@ -47,7 +47,7 @@ impl Planner<'_> {
                 inode.permissions = permissions;
                 inode.times.access = access_time.unwrap_or(inode.times.access);
                 inode.times.modify = modify_time.unwrap_or(inode.times.modify);
-                inode.times.change = time;
+                inode.raise_change_time(time);
                 let output = match inode.extension.as_mut().and_then(|it| it.data.as_mut()) {
                     Some(data) if modify_time.is_some() => {
                         replace_write_times(data, time, write_time)

@@ -91,6 +91,7 @@ impl Planner<'_> {
             DataChange::AcquireLease { .. }
             | DataChange::AcquirePageLease { .. }
             | DataChange::ResumeLease { .. }
+            | DataChange::ClearSetIdBits
             | DataChange::Truncate { .. } => inode.check_mutable(),
             _ => Ok(()),
         }

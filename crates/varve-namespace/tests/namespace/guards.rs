@@ -38,9 +38,11 @@ fn get_rule(change: &Change) -> Rule {
     };
     match change {
         SetAttributes { .. } | SetCopyCount { is_default: false, .. } => Rule::Checked,
-        AcquireLease { .. } | AcquirePageLease { .. } | ResumeLease { .. } | Truncate { .. } => {
-            Rule::StartsWriting
-        }
+        AcquireLease { .. }
+        | AcquirePageLease { .. }
+        | ResumeLease { .. }
+        | ClearSetIdBits
+        | Truncate { .. } => Rule::StartsWriting,
         SetCopyCount { is_default: true, .. }
         | TrimObjects { .. }
         | InvalidateObjects { .. }
@@ -127,6 +129,7 @@ fn list_changes(fixture: &mut Fixture) -> Vec<Change> {
         FinishRepair { epoch, versions: CopyVersions::default() },
         ForgetCopies { epoch, copies: Vec::new() },
         SealContents { unresponsive_generation: None },
+        ResumeLease { holder: HOLDER, generation },
     ];
     changes.extend(data_changes.map(|change| Change::Data { inode, change }));
     changes

@@ -78,6 +78,7 @@ fn get_data_rule(change: &DataChange) -> Rule {
         | FinishClone { .. }
         | DiscardWrites { .. }
         | ReportWriteLoss
+        | ClearSetIdBits
         | RequireWrites { .. }
         | ResumeLease { .. }
         | AbandonTemporaryFile => Rule::NeverGrows,
@@ -190,8 +191,8 @@ impl Fixture {
             AbandonTemporaryFile,
             DiscardWrites { holder, generation },
             ReportWriteLoss,
+            ClearSetIdBits,
             RequireWrites { holder, generation },
-            ResumeLease { holder, generation },
         ]
     }
 
