@@ -221,3 +221,8 @@ and `dead_appenders.rs` requires success for small appends.
 ### `shared_write_of_a_paused_node_keeps_its_quota`
 
 It read the usage directly after a write, which may get the exclusive lease and stay buffered. A new log record changed the random draws, so that it did. The writer now syncs, which must succeed. All assertions remain.
+
+### The file seeds, after an unlock during an outage
+
+Reads and writes now give `EIO` if their file has lost writes for which an unlock has not waited (seed 4090000000041). The seeds accept that error only in a run in which a shard has found such a loss,
+and count the call as cancelled. The last reader syncs first if any unlock has marked a lease. Workloads, seeds and the checks of contents are unchanged.

@@ -32,7 +32,8 @@
 //! then commits the size at the inode. The commit at `close` also releases the lease. When another
 //! client wants to read or write, the metadata server recalls it. The holder answers at once, and again
 //! after its flush. The 1.1 s count only while the server reads its clients. Taking it from an expired
-//! holder raises the epoch, and truncates the objects to the committed size.
+//! holder raises the epoch, and truncates the objects to the committed size. That holder may resume
+//! the lease for its buffered writes, until another client has had one or has truncated the file.
 //!
 //! A holder that only appends may answer a reader's recall with a flush instead, and keep the lease.
 //! Its next overwrite starts an epoch, so data servers refuse a read that could mix with it.

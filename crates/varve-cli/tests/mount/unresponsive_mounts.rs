@@ -267,3 +267,29 @@ with repeat_calls(*functions):
 "#;
     run_script(MountedCluster::start(), &[APPEND_FUNCTIONS, script].concat());
 }
+
+#[test]
+fn paused_writer_keeps_its_writes_if_the_file_was_only_opened() {
+    let script = r#"
+process_id, step = find_mount_process(SECOND), mmap.mmap(-1, 1)
+def write_and_pause():
+    writer = open_buffering_file(f"{SECOND}/file")
+    os.pwrite(writer, b"new bytes", 0)
+    os.kill(process_id, signal.SIGSTOP)
+    wait_until(lambda: step[0] == 1)
+    assert os.lseek(writer, 0, os.SEEK_END) == 9
+    os.fsync(writer)
+writer = start_process(write_and_pause)
+wait_until(lambda: is_stopped(process_id))
+with pause_processes([process_id]):
+    opener, reader = os.open("file", os.O_RDWR), os.open("file", os.O_RDONLY)
+    mapping = mmap.mmap(reader, 3, prot=mmap.PROT_READ)
+    assert mapping[:] in (b"old", b"new")
+    step[0] = 1
+assert writer.wait_for_result() == "ok"
+wait_until(lambda: mapping[:] == b"new")
+os.fsync(opener)
+assert os.pread(reader, 100, 0) == b"new bytes"
+"#;
+    run_script(start_with_short_open_lease_term(), script);
+}

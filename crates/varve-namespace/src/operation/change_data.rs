@@ -114,6 +114,7 @@ impl Namespace {
         let is_foreign =
             data.lease.sharing != Sharing::None && data.lease.sharing != Sharing::Exclusive(client);
         if is_foreign && intent != FileIntent::Stat && self.lacks_required_writes(id)? {
+            record_mark("required_writes_lost");
             return Err(Errno::EIO.into());
         }
         // The recall for a snapshot must not make the file write-shared.
@@ -387,10 +388,12 @@ impl FileUpdate<'_> {
                     self.check_lease(holder, self.data.lease.generation)?;
                     return Ok(ChangeOutput::Done);
                 }
+                record_mark("lease_resumed");
                 return Ok(self.grant_lease(holder));
             }
             DataChange::RequireWrites { holder, generation } => {
                 self.check_lease(holder, generation)?;
+                record_mark("writes_required");
                 self.inode.extension.get_or_insert_default().required_generation = Some(generation);
             }
             DataChange::CommitShared {
