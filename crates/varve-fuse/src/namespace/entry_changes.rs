@@ -10,6 +10,7 @@ use varve_proto::{
 use super::Namespace;
 use crate::attributes::ReplyAttributes;
 use crate::caller::Caller;
+use crate::convert::convert_system_time;
 use crate::inode_table::DentryKey;
 
 /// The inode that the kernel has at an operand's name.
@@ -28,15 +29,13 @@ impl Namespace {
         number: INodeNo,
         key: DentryKey,
     ) -> Result<ReplyAttributes, Error> {
-        let find_attributes = || self.inodes.lock().find_attributes(number);
-        let old_attributes = find_attributes();
+        let node = self.get_node(number);
+        let old_attributes = self.with_record(caller, |record| record.find_attributes(node));
         let reply = self.link_file(caller, number, key).await?;
-        if let (Some(old), Some(new)) = (old_attributes, find_attributes())
-            && old.change_time == new.change_time
-        {
+        if old_attributes.is_some_and(|it| it.change_time == convert_system_time(reply.ctime)) {
             // The link is made, so no error may be returned.
             let client = caller.create_primary_client(&self.client);
-            _ = client.set_attributes_of(new.node, AttributeChanges::default()).await;
+            _ = client.set_attributes_of(node, AttributeChanges::default()).await;
         }
         Ok(reply)
     }

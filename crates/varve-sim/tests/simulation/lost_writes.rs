@@ -6,7 +6,10 @@ use varve_client::{Error, File, OpenOptions};
 use varve_proto::{AttributeChanges, DataServerId, Errno, LockMode, Node, Sharing, TimeChange};
 use varve_sim::{Cluster, Fault, Machine};
 
-use crate::file_support::{OPEN_LEASE_TERM, open_shared_file, read_bytes, read_data_state};
+use crate::file_support::{
+    OPEN_LEASE_TERM, create_config, create_shared_file, open_shared_file, read_bytes,
+    read_data_state,
+};
 use crate::support::SECOND;
 
 const EIO: Result<(), Error> = Err(Error::Errno(Errno::EIO));
@@ -185,4 +188,48 @@ fn resumed_lease_does_not_hide_an_earlier_loss() {
     cluster.run_task(0, async move |_| writer.flush().await.unwrap());
     assert_eq!(sync_twice(&mut cluster, 1, &file), [EIO, Ok(())]);
     assert_eq!(read_bytes(&mut cluster, &[file.clone(), file], 1), b"first+");
+}
+
+/// Makes random writes, syncs and releases of the lease, and returns the expected contents.
+async fn write_randomly(file: &File, mut random: fastrand::Rng) -> Result<Vec<u8>, Error> {
+    let max_offset = [100, 20_000, 2 << 20][random.usize(..3)];
+    let mut contents = b"first".to_vec();
+    for value in 1..12 {
+        let offset = if random.bool() { contents.len() } else { random.usize(..max_offset) };
+        let end = offset + random.usize(1..max_offset.min(9000));
+        contents.resize(contents.len().max(end), 0);
+        contents[offset..end].fill(value);
+        file.write_at(offset as u64, &contents[offset..end]).await?;
+        match random.u8(..3) {
+            0 => file.sync().await?,
+            1 => file.flush().await?,
+            _ => {}
+        }
+    }
+    file.sync().await.map(|()| contents)
+}
+
+#[test]
+fn pause_at_any_step_of_a_flush_loses_nothing_beside_an_open() {
+    let mut eviction_count = 0;
+    for seed in 0..200 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut config = create_config(seed, 2, random.u8(1..=2));
+        config.settings.open_lease_term = OPEN_LEASE_TERM;
+        config.inline_file_bytes = if random.bool() { 0 } else { 16 << 10 };
+        let (mut cluster, [writer, reader]) = create_shared_file(Cluster::start_cluster(config));
+        let delay = std::time::Duration::from_micros(random.u64(..10_000));
+        let writes = cluster.spawn_task(0, async move |_| write_randomly(&writer, random).await);
+        cluster.run_for(delay);
+        cluster.apply_fault(Fault::PauseClient(0));
+        cluster.run_for(SECOND);
+        open_file(&mut cluster, 1, OpenOptions::READ_WRITE);
+        eviction_count += read_data_state(&mut cluster, &reader).lease.eviction_count;
+        cluster.apply_fault(Fault::ResumeClient(0));
+        let expected =
+            cluster.finish_task(&writes).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+        let actual = cluster.run_task(1, async move |_| reader.read_at(0, 4 << 20).await.unwrap());
+        assert!(actual == expected, "seed {seed} gives other contents");
+    }
+    assert!(eviction_count >= 50, "only {eviction_count} leases have expired");
 }
