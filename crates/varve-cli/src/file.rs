@@ -101,7 +101,7 @@ pub(crate) fn ignore_unresolvable<T>(result: anyhow::Result<T>) -> anyhow::Resul
     }
 }
 
-fn has_errno(result: &anyhow::Result<()>, errno: Errno) -> bool {
+fn has_errno<T>(result: &anyhow::Result<T>, errno: Errno) -> bool {
     result.as_ref().err().and_then(find_client_error).is_some_and(|error| *error == errno)
 }
 

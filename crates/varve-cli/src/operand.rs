@@ -5,6 +5,7 @@
 
 mod cluster_path;
 mod link_destination;
+mod nested_mounts;
 mod walk;
 
 use std::ffi::{OsStr, OsString};
@@ -21,6 +22,7 @@ use varve_cluster::{MountTableEntry, read_visible_mounts};
 use varve_proto::{Errno, FileKind, Node};
 
 pub(crate) use self::cluster_path::ClusterPath;
+pub(crate) use self::nested_mounts::NestedMounts;
 pub(crate) use self::walk::list_entries_from_root;
 use self::walk::{Level, MAX_ATTEMPT_COUNT, Walk};
 use crate::client::find_client_error;
@@ -117,6 +119,7 @@ pub(crate) struct ResolvedOperand {
     local_path: Option<PathBuf>,
     /// The mount table against which `local_path` was resolved.
     mounts: Arc<[Mount]>,
+    pub nested_mounts: Option<Arc<NestedMounts>>,
     is_mount_point: bool,
     /// Whether the path leads through a mount, and through a symbolic link to a missing name.
     pub has_dangling_link: bool,
@@ -128,6 +131,7 @@ impl ResolvedOperand {
             path: VarvePath(text.into()).into(),
             local_path: None,
             mounts: Arc::default(),
+            nested_mounts: None,
             is_mount_point: false,
             has_dangling_link: false,
         }
@@ -166,7 +170,7 @@ impl ResolvedOperand {
 }
 
 impl OperandResolver {
-    pub(crate) fn new(config_path: &Path, access: Access) -> anyhow::Result<Self> {
+    pub(crate) fn new(config_path: &Path, access: Access) -> std::io::Result<Self> {
         let convert_entry = |entry: MountTableEntry| {
             let is_varve = entry.config_path.is_some();
             let is_own = entry
@@ -297,18 +301,28 @@ impl OperandResolver {
         Ok(paths)
     }
 
-    /// Returns the paths in the cluster of the mount points below `operand`, unless their mounts
-    /// show the same directory and permit the access.
-    pub(crate) fn list_inner_mount_points(&self, operand: &ResolvedOperand) -> Vec<ClusterPath> {
-        let convert_mount = |mount: &Mount| {
-            let suffix = mount.mount_point.strip_prefix(operand.local_path.as_ref()?).ok()?;
-            let path = operand.path.join_name(suffix.as_os_str().as_bytes());
-            let is_equivalent = mount.guess_cluster_root()
-                == Some(Path::new(OsStr::from_bytes(&path.text.0)))
+    /// Returns the relative paths of those of `mounts` that are below `local_path`, which shows
+    /// `cluster_path`, unless they show the same directory and permit the access.
+    fn iterate_covered_paths<'a>(
+        &self,
+        mounts: &'a [Mount],
+        local_path: &Path,
+        cluster_path: &Path,
+    ) -> impl Iterator<Item = &'a Path> {
+        mounts.iter().filter_map(move |mount| {
+            let suffix = mount.mount_point.strip_prefix(local_path).ok()?;
+            let is_equivalent = mount.guess_cluster_root() == Some(&cluster_path.join(suffix))
                 && (!mount.is_read_only || self.access == Access::Read);
-            (!is_equivalent && !suffix.as_os_str().is_empty()).then_some(path)
-        };
-        operand.mounts.iter().filter_map(convert_mount).collect()
+            (!is_equivalent && !suffix.as_os_str().is_empty()).then_some(suffix)
+        })
+    }
+
+    /// Returns the paths in the cluster that [`Self::iterate_covered_paths`] finds below `operand`.
+    pub(crate) fn list_inner_mount_points(&self, operand: &ResolvedOperand) -> Vec<ClusterPath> {
+        let Some(local_path) = &operand.local_path else { return Vec::new() };
+        let cluster_path = Path::new(OsStr::from_bytes(&operand.path.text.0));
+        let suffixes = self.iterate_covered_paths(&operand.mounts, local_path, cluster_path);
+        suffixes.map(|suffix| operand.path.join_name(suffix.as_os_str().as_bytes())).collect()
     }
 
     /// Returns the paths of `cluster_path` in the mounts that show it.
@@ -419,10 +433,13 @@ impl OperandResolver {
             if nested_mounts.is_empty() {
                 return Ok(resolved);
             }
-            _ = open(text, flags, Mode::empty());
+            let descriptor = open(text, flags, Mode::empty());
             let current_resolver = Self::new(&self.config_path, self.access)?;
             if current_resolver.list_nested_mounts(local_path) == nested_mounts {
-                return Ok(resolved);
+                let local_path = local_path.clone();
+                let cluster_path = Path::new(OsStr::from_bytes(&resolved.path.text.0)).into();
+                let mounts = NestedMounts { resolver, descriptor, local_path, cluster_path };
+                return Ok(ResolvedOperand { nested_mounts: Some(mounts.into()), ..resolved });
             }
             resolver = current_resolver;
         }
@@ -463,6 +480,7 @@ impl OperandResolver {
             path,
             local_path: Some(walk.local_path),
             mounts: self.mounts.clone(),
+            nested_mounts: None,
             is_mount_point,
             has_dangling_link: walk.has_dangling_link,
         })

@@ -146,9 +146,9 @@ impl<V: Visitor> TreeWalker<V> {
             let node = resolved.path.resolve_node(client, symlinks).await?;
             let mut directory = None;
             if let (Node::Directory(handle), 1..) = (node, self.visitor.get_max_depth()) {
-                let mount_paths = resolver.list_inner_mount_points(&resolved);
+                let mounts = resolved.nested_mounts;
                 directory = Some(
-                    Directory::from_operand(client, operand, handle, &resolved.path, &mount_paths)
+                    Directory::from_operand(client, operand, handle, &resolved.path, mounts)
                         .await?,
                 );
             }
@@ -388,15 +388,20 @@ impl<V: Visitor> TreeWalker<V> {
         if entries.is_empty() || !self.is_still_walked(client, directory).await? {
             return Ok(Vec::new());
         }
-        for (_, name) in directory.tree.mount_points.iter().filter(|it| it.0 == directory.handle) {
-            if entries.extract_if(.., |entry| entry.name == *name).next().is_some() {
-                let path = directory.create_path().join_name(name.as_bytes());
-                self.check_result::<()>(Err(anyhow!(
-                    "cannot {} '{path}': it is a mount point",
-                    V::VERB
-                )));
-                directory.is_kept.store(true, Ordering::Relaxed);
+        let covered_names = match directory.list_covered_names(&entries).await {
+            Ok(names) => names,
+            Err(error) => {
+                return self.skip_directory(client, directory, error).await.map(|()| Vec::new());
             }
+        };
+        for name in covered_names {
+            entries.retain(|entry| entry.name != name);
+            let path = directory.create_path().join_name(name.as_bytes());
+            self.check_result::<()>(Err(anyhow!(
+                "cannot {} '{path}': it is a mount point",
+                V::VERB
+            )));
+            directory.is_kept.store(true, Ordering::Relaxed);
         }
         let batch: Vec<_> = (entries.iter())
             .map(|entry| Entry {
@@ -436,15 +441,25 @@ impl<V: Visitor> TreeWalker<V> {
             return Ok(true);
         }
         let Err(error) = directory.check_location(client).await else { return Ok(true) };
+        self.skip_directory(client, directory, error).await.map(|()| false)
+    }
+
+    /// Records or reports the `error` of a check that precedes the visits in `directory`.
+    async fn skip_directory(
+        &self,
+        client: &Client,
+        directory: &Directory,
+        error: Error,
+    ) -> anyhow::Result<()> {
         let error = Self::classify_error(client, Node::Directory(directory.handle), error).await;
         if error == Errno::ESTALE && !V::REPORTS_MOVES {
             directory.record_skipped_entries();
-            return Ok(false);
+            return Ok(());
         }
         let describe_call = || format!("cannot {} '{}'", V::VERB, directory.create_path());
         let is_skipped = self.check_call(Err(error), describe_call)?;
         directory.is_kept.fetch_or(!is_skipped, Ordering::Relaxed);
-        Ok(false)
+        Ok(())
     }
 
     /// Turns `ENOENT` into `ESTALE` if `node` still exists elsewhere.

@@ -21,20 +21,21 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use varve_client::{Client, Error, Symlinks};
-use varve_proto::{DirectoryHandle, Errno, Node};
+use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Node};
 
 use self::importer::Importer;
 use self::source::Source;
 use self::target::Target;
 use crate::client::ClientArgs;
 use crate::file::find_node;
-use crate::operand::{Access, ClusterPath, Operand, OperandResolver};
+use crate::operand::{Access, ClusterPath, NestedMounts, Operand, OperandResolver};
 use crate::text::VarvePath;
 use crate::tree::{Directory, get_worker_count};
 
 /// A client has a connection to each server. They must fit into the part of the open-file limit
 /// that the sources leave.
 const DESCRIPTORS_PER_CLIENT: usize = 1024;
+const COVERED_COPY_MESSAGE: &str = "another mount covers its copy";
 
 #[derive(clap::Args, Clone, Copy, Default)]
 pub(super) struct ImportOptions {
@@ -131,8 +132,9 @@ pub(super) fn import_trees(
         }
         let importer = Importer::new(clients, resolver.clone(), options, descriptor_limit);
         for (&source, path) in sources.iter().zip(paths) {
+            let (is_target_operand, mounts) = (path == target_path, resolved.nested_mounts.clone());
             let result =
-                copy_operand(&importer, client, source, &path, path == target_path, options).await;
+                copy_operand(&importer, client, source, (&path, mounts), is_target_operand, options).await;
             importer.check_result(source, result)?;
         }
         Ok(importer.report_results())
@@ -187,14 +189,19 @@ async fn create_top(
     client: &Client,
     path: ClusterPath,
     handle: DirectoryHandle,
+    mounts: Option<Arc<NestedMounts>>,
 ) -> anyhow::Result<Arc<Directory>> {
-    Directory::from_operand(client, &Operand(path.text.clone()), handle, &path, &[]).await
+    Directory::from_operand(client, &Operand(path.text.clone()), handle, &path, mounts).await
 }
 
-async fn find_target(client: &Client, path: &ClusterPath) -> anyhow::Result<Target> {
+async fn find_target(
+    client: &Client,
+    path: &ClusterPath,
+    mounts: Option<Arc<NestedMounts>>,
+) -> anyhow::Result<Target> {
     let (parent, name) = path.resolve_parent(client).await?;
     let parent_path = path.get_parent().unwrap_or(ClusterPath::create_root(client));
-    let parent = create_top(client, parent_path, parent).await?;
+    let parent = create_top(client, parent_path, parent, mounts).await?;
     let mut target =
         Target { parent, name, old_node: None, may_inherit_acl: true, is_parent_private: false };
     target.refresh_old_node(client).await?;
@@ -208,7 +215,7 @@ async fn copy_operand(
     importer: &Arc<Importer>,
     client: &Client,
     source_path: &Path,
-    path: &ClusterPath,
+    (path, mounts): (&ClusterPath, Option<Arc<NestedMounts>>),
     is_target_operand: bool,
     options: ImportOptions,
 ) -> anyhow::Result<()> {
@@ -216,11 +223,17 @@ async fn copy_operand(
     let (is_directory, root) = (source.is_directory, client.get_root());
     ensure!(is_directory || !path.text.0.ends_with(b"/"), Errno::ENOTDIR);
     if is_directory && is_target_operand && path.resolve_directory(client).await == Ok(root) {
-        importer.copy_entries(&source, create_top(client, path.clone(), root).await?, true).await?;
+        importer
+            .copy_entries(&source, create_top(client, path.clone(), root, mounts).await?, true)
+            .await?;
         return importer.finish_directory(client, &source, root, true, false).await;
     }
     let parent_path = path.get_parent().filter(|_| path.text.0.ends_with(b"/."));
-    let target = find_target(client, parent_path.as_ref().unwrap_or(path)).await?;
+    let target = find_target(client, parent_path.as_ref().unwrap_or(path), mounts).await?;
+    if let Some(node) = target.old_node.filter(|_| !is_target_operand) {
+        let entries = [DirectoryEntry { name: target.name.clone(), node }];
+        ensure!(target.parent.list_covered_names(&entries).await?.is_empty(), COVERED_COPY_MESSAGE);
+    }
     // A mistyped operand must not replace a directory with a file, or the reverse.
     ensure!(
         target.old_node.is_none_or(|node| node.is_directory() == is_directory),

@@ -107,6 +107,14 @@ impl StepRunner<'_> {
             .is_some_and(|file| file.get_step(&self.create_next_key()).is_some())
     }
 
+    /// Returns the change that the request file has for the next step.
+    pub(super) fn find_saved_change(&self) -> Option<Change> {
+        match self.request_file.as_ref()?.get_step(&self.create_next_key())? {
+            Step::Request(request) => Some(request.change),
+            Step::Finished(_) => None,
+        }
+    }
+
     fn create_next_key(&self) -> String {
         format!("{}.{}", self.operand_index, self.step_count)
     }

@@ -11,6 +11,9 @@ use super::change_runner::{ChangeArgs, StepRunner};
 use super::{find_node, ignore_errno, ignore_unresolvable};
 use crate::operand::{CLUSTER_PREFIX, ClusterPath, Operand, OperandResolver, OutsideCluster};
 
+const SAME_FILE_MESSAGE: &str =
+    "they are the same file, or a symbolic link can make them so on another machine";
+
 #[derive(clap::Args, Serialize)]
 struct Operands {
     /// Treat DESTINATION as the new name even if it is a directory
@@ -143,7 +146,7 @@ async fn is_same_file(
     Ok(source_file == target_file
         || is_symlink
             && resolver
-                .list_link_destinations(client, source)
+                .list_link_destinations(client, source, &target.text)
                 .await?
                 .contains(&Node::File(target_file)))
 }
@@ -158,7 +161,7 @@ pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {
             let path = resolver.resolve_entry(client, source).await?;
             if !no_replace {
                 let is_same = is_same_file(client, resolver, (source, &path), &target).await?;
-                ensure!(!is_same, "they are the same file");
+                ensure!(!is_same, SAME_FILE_MESSAGE);
             }
             let rename = |source, target| PathChange::Rename { source, target, no_replace };
             Ok(Some(path.resolve_change_to(client, &target, rename).await?))
@@ -212,11 +215,13 @@ async fn plan_link(
     let mut destinations = Vec::new();
     if args.symbolic || matches!(link, LinkSource::File(file) if file.kind == FileKind::Symlink) {
         // ln(1) also refuses what SOURCE leads to from the working directory.
-        destinations = resolver.list_link_destinations(client, source).await?;
+        destinations = resolver.list_link_destinations(client, source, &target.text).await?;
     }
     let mut source_paths = vec![source_path];
     if args.symbolic {
-        destinations.extend(resolver.list_path_destinations(client, &source_paths[0].text).await?);
+        destinations.extend(
+            resolver.list_path_destinations(client, &source_paths[0].text, &target.text).await?,
+        );
         let result =
             resolver.with_read_access().resolve_path(client, source, Symlinks::Follow).await;
         source_paths.extend(ignore_unresolvable(result)?);
@@ -231,7 +236,7 @@ async fn plan_link(
         let entry = ignore_unresolvable(path.resolve_parent(client).await.map_err(Into::into))?;
         is_same |= entry == Some((parent, name.clone()));
     }
-    ensure!(!is_same, "they are the same file");
+    ensure!(!is_same, SAME_FILE_MESSAGE);
     Ok(Some(Change::Link { source: link, parent, name, replaces_file: true, preconditions: None }))
 }
 

@@ -58,7 +58,7 @@ pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
         for (index, operand) in args.paths.iter().enumerate() {
             let mut step = runner.start_operand(client, index);
             let resolver = step.resolver;
-            let directory = Cell::new(None);
+            let directory = Cell::new(step.find_saved_change().and_then(get_removed_directory));
             let plan =
                 async || plan_removal(client, resolver, &walker, &args, operand, &directory).await;
             let mut result = step.apply_change(plan).await;
@@ -74,6 +74,11 @@ pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
         }
         Ok(runner.failures.get_exit_code())
     })
+}
+
+fn get_removed_directory(change: Change) -> Option<(PathEntry, Node)> {
+    let Change::Remove { parent, name, preconditions, .. } = change else { return None };
+    Some(((parent, name), preconditions?.node?))
 }
 
 /// Gives `ESTALE` if the entry still names `node`. A removal also gives `ENOENT` if only an ancestor
@@ -109,9 +114,13 @@ async fn plan_removal(
             directory.set(Some(((parent, name.clone()), node)));
             let mut expected_path = Vec::new();
             if args.recursive {
-                let mount_paths = resolver.list_inner_mount_points(&resolved);
-                let top =
-                    Directory::from_operand(client, operand, handle, &path, &mount_paths).await?;
+                let mounts = resolved.nested_mounts;
+                let result = Directory::from_operand(client, operand, handle, &path, mounts).await;
+                // A request file saves this errno, without the entry.
+                if has_errno(&result, Errno::ENOENT) {
+                    check_entry_removed(client, (parent, name.clone()), node).await?;
+                }
+                let top = result?;
                 expected_path = top.list_path_entries();
                 expected_path.pop();
                 walker.walk_directory(top).await?;

@@ -19,12 +19,30 @@ async fn follow_from_root(
     Ok((result.and(walk.get_level().get_node()), walk.absolute_link_path))
 }
 
+/// Returns what `path` leads to if one of its prefixes is a mount of an ancestor of `entry`.
+async fn follow_from_ancestors(
+    client: &Client,
+    path: &VarvePath,
+    entry: &VarvePath,
+) -> anyhow::Result<Vec<Node>> {
+    let (names, mut nodes) = (Vec::from_iter(path.iterate_names()), Vec::new());
+    for ancestor in std::iter::successors(entry.split_last().0, |it| it.split_last().0) {
+        for index in 1..names.len() {
+            let path = ancestor.join_name(&names[index..].join(&b'/'));
+            nodes.extend(follow_from_root(client, &path).await?.0);
+        }
+    }
+    Ok(nodes)
+}
+
 impl OperandResolver {
-    /// Returns the inodes that `operand` may lead to. A path in a mount has only the shell's meaning.
+    /// Returns the inodes that `operand`, which is to replace `entry`, may lead to. A path in a mount
+    /// has only the shell's meaning.
     pub(crate) async fn list_link_destinations(
         &self,
         client: &Client,
         operand: &Operand,
+        entry: &VarvePath,
     ) -> anyhow::Result<Vec<Node>> {
         let result = self.with_read_access().resolve_inode(client, operand, Symlinks::Follow).await;
         match ignore_unresolvable(result)? {
@@ -32,7 +50,7 @@ impl OperandResolver {
                 let result = resolved.path.resolve_node(client, Symlinks::Follow).await;
                 Ok(Vec::from_iter(ignore_unresolvable(result.map_err(Into::into))?))
             }
-            Some(resolved) => self.list_path_destinations(client, &resolved.path.text).await,
+            Some(resolved) => self.list_path_destinations(client, &resolved.path.text, entry).await,
             None => Ok(Vec::new()),
         }
     }
@@ -43,6 +61,7 @@ impl OperandResolver {
         &self,
         client: &Client,
         path: &VarvePath,
+        entry: &VarvePath,
     ) -> anyhow::Result<Vec<Node>> {
         let (node, mut link_path) = follow_from_root(client, path).await?;
         let mut nodes = Vec::from_iter(node);
@@ -64,6 +83,10 @@ impl OperandResolver {
                 if node.is_some() || link_path.is_some() {
                     break;
                 }
+            }
+            // Or that machine has mounted a subdirectory.
+            if nodes.is_empty() && link_path.is_none() {
+                return follow_from_ancestors(client, &path, entry).await;
             }
         }
         Ok(nodes)

@@ -6,9 +6,9 @@ use std::sync::{Arc, OnceLock};
 use futures::future::{join_all, try_join_all};
 use varve_client::{Client, Error};
 use varve_proto::limits::MAX_PATH_ENTRY_COUNT;
-use varve_proto::{DirectoryHandle, Errno, Name, Node, PathEntry, Timestamp};
+use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Name, Node, PathEntry, Timestamp};
 
-use crate::operand::{ClusterPath, Operand, list_entries_from_root};
+use crate::operand::{ClusterPath, NestedMounts, Operand, list_entries_from_root};
 use crate::text::VarvePath;
 
 /// A check covers this many levels from the top of the tree, and as many up from the directory.
@@ -21,8 +21,7 @@ pub(super) struct Tree {
     handle: DirectoryHandle,
     /// From the cluster's root to the operand.
     path_entries: Vec<PathEntry>,
-    /// Entries that another mount covers.
-    pub mount_points: Vec<PathEntry>,
+    nested_mounts: Option<Arc<NestedMounts>>,
     /// Set by an error that ends the walk.
     pub is_stopped: AtomicBool,
     /// The first directory in which entries were skipped, because it or an ancestor was moved.
@@ -63,27 +62,19 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    /// `path` leads to `handle` in the cluster, and `mount_paths` are the mount points below it.
+    /// `path` leads to `handle` in the cluster.
     pub(crate) async fn from_operand(
         client: &Client,
         operand: &Operand,
         handle: DirectoryHandle,
         path: &ClusterPath,
-        mount_paths: &[ClusterPath],
+        nested_mounts: Option<Arc<NestedMounts>>,
     ) -> anyhow::Result<Arc<Self>> {
         let path_entries = list_entries_from_root(client, path, handle).await?;
-        let mut mount_points = Vec::new();
-        for path in mount_paths {
-            match path.resolve_parent(client).await {
-                // The walk cannot reach it either.
-                Err(Error::Errno(_)) => {}
-                result => mount_points.push(result?),
-            }
-        }
         let tree = Tree {
             operand: operand.clone(),
             path_entries,
-            mount_points,
+            nested_mounts,
             handle,
             is_stopped: false.into(),
             skipped_path: OnceLock::new(),
@@ -138,6 +129,22 @@ impl Directory {
         }
         self.tree.check_path(client).await?;
         try_join_all(checks).await.map(drop)
+    }
+
+    /// Returns the names of those of `entries` that another mount covers. Gives `ENOENT` if this
+    /// directory has left its path.
+    pub(crate) async fn list_covered_names(
+        &self,
+        entries: &[DirectoryEntry],
+    ) -> Result<Vec<Name>, Error> {
+        let Some(mounts) = &self.tree.nested_mounts else { return Ok(Vec::new()) };
+        let subdirectories = entries.iter().filter(|entry| entry.node.is_directory());
+        let subdirectories = subdirectories.map(|entry| entry.name.clone()).collect();
+        let mut names = mounts
+            .list_covered_names(self.handle, self.list_path_entries(), subdirectories)
+            .await?;
+        names.retain(|name| entries.iter().any(|entry| entry.name == *name));
+        Ok(names)
     }
 
     pub(super) fn record_skipped_entries(&self) {

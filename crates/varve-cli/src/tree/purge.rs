@@ -271,8 +271,7 @@ async fn resolve_directory(
 ) -> anyhow::Result<Arc<Directory>> {
     let resolved = resolver.resolve_inode(client, operand, Symlinks::Follow).await?;
     let handle = resolved.path.resolve_directory(client).await?;
-    let mount_paths = resolver.list_inner_mount_points(&resolved);
-    Directory::from_operand(client, operand, handle, &resolved.path, &mount_paths).await
+    Directory::from_operand(client, operand, handle, &resolved.path, resolved.nested_mounts).await
 }
 
 /// Returns the path of `directory` in the cluster, without symbolic links.

@@ -6,6 +6,7 @@ use std::os::unix::fs::symlink;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use varve_client::PathChange;
 use varve_cluster::testing::{TestCluster, require_root, wait_until};
+use varve_proto::{Change, Name, Preconditions};
 
 use crate::import::run_script;
 use crate::mount_table::run_in_namespace;
@@ -32,8 +33,9 @@ fn link_that_was_made_on_a_mount_never_replaces_its_target() {
     symlink(mount.join("output"), mount.join("directory")).unwrap();
     symlink("/not/mounted/here/output/keep", mount.join("remote")).unwrap();
     symlink("/not/mounted/here/directory/keep", mount.join("remote-chain")).unwrap();
+    symlink("/bind/mount/of/subdirectory/keep", mount.join("bound")).unwrap();
     run_lines(&cluster, &["ln -s absolute /chain", "ln -s directory/keep /inner"]);
-    for name in ["absolute", "remote", "remote-chain", "chain", "inner"] {
+    for name in ["absolute", "remote", "remote-chain", "bound", "chain", "inner"] {
         for line in ["mv varve:/", "ln -f varve:/", "ln -sf ../"] {
             run_line(&cluster, &format!("{line}{name} varve:/output/keep"))
                 .expect_failure(1, &["same file"]);
@@ -63,6 +65,31 @@ fn saved_link_whose_source_has_been_replaced_links_the_new_file_once() {
     fs::write(&request_path, contents.to_string()).unwrap();
     run_lines(&cluster, &["touch /new", "mv /new /latest", &line, "rm /link", &line]);
     assert_tree(&cluster, "/ /latest");
+}
+
+#[test]
+fn saved_forced_removal_fails_if_a_move_has_left_its_directory() {
+    let cluster = TestCluster::start(PROGRAM, 2, 0);
+    let request_path = cluster.get_scratch_path("request");
+    let line = format!("rm -rf varve:/parent/tree --request-file {}", request_path.display());
+    run_lines(&cluster, &["mkdir -p /parent/tree", &line, "mkdir /parent/tree"]);
+    // As if the command had been killed after its walk, and the parent was away during the request.
+    let mut contents: serde_json::Value =
+        serde_json::from_slice(&fs::read(&request_path).unwrap()).unwrap();
+    run_lines(&cluster, &["mv /parent /moved"]);
+    run_with_client(&cluster, async |client| {
+        let (parent, name) = client.resolve_parent(b"/moved/tree").await.unwrap();
+        let node = client.lookup_at(parent, name.clone()).await.unwrap();
+        let path = vec![(client.get_root(), Name::new("parent").unwrap())];
+        let removal = Change::create_removal(parent, name, Preconditions::new(Some(node), path));
+        let request = client.prepare_request(removal).await.unwrap();
+        client.submit_request(&request).await.unwrap_err();
+        contents["steps"]["0.0"]["request"] = serde_json::to_value(request).unwrap();
+    });
+    fs::write(&request_path, contents.to_string()).unwrap();
+    run_lines(&cluster, &["mv /moved /parent"]);
+    run_line(&cluster, &line).expect_failure(1, &["ESTALE"]);
+    run_lines(&cluster, &["rmdir /parent/tree", &line]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::Command;
 use varve_cluster::testing::{CommandOutput, TestCluster, require_root};
 
 use crate::operands::{assert_tree, start_mounted_cluster};
-use crate::support::{PROGRAM, run_lines};
+use crate::support::{PROGRAM, run_line, run_lines};
 
 const INITIAL_TREE: &str = "/ /output /output/keep /project /project/output /project/output/result";
 
@@ -184,6 +184,54 @@ fn mounts_below_a_moved_directory_protect_their_files() {
             assert_tree(&cluster, INITIAL_TREE);
         }
     }
+}
+
+#[test]
+fn tree_commands_stop_at_mounts_that_were_moved_below_their_operand() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    let directory = mount.parent().unwrap();
+    for (options, mount_point) in [
+        ("--bind -o ro mount/project/output", "project/output"),
+        ("-t tmpfs none", "project/output"),
+        ("--bind -o ro mount/project", "project"),
+        ("--bind /dev/null", "project/output/result"),
+    ] {
+        for line in [
+            "rm -r mount/trash",
+            "find mount/trash --delete",
+            "chmod -R 700 mount/trash",
+            "chown -R 5:5 mount/trash",
+            "project set 7 mount/trash",
+            "cp -aT --delete empty varve:mount/trash",
+            "cp -aT source/trash varve:mount/trash",
+            "cp -a source/trash/old varve:mount/trash",
+        ] {
+            let read_status = || run_line(&cluster, "stat --json /project/output/result").stdout;
+            let expected_status = read_status();
+            // The kernel knows neither the new name of the moved directory nor its new parent.
+            let script = format!(
+                "mkdir -p empty source/trash/old/moved/output; echo new > source/trash/old/moved/output/result
+                mount {options} mount/{mount_point}; $0 mkdir -p varve:/trash/old
+                $0 mv varve:/project varve:/trash/old/moved; $0 {line}"
+            );
+            run_in_namespace(&cluster, directory, &script).expect_failure(1, &["moved", "mount"]);
+            run_lines(&cluster, &["mv /trash/old/moved /project", "rm -r /trash"]);
+            assert_eq!(read_status(), expected_status, "{line} beside {options}");
+        }
+    }
+}
+
+#[test]
+fn deep_tree_is_changed_beside_a_nested_mount() {
+    let Some((cluster, mount)) = start_mounted_cluster().filter(|_| require_root()) else { return };
+    let path = format!("/{}", "n".repeat(250)).repeat(7);
+    let script = format!(
+        "mount -t tmpfs none output; $0 mkdir -p varve:/first{path} varve:/second{path} varve:/project{path}
+        $0 mv varve:/second varve:/first{path}; $0 mv varve:/first varve:/project{path}
+        $0 chmod -R 700 project/; cd project; $0 chown -R 5 .; cd ..; $0 rm -r project"
+    );
+    run_in_namespace(&cluster, &mount, &script).expect_success();
+    assert_tree(&cluster, "/ /output /output/keep");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures::future::BoxFuture;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
@@ -17,11 +17,11 @@ use tokio::task::JoinSet;
 use varve_client::{Client, Error};
 use varve_proto::{DEFAULT_ACL_XATTR, DirectoryHandle, Errno, FileHandle, InodeId, NewFile, Node};
 
-use super::ImportOptions;
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
 use super::remover::{CopyRemover, grant_owner_access};
 use super::source::{InodeVersion, Omissions, Source, SourceIdentity};
 use super::target::{TEMPORARY_PREFIX, Target, find_xattr};
+use super::{COVERED_COPY_MESSAGE, ImportOptions};
 use crate::client::{Failures, Worker, find_client_error};
 use crate::operand::OperandResolver;
 use crate::text::print_diagnostic;
@@ -284,13 +284,20 @@ impl Importer {
     ) -> BoxFuture<'static, anyhow::Result<()>> {
         let (importer, source) = (self.clone(), source.clone());
         Box::pin(async move {
-            let (client, entries) = (importer.select_client(), source.list_entries().await?);
+            let (client, mut entries) = (importer.select_client(), source.list_entries().await?);
             let mut old_nodes = FxHashMap::default();
             if has_existed {
                 check_location(client, &parent).await?;
                 let reader = client.read_directory_of(parent.handle).await?;
                 let old_entries = reader.collect_entries().await?;
+                let covered_names = parent.list_covered_names(&old_entries).await?;
                 old_nodes.extend(old_entries.into_iter().map(|entry| (entry.name, entry.node)));
+                for name in covered_names {
+                    old_nodes.remove(&name);
+                    entries.retain(|entry| entry.0 != name);
+                    let path = source.path.join(std::ffi::OsStr::from_bytes(name.as_bytes()));
+                    importer.check_result(&path, Err(anyhow!(COVERED_COPY_MESSAGE)))?;
+                }
             }
             let directory = Node::Directory(parent.handle);
             let may_inherit_acl = find_xattr(client, directory, DEFAULT_ACL_XATTR).await?.is_some();

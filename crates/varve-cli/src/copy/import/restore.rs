@@ -58,7 +58,7 @@ pub(crate) fn run_restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
             ensure!(find_node(client, &path, Symlinks::NoFollow).await?.is_none(), Errno::EEXIST);
             ensure!(source.is_directory || !path.text.0.ends_with(b"/"), Errno::ENOTDIR);
             // If the name appears meanwhile, the creation fails.
-            Ok(Target { old_node: None, ..find_target(client, &path).await? })
+            Ok(Target { old_node: None, ..find_target(client, &path, None).await? })
         };
         let target =
             find_free_target.await.with_context(|| format!("cannot create '{destination}'"))?;
