@@ -12,25 +12,30 @@ A second recovery left half-applied operations in 2 of 6 runs under load. Earlie
 
 | Part | How |
 |---|---|
-| No change before the map's | A shard whose sequence numbers are 2^42 above what a peer has seen already ignores that peer's memory, and its first announcement makes the peer forget. So the fence is needed only to decide a survivor's transaction without the lost shard, which a witness usually makes unnecessary |
+| No change before the map's | A shard whose sequence numbers are 2^42 above what a peer has seen already ignores that peer's memory, and its first announcement makes the peer forget. So the survivors need no fence |
+| Transactions that the survivors cannot decide | They stay undecided. Each restarted acceptor logs that it *abstains*, and the survivors decide by Paxos once all others have answered. If a restarted participant lacks the record, they abort. A coordinator without it logs one without steps, so that it settles the transaction |
 | Outcomes | Each source and participant replays its log in memory, and reports the outcome or, if it has forgotten that, the effects on its keys. `varve-core/src/rollback.rs` has the rules. The command prints what aborts |
 | Two runs at once | No run's incarnation has to match another's, and the entry's version decides which rollback starts |
 | A crash of the source | The fence used to refuse a shard that had restarted before logging its rollback. A leader whose log has nothing from the recovery's epoch now awaits another recovery |
 
 **What remains.**
 
-- If a survivor does need the fence, or between the rollbacks of several shards, an interruption still makes intact copies count as old. The repeated command takes the longest log and the true outcomes.
-  Deciding without the lost shard cannot be undone, and any order has a first such step. That decision commits what all survivors have prepared, even if the intact copy turns out to have refused it. fsck repairs that.
+- Between the rollbacks of several shards, an interruption still makes the intact copies of the others count as old: they may have transactions in doubt for which the first has lost its promises.
+  The repeated command takes the longest log and the true outcomes. Only a transaction of the shard that has lost changes can then be half applied.
 - A change whose record the copy lacks stays applied on the other shards, as it must in a lossy recovery.
 - A forgotten outcome is inferred. An unlink whose inode is on the copy aborts, because a rename would have left the same keys, and a wrong commit would destroy the file. It reappears in `/lost+found`.
 
 **Rejected.** Leaving the transactions in doubt for the normal recovery: the copy has lost its promises, so it and a witness could choose against the outcome. Changing the map first and holding the shard: it
 needs a durable state between two recoveries, and rejects the intact copies earlier.
+The first fix fenced and decided only if a survivor had an undecided transaction. It then committed what all survivors had prepared, even if the intact copy had refused it.
+Letting the command assign those outcomes: a slow survivor or a returning copy could choose the other, and two outcomes stop a shard for good.
 
 **Also checked.** `replace-disk` must fence first, and repeats safely. A recovery from a complete copy changes only the map.
 
-**Tests.** `simulation/rollback.rs`, `recovery_that_ends_before_its_change_of_the_map_refuses_no_intact_copy`, and `old_copy_with_followers_on_new_disks_is_recovered`, which is restored to its first form.
+**Tests.** `simulation/rollback.rs`, which interrupts a recovery of two shards at each step, `interrupted_recovery_leaves_an_undecided_transaction_to_the_intact_copies`,
+`recovery_aborts_an_undecided_transaction_that_its_copy_lacks`, `recovery_that_ends_before_its_change_of_the_map_refuses_no_intact_copy`, and `old_copy_with_followers_on_new_disks_is_recovered`, which is restored to its first form.
 
 **Cost.** A source that crashes between the change of the map and its first record needs another `recover`, even if its copy was complete, because the map does not record which kind of recovery it was.
 That made administration seed 1250000000041 hang once: its phase requested a recovery, and cut the power without waiting for the shard, as the command does. `simulation/rollback.rs` covers that crash.
-Otherwise only in `recover`: each participant of a transaction in doubt replays its log once for every 1,024 of them.
+An undecided transaction that the copy lacks now aborts, although a client may have been told of it. It used to be half applied.
+Otherwise only in `recover`: each shard replays its log once, and each participant of a transaction in doubt again for every 1,024 of them.

@@ -112,6 +112,7 @@ fn classify_record(record: &LogRecord) -> (&'static str, Option<TransactionId>) 
         LogRecord::Engine(EngineRecord::Outcome { id, .. }) => ("outcome", Some(*id)),
         LogRecord::Engine(EngineRecord::Promised { id, .. }) => ("promised", Some(*id)),
         LogRecord::Engine(EngineRecord::Accepted { id, .. }) => ("accepted", Some(*id)),
+        LogRecord::Engine(EngineRecord::Abstained { id, .. }) => ("abstained", Some(*id)),
         LogRecord::Engine(EngineRecord::Tentative { id } | EngineRecord::Proven { id }) => {
             ("proof", Some(*id))
         }

@@ -75,7 +75,7 @@ pub use outbox::{ConnectionId, Destination};
 pub use record::{LogRecord, RequestRecord, TransactionRecord};
 pub use repair_fence::ScanId;
 pub use replay::Replay;
-pub use rollback::{Evidence, Rollback};
+pub use rollback::{Evidence, Rollback, RollbackDecision, RollbackOutcomes};
 pub use settings::{Config, Settings};
 pub use shard::ShardStateMachine;
 pub use snapshot::{

@@ -138,7 +138,8 @@ impl Replay {
                 | EngineRecord::Promised { id, .. }
                 | EngineRecord::Accepted { id, .. }
                 | EngineRecord::Tentative { id }
-                | EngineRecord::Proven { id },
+                | EngineRecord::Proven { id }
+                | EngineRecord::Abstained { id, .. },
             ) => (id, false),
             LogRecord::Engine(EngineRecord::Settled { coordinator, ref announcement }) => {
                 let id = TransactionId { coordinator, sequence: announcement.start };

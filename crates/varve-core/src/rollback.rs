@@ -5,6 +5,7 @@
 //!
 //! | The first of these that holds | Outcome |
 //! |---|---|
+//! | A serving shard has the record without an outcome | The copy abstains after its restart, and the other acceptors then decide |
 //! | A serving shard, or else a copy, has the outcome | That one. It always does if the copy is complete and a participant serves |
 //! | A participant has forgotten the outcome, and has a result that only this operation produces | Commit |
 //! | A participant has never seen the transaction, has no copy, or lacks one of its results | Abort |
@@ -16,9 +17,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Action, Effect, StoreReader};
-use varve_proto::codec::{DecodeError, append_encoded, decode_next, encode_value};
+use varve_proto::codec::{DecodeError, append_encoded, decode_next, decode_value, encode_value};
 use varve_proto::{ShardId, ShardSet, TransactionId};
-use varve_txn::{Outcome, TransactionState};
+use varve_txn::{Header, Outcome, TransactionState};
 
 use crate::{Replacement, Replay, TransactionRecord};
 
@@ -28,24 +29,56 @@ pub struct Rollback {
     pub replacement: Replacement,
     /// The shards that restart from incomplete copies or empty. Their other copies are refused.
     pub fenced_shards: ShardSet,
-    /// The copy's other transactions without an outcome abort. It is empty before format 6.
+    /// Before format 6, it is empty.
+    pub outcomes: RollbackOutcomes,
+}
+
+/// The copy's transactions without an outcome that are in neither collection abort.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollbackOutcomes {
     pub committed_ids: BTreeSet<TransactionId>,
+    /// Those that a serving shard has prepared and not decided.
+    pub undecided_headers: Vec<Header>,
+}
+
+impl RollbackOutcomes {
+    /// Omits the transactions of which `shard` is no acceptor.
+    pub fn select_for_shard(
+        shard: ShardId,
+        decisions: &[(TransactionRecord, RollbackDecision)],
+    ) -> Self {
+        let mut outcomes = Self::default();
+        for (TransactionRecord { header, .. }, decision) in decisions {
+            if decision.is_undecided && header.get_queried_shards().contains(shard) {
+                outcomes.undecided_headers.push(*header);
+            } else if decision.is_committed && header.participants.contains(shard) {
+                outcomes.committed_ids.insert(header.id);
+            }
+        }
+        outcomes
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RollbackDecision {
+    /// A serving shard has the record without an outcome, so `is_committed` is only a prediction.
+    pub is_undecided: bool,
+    pub is_committed: bool,
 }
 
 impl Rollback {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = encode_value(&(self.replacement, self.fenced_shards));
-        self.committed_ids.iter().for_each(|id| append_encoded(id, &mut bytes));
+        if self.outcomes != RollbackOutcomes::default() {
+            append_encoded(&self.outcomes, &mut bytes);
+        }
         bytes
     }
 
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
         let (replacement, fenced_shards) = decode_next(&mut bytes)?;
-        let mut committed_ids = BTreeSet::new();
-        while !bytes.is_empty() {
-            committed_ids.insert(decode_next(&mut bytes)?);
-        }
-        Ok(Self { replacement, fenced_shards, committed_ids })
+        let outcomes = if bytes.is_empty() { Default::default() } else { decode_value(bytes)? };
+        Ok(Self { replacement, fenced_shards, outcomes })
     }
 }
 
@@ -101,9 +134,22 @@ impl Replay {
 }
 
 impl TransactionRecord {
-    /// Returns whether the transaction commits. `evidence` is from each participant that serves or has a
-    /// copy, and `down_shards` do not serve.
-    pub fn is_committed(&self, evidence: &[(ShardId, Evidence)], down_shards: ShardSet) -> bool {
+    /// `evidence` is from each participant that serves or has a copy, and `down_shards` do not serve.
+    pub fn decide_rollback(
+        &self,
+        evidence: &[(ShardId, Evidence)],
+        down_shards: ShardSet,
+    ) -> RollbackDecision {
+        let is_undecided = |&(shard, evidence): &(ShardId, Evidence)| {
+            evidence == Evidence::Prepared && !down_shards.contains(shard)
+        };
+        RollbackDecision {
+            is_undecided: evidence.iter().any(is_undecided),
+            is_committed: self.is_committed(evidence, down_shards),
+        }
+    }
+
+    fn is_committed(&self, evidence: &[(ShardId, Evidence)], down_shards: ShardSet) -> bool {
         let outcomes = evidence.iter().filter_map(|(shard, evidence)| match evidence {
             Evidence::Decided(outcome) => {
                 Some((!down_shards.contains(*shard), *outcome == Outcome::Commit))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use varve_core::TransactionRecord;
+use varve_core::{RollbackDecision, TransactionRecord};
 use varve_net::{AdminConnection, AdminRequest, AdminResponse, ClusterConfig, Role};
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{MetadataServerId, ShardId, ShardSet};
@@ -42,14 +42,14 @@ async fn inspect_shard(
         .with_context(|| format!("cannot read the transactions of shard {shard}"))
 }
 
-/// Returns each transaction that is in doubt in one of `copies`, and whether it commits. All shards but
-/// `down_shards` must serve, and have no such transaction without an outcome. It needs format 6.
+/// Returns each transaction with one of `down_shards` that is in doubt in one of `copies` or on another
+/// shard. All other shards must serve. It needs format 6.
 pub async fn decide_in_doubt(
     config: &ClusterConfig,
     copies: &BTreeMap<ShardId, MetadataServerId>,
     down_shards: ShardSet,
-) -> Result<Vec<(TransactionRecord, bool)>> {
-    let list_records = async |&shard: &ShardId| {
+) -> Result<Vec<(TransactionRecord, RollbackDecision)>> {
+    let list_records = async |shard: ShardId| {
         let mut records = Vec::<TransactionRecord>::new();
         loop {
             let after = records.last().map(|record| record.header.id);
@@ -66,7 +66,10 @@ pub async fn decide_in_doubt(
             }
         }
     };
-    let records = try_join_all(copies.keys().map(list_records)).await?.into_iter().flatten();
+    let shards = (ShardSet::from_count(config.get_shard_count()) - down_shards)
+        | copies.keys().copied().collect();
+    let records = try_join_all(shards.iter().map(list_records)).await?.into_iter().flatten();
+    let records = records.filter(|it| !(it.header.get_queried_shards() & down_shards).is_empty());
     let records = BTreeMap::from_iter(records.map(|record| (record.header.id, record)));
 
     let find_evidence = async |shard: ShardId| {
@@ -85,15 +88,13 @@ pub async fn decide_in_doubt(
         }
         Ok(all_evidence)
     };
-    let shards = (ShardSet::from_count(config.get_shard_count()) - down_shards)
-        | copies.keys().copied().collect();
     let mut evidence = BTreeMap::<_, Vec<_>>::new();
     for (id, found) in try_join_all(shards.iter().map(find_evidence)).await?.into_iter().flatten() {
         evidence.entry(id).or_default().push(found);
     }
     let decide_record = |(id, record): (_, TransactionRecord)| {
-        let is_committed = record.is_committed(&evidence[&id], down_shards);
-        (record, is_committed)
+        let decision = record.decide_rollback(&evidence[&id], down_shards);
+        (record, decision)
     };
     Ok(records.into_iter().map(decide_record).collect())
 }

@@ -171,16 +171,14 @@ async fn settle_lost_shard(
 /// Precedes the rollback of the `lost` shards, and returns the first sequence number of each. By that
 /// number, a shard knows to ignore what the survivors remember of it.
 ///
-/// The survivors change only if they need a lost shard to decide a transaction. They keep all outcomes.
+/// The survivors get time to decide the transactions that need no lost shard. Nothing is changed.
 pub async fn settle_without_shards(
     config: &ClusterConfig,
     lost: ShardSet,
     timeout: Duration,
 ) -> Result<BTreeMap<ShardId, u64>> {
     let settle_transactions = async |cluster: &mut Cluster| {
-        if cluster.wait_for_decisions(lost, DECISION_TIMEOUT).await? > 0 {
-            cluster.fence_shards(lost, timeout).await?;
-        }
+        cluster.wait_for_decisions(lost, DECISION_TIMEOUT).await?;
         let mut first_sequences = BTreeMap::new();
         for shard in lost.iter() {
             first_sequences.insert(shard, cluster.choose_first_sequence(shard).await?);

@@ -19,6 +19,9 @@ impl<P> Engine<P> {
             self.report_forgotten(sender, id, effects);
             return record_mark("covered_query");
         }
+        if self.report_abstention(sender, id, effects) {
+            return;
+        }
         self.resolve_tentative(id, effects);
         if !is_witness && self.is_vote_open(id) {
             record_mark("aborted_on_query");
@@ -56,12 +59,29 @@ impl<P> Engine<P> {
         if self.is_forgotten(id) {
             return record_mark("covered_accept");
         }
+        if self.report_abstention(sender, id, effects) {
+            return;
+        }
         self.schedule_tick();
         let reply = self.check_ballot(id, ballot).unwrap_or_else(|| {
             self.log_record(EngineRecord::Accepted { id, ballot, outcome }, effects);
             EngineMessage::Accepted { id, ballot }
         });
         effects.send_engine_message(sender.into(), reply, SendPolicy::AfterSync);
+    }
+
+    /// Returns whether this shard abstains.
+    fn report_abstention(
+        &mut self,
+        proposer: ShardId,
+        id: TransactionId,
+        effects: &mut impl Effects,
+    ) -> bool {
+        let recovery = self.get_transaction(id).and_then(|it| it.recovery.as_ref());
+        let Some(recovery) = recovery.filter(|it| it.is_abstaining) else { return false };
+        let message = EngineMessage::Abstained { id, lacks_record: recovery.lacks_record };
+        effects.send_engine_message(proposer.into(), message, SendPolicy::AfterSync);
+        true
     }
 
     fn get_promised_ballot(&mut self, id: TransactionId) -> Ballot {

@@ -21,7 +21,7 @@
 use varve_proto::{MonotonicTime, ShardId, ShardSet, TransactionId};
 
 use crate::coverage::record_mark;
-use crate::engine::{Phase, Transaction};
+use crate::engine::{Phase, Recovery, Transaction};
 use crate::late_vote::Proof;
 use crate::{
     Ballot, Decision, Effects, Engine, EngineMessage, EngineRecord, Header, Outcome, SendPolicy,
@@ -181,7 +181,9 @@ impl<P> Engine<P> {
         if !transaction.awaited.is_empty() {
             return;
         }
-        if transaction.recovery.as_ref().is_some_and(|state| state.promised != Ballot::default()) {
+        let has_promised =
+            |state: &Recovery| state.promised != Ballot::default() || state.is_abstaining;
+        if transaction.recovery.as_deref().is_some_and(has_promised) {
             record_mark("votes_complete_after_promise");
             return;
         }

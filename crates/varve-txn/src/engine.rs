@@ -95,6 +95,12 @@ pub(crate) enum Phase<P> {
 pub(crate) struct Recovery {
     pub(crate) promised: Ballot,
     pub(crate) accepted: Option<(Ballot, Outcome)>,
+    /// This shard has logged [`EngineRecord::Abstained`].
+    pub(crate) is_abstaining: bool,
+    /// The acceptors that have answered with [`EngineMessage::Abstained`].
+    pub(crate) abstainers: ShardSet,
+    /// This shard or one of `abstainers` is a participant without the record.
+    pub(crate) lacks_record: bool,
     pub(crate) proposer: Option<Proposer>,
     pub(crate) highest_round: u64,
     pub(crate) attempt_count: u32,
@@ -356,6 +362,9 @@ impl<P> Engine<P> {
                 self.handle_accepted(sender, id, ballot, effects)
             }
             EngineMessage::Rejected { id, promised } => self.handle_rejection(sender, id, promised),
+            EngineMessage::Abstained { id, lacks_record } => {
+                self.handle_abstention(sender, id, lacks_record, effects)
+            }
         }
     }
 
@@ -408,6 +417,15 @@ impl<P> Engine<P> {
                 self.get_or_create_transaction(id).proof = Proof::Unknown
             }
             EngineRecord::Proven { id } => self.get_or_create_transaction(id).proof = Proof::Logged,
+            EngineRecord::Abstained { id, lacks_record } => {
+                self.tables[id.coordinator.to_index()].watermark.add_exception(id.sequence);
+                let transaction = self.get_or_create_transaction(id);
+                if !matches!(transaction.phase, Phase::Decided(_)) {
+                    let recovery = transaction.recovery.get_or_insert_default();
+                    recovery.is_abstaining = true;
+                    recovery.lacks_record |= lacks_record;
+                }
+            }
         }
     }
 
@@ -439,6 +457,9 @@ impl<P> Engine<P> {
                     emit(EngineRecord::Accepted { id, ballot, outcome });
                 }
                 emit(EngineRecord::Promised { id, ballot: recovery.promised });
+                if recovery.is_abstaining {
+                    emit(EngineRecord::Abstained { id, lacks_record: recovery.lacks_record });
+                }
             }
         }
     }

@@ -131,6 +131,11 @@ pub enum EngineMessage {
     ReservationDurable {
         end: u64,
     },
+    /// Answers `Query` and `Accept` after [`EngineRecord::Abstained`]. From format 6.
+    Abstained {
+        id: TransactionId,
+        lacks_record: bool,
+    },
 }
 
 impl EngineMessage {
@@ -180,6 +185,13 @@ pub enum EngineRecord {
     /// Cancels `Tentative`.
     Proven {
         id: TransactionId,
+    },
+    /// A rollback may have lost this acceptor's votes and promises, so the others decide without it.
+    /// The transaction is unsettled, whatever an earlier record says. From format 6.
+    Abstained {
+        id: TransactionId,
+        /// It is a participant, and could not apply a commit.
+        lacks_record: bool,
     },
 }
 

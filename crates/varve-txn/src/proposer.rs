@@ -29,6 +29,7 @@
 //! | The coordinator dies | The others commit what all of them hold with a proof, and abort the rest |
 //! | A shard restarts while another is dead | All settles, except perhaps transactions that involve both. A tentative record waits for its coordinator if all other participants have restarted without logging a proof |
 //! | Two acceptors of one transaction fail together | That transaction's keys may stay locked until one returns |
+//! | An acceptor restarts from an incomplete copy | It abstains, and all other acceptors together are a quorum. They abort if it lacks the record and none has accepted a value |
 
 use std::time::Duration;
 
@@ -80,12 +81,20 @@ impl Proposer {
         header.is_quorum(self.responders) || self.has_all_survivors(header, lost)
     }
 
-    fn choose_outcome(&self, header: &Header, lost: ShardSet) -> Option<Outcome> {
+    fn choose_outcome(
+        &self,
+        header: &Header,
+        lost: ShardSet,
+        lacks_record: bool,
+    ) -> Option<Outcome> {
         if !self.has_quorum(header, lost) {
             None
         } else if let Some((_, outcome)) = self.promise.accepted {
             record_mark("chose_accepted_value");
             Some(outcome)
+        } else if lacks_record && self.has_all_survivors(header, lost) {
+            record_mark("chose_abort_for_abstainer");
+            Some(Outcome::Abort)
         } else if self.responders.contains_all(header.get_voters()) && self.promise.is_proven {
             // A participant promises only if it is prepared, and will not refuse.
             record_mark("chose_commit");
@@ -111,13 +120,9 @@ impl<P> Engine<P> {
         Some((header, transaction.recovery.get_or_insert_default()))
     }
 
-    fn get_proposer(
-        &mut self,
-        id: TransactionId,
-        ballot: Ballot,
-    ) -> Option<(Header, &mut Proposer)> {
-        let (header, recovery) = self.get_or_create_recovery(id)?;
-        Some((header, recovery.proposer.as_mut().filter(|proposer| proposer.ballot == ballot)?))
+    fn get_proposer(&mut self, id: TransactionId, ballot: Ballot) -> Option<&mut Proposer> {
+        let (_, recovery) = self.get_or_create_recovery(id)?;
+        recovery.proposer.as_mut().filter(|proposer| proposer.ballot == ballot)
     }
 
     /// Sets the next attempt after a randomized delay that doubles up to `limit`.
@@ -200,14 +205,30 @@ impl<P> Engine<P> {
     ) {
         // A restarted coordinator receives no votes. A participant's promise says the same.
         self.mark_prepared(sender, id);
-        let (reachable, lost) = (self.reachable, self.lost);
-        let Some((header, proposer)) = self.get_proposer(id, ballot) else { return };
+        let Some(proposer) = self.get_proposer(id, ballot) else { return };
         if proposer.proposal.is_some() {
             return;
         }
         proposer.responders.insert(sender);
         proposer.promise.merge(promise);
-        let Some(outcome) = proposer.choose_outcome(&header, lost) else { return };
+        self.advance_ballot(id, effects);
+    }
+
+    /// Proposes a value, or ends the recovery, if the answers so far suffice.
+    fn advance_ballot(&mut self, id: TransactionId, effects: &mut impl Effects) {
+        let (reachable, lost) = (self.reachable, self.lost);
+        let Some((header, recovery)) = self.get_or_create_recovery(id) else { return };
+        let (lost, lacks_record) = (lost | recovery.abstainers, recovery.lacks_record);
+        let Some(proposer) = &mut recovery.proposer else { return };
+        if let Some(outcome) = proposer.proposal {
+            if proposer.has_quorum(&header, lost) {
+                record_mark("ballot_succeeded");
+                self.finish_recovery(id, outcome, effects);
+            }
+            return;
+        }
+        let Some(outcome) = proposer.choose_outcome(&header, lost, lacks_record) else { return };
+        let ballot = proposer.ballot;
         proposer.proposal = Some(outcome);
         proposer.responders = ShardSet::EMPTY;
         let message = EngineMessage::Accept { id, ballot, outcome };
@@ -225,15 +246,24 @@ impl<P> Engine<P> {
         ballot: Ballot,
         effects: &mut impl Effects,
     ) {
-        let lost = self.lost;
-        let Some((header, proposer)) = self.get_proposer(id, ballot) else { return };
-        let Some(outcome) = proposer.proposal else { return };
-        proposer.responders.insert(sender);
-        if !proposer.has_quorum(&header, lost) {
-            return;
+        if let Some(proposer) = self.get_proposer(id, ballot).filter(|it| it.proposal.is_some()) {
+            proposer.responders.insert(sender);
+            self.advance_ballot(id, effects);
         }
-        record_mark("ballot_succeeded");
-        self.finish_recovery(id, outcome, effects);
+    }
+
+    pub(crate) fn handle_abstention(
+        &mut self,
+        sender: ShardId,
+        id: TransactionId,
+        lacks_record: bool,
+        effects: &mut impl Effects,
+    ) {
+        let Some((_, recovery)) = self.get_or_create_recovery(id) else { return };
+        record_mark("acceptor_abstained");
+        recovery.abstainers.insert(sender);
+        recovery.lacks_record |= lacks_record;
+        self.advance_ballot(id, effects);
     }
 
     pub(crate) fn is_proposing(&mut self, id: TransactionId) -> bool {

@@ -37,6 +37,13 @@ impl Watermark {
         sequence < self.end && !self.exceptions.contains(&sequence)
     }
 
+    /// Only a rollback shrinks the set.
+    pub(crate) fn add_exception(&mut self, sequence: u64) {
+        if sequence < self.end {
+            self.exceptions.insert(sequence);
+        }
+    }
+
     /// `announcement.start` must not exceed `self.end`.
     fn merge(&mut self, announcement: &SettledRange) {
         let SettledRange { start, end, exceptions } = announcement;

@@ -1,15 +1,15 @@
 //! The restart of shards from copies that lack changes, for `varve recover`.
 //!
-//! The other shards first decide their own transactions with these shards. Usually they already have, and
-//! nothing changes before the first shard's entry in the cluster map does. Otherwise, and before format 6,
-//! they first refuse all present copies, so that an interrupted command must be repeated. That loses
-//! nothing more: it then takes the longest log.
+//! Nothing changes before the first shard's entry in the cluster map does. That shard refuses all present
+//! copies of the others, so a command that is interrupted after it must be repeated. That loses nothing
+//! more: it then takes the longest log. Before format 6, the serving shards first refuse those copies, and
+//! decide their transactions without them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use anyhow::Context;
-use varve_core::{Action, Replacement, Rollback, TransactionRecord};
+use varve_core::{Action, Replacement, Rollback, RollbackOutcomes, TransactionRecord};
 use varve_fsck::{decide_in_doubt, retire_disk, settle_without_shards};
 use varve_net::{AdminConnection, AdminRequest, ClusterId};
 use varve_proto::ShardSet;
@@ -56,19 +56,16 @@ pub(super) async fn roll_back_shards(
             "Before `varve upgrade finalize`, the copies' transactions in doubt all abort.\n",
         )?;
     }
-    let aborted = decisions.iter().filter(|(_, is_committed)| !is_committed);
+    let aborted = decisions.iter().filter(|(_, decision)| !decision.is_committed);
     write_stdout(String::from_iter(aborted.filter_map(|(record, _)| describe_abort(record))))?;
 
     for recovery in recoveries {
         let Recovery { shard, server, .. } = **recovery;
-        let committed_ids =
-            BTreeSet::from_iter(decisions.iter().filter_map(|(it, is_committed)| {
-                (*is_committed && it.header.participants.contains(shard)).then_some(it.header.id)
-            }));
+        let outcomes = RollbackOutcomes::select_for_shard(shard, &decisions);
         let first_sequence =
             first_sequences.get(&shard).copied().unwrap_or(Replacement::SEQUENCE_GAP);
         let replacement = Replacement { incarnation, first_sequence };
-        let rollback = Rollback { replacement, fenced_shards: down_shards, committed_ids };
+        let rollback = Rollback { replacement, fenced_shards: down_shards, outcomes };
         // On one connection, because a restart of the server forgets the rollback.
         let send_requests = async {
             let mut connection =

@@ -2,7 +2,9 @@
 
 use varve_cluster::testing::{TestCluster, expect_failure, wait_until};
 use varve_cluster::{ClusterSpecification, LocalCluster, Redundancy, Signal};
+use varve_net::Faults;
 use varve_proto::{MetadataServerId, MetadataServerSet, ShardId};
+use varve_replica::GroupEntry;
 
 use crate::damaged_stores::{assert_files_exist, create_files, find_table, flip_bit, is_healthy};
 use crate::support::*;
@@ -343,7 +345,11 @@ fn only_copy_from_a_server_that_had_not_stopped_needs_the_operators_confirmation
 }
 
 /// Leaves shard 0 with one running copy, which lacks `/directory/later`. Returns its other servers.
-fn lose_quorum_of_first_shard(cluster: &TestCluster) -> MetadataServerSet {
+/// `prepare_loss` gets them while they run, and returns the servers that restart with their failure.
+fn lose_quorum_of_first_shard(
+    cluster: &TestCluster,
+    prepare_loss: impl FnOnce(MetadataServerSet) -> MetadataServerSet,
+) -> MetadataServerSet {
     let [outdated, first, second] = get_first_targets(cluster);
     cluster.kill_server(outdated).unwrap();
     wait_for_redundancy(cluster, "the server has left its sets", |redundancy| {
@@ -351,13 +357,14 @@ fn lose_quorum_of_first_shard(cluster: &TestCluster) -> MetadataServerSet {
     });
     cluster.run_successfully(["touch", "/directory/later"]);
     let members = MetadataServerSet::from_iter([first, second]);
-    cluster.kill_running_servers(members).unwrap();
-    cluster.start_server(outdated).unwrap();
+    let restarted_servers = prepare_loss(members);
+    cluster.kill_running_servers(members | restarted_servers).unwrap();
+    cluster.start_metadata_servers(restarted_servers | outdated.into()).unwrap();
     members
 }
 
 /// Leaves the shards as after a `recover` that has sent the survivors its requests and was then killed, and
-/// starts all servers with intact disks. `needs_fence` stands for a transaction that the survivors cannot decide.
+/// starts all servers with intact disks. `needs_fence` stands for the restart of another lost shard.
 fn interrupt_recovery(needs_fence: bool) -> TestCluster {
     let cluster = start_settled_cluster(6);
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
@@ -365,7 +372,12 @@ fn interrupt_recovery(needs_fence: bool) -> TestCluster {
         let status = cluster.run_command(["status", "--json"]).expect_json();
         status["servers"].as_array().unwrap().iter().all(|it| it["unsettled_count"] == 0)
     });
-    let members = lose_quorum_of_first_shard(&cluster);
+    let members = lose_quorum_of_first_shard(&cluster, |_| MetadataServerSet::EMPTY);
+    abandon_recovery(&cluster, members, needs_fence);
+    cluster
+}
+
+fn abandon_recovery(cluster: &TestCluster, members: MetadataServerSet, needs_fence: bool) {
     let report = cluster.run_command(["recover"]).stdout;
     let numbers = report.lines().filter_map(|it| it.strip_prefix("Shard ")?.split(' ').next());
     let lost_shards = numbers.map(|it| ShardId(it.parse().unwrap())).collect();
@@ -377,7 +389,58 @@ fn interrupt_recovery(needs_fence: bool) -> TestCluster {
         }
     });
     members.iter().for_each(|server| cluster.launch_server(server.into()).unwrap());
-    cluster
+}
+
+/// Only shard 0 can tell whether the returned directory gets the entry `new`, and its running copy lacks that
+/// transaction.
+fn lose_quorum_during_a_transaction() -> (TestCluster, MetadataServerSet, String) {
+    let cluster = start_settled_cluster(8);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    for shard in 0..8 {
+        cluster.run_successfully([
+            "mkdir",
+            "--servers",
+            &shard.to_string(),
+            &format!("/on-{shard}"),
+        ]);
+    }
+    let mut parent = String::new();
+    let members = lose_quorum_of_first_shard(&cluster, |members| {
+        let redundancy = fetch_redundancy(&cluster);
+        let all_servers = cluster.list_metadata_servers().unwrap();
+        let servers = MetadataServerSet::from_iter(
+            all_servers.iter().filter(|server| cluster.get_pid(*server).is_some()),
+        );
+        let survives = |it: &GroupEntry| {
+            (servers - members).iter().filter(|id| it.has_member(*id)).count() >= 2
+        };
+        let shard = redundancy.map.groups.iter().rposition(survives).unwrap();
+        parent = format!("/on-{shard}");
+        for server in servers.iter() {
+            let faults = Faults { is_withholding_outcomes: true, ..Faults::default() };
+            cluster.set_faults(server, faults).unwrap();
+        }
+        let arguments = ["mkdir", "--servers", "0", "--timeout", "2", &format!("{parent}/new")];
+        cluster.run_command(arguments).expect_failure(75, &[]);
+        servers - members
+    });
+    (cluster, members, parent)
+}
+
+#[test]
+fn interrupted_recovery_leaves_an_undecided_transaction_to_the_intact_copies() {
+    let (cluster, members, parent) = lose_quorum_during_a_transaction();
+    abandon_recovery(&cluster, members, false);
+    assert_eq!(cluster.run_successfully(["ls", "--timeout", "120", "/directory"]), "later\n");
+    cluster.run_successfully(["mkdir", "-p", "--timeout", "120", &format!("{parent}/new/inner")]);
+}
+
+#[test]
+fn recovery_aborts_an_undecided_transaction_that_its_copy_lacks() {
+    let (cluster, _, parent) = lose_quorum_during_a_transaction();
+    run_recovery_until(&cluster, &[], "Recovered");
+    assert_eq!(cluster.run_successfully(["ls", "--timeout", "120", &parent]), "");
+    cluster.run_successfully(["mkdir", "--timeout", "120", &format!("{parent}/new")]);
 }
 
 #[test]

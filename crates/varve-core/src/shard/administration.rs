@@ -1,19 +1,21 @@
 //! The calls of administrators, monitoring and tests. Serving requests needs none of them.
 
+use std::collections::BTreeSet;
+
 use varve_namespace::Action;
 use varve_proto::{
     DataRepairStatus, DataServerId, DataSettings, EpochFilter, HoldClock, InodeId, LogPosition,
     QueueReason, ReclaimBatch, ReclaimStep, SessionId, ShardCounters, ShardId, ShardStatus,
 };
 use varve_txn::coverage::record_mark;
-use varve_txn::{Effects, EngineRecord, Outcome, SettledRange};
+use varve_txn::{Effects, EngineRecord, Header, Outcome, SettledRange};
 
 use super::ShardStateMachine;
 use crate::context::Context;
 use crate::maintenance::{attempt_repair, get_lost_peer_status, reclaim_files};
 use crate::{
     ClusterSnapshotState, LatencyHistogram, LogRecord, LostPeerStatus, RepairStatus, Replacement,
-    Rollback,
+    Rollback, RollbackOutcomes, TransactionRecord,
 };
 
 impl ShardStateMachine {
@@ -256,32 +258,47 @@ impl ShardStateMachine {
         self.log_engine_record(replacement.create_settled_record(peer));
     }
 
-    /// Continues from a copy that lacks durable records, once no other shard has an undecided transaction
-    /// with one of the fenced shards. This shard then never answers for an earlier transaction, and reuses
-    /// no sequence number or session. Call it before any peer or client connects.
+    /// Continues from a copy that lacks durable records, once `rollback` has each transaction with
+    /// this shard that another has not decided. This shard then never votes on an earlier transaction, and
+    /// reuses no sequence number or session. Call it before any peer or client connects.
     pub fn log_rollback(&mut self, rollback: Rollback) {
         assert!(!self.is_serving(), "shard {} is already serving", self.context.id);
-        let Rollback { mut replacement, fenced_shards, committed_ids } = rollback;
+        let Rollback { mut replacement, fenced_shards, outcomes } = rollback;
+        let RollbackOutcomes { committed_ids, undecided_headers } = outcomes;
+        let undecided_ids = BTreeSet::from_iter(undecided_headers.iter().map(|header| header.id));
+        let create_settled_record = |coordinator, start, end| {
+            let ids = undecided_ids.iter().filter(|id| id.coordinator == coordinator);
+            let exceptions = ids.map(|id| id.sequence).filter(|it| *it < end).collect();
+            EngineRecord::Settled {
+                coordinator,
+                announcement: SettledRange { start, end, exceptions },
+            }
+        };
         let next_sequence = self.context.database.engine.get_next_id().sequence;
         replacement.first_sequence =
             replacement.first_sequence.max(next_sequence + Replacement::SEQUENCE_GAP);
         let prepared = self.context.database.engine.iterate_prepared();
-        for id in Vec::from_iter(prepared.map(|prepared| prepared.record.header.id)) {
+        let prepared_ids = BTreeSet::from_iter(prepared.map(|prepared| prepared.record.header.id));
+        for &id in prepared_ids.difference(&undecided_ids) {
             record_mark("prepared_transaction_rolled_back");
             let outcome =
                 if committed_ids.contains(&id) { Outcome::Commit } else { Outcome::Abort };
             self.log_engine_record(EngineRecord::Outcome { id, outcome });
             self.run_ready_work();
             // The true outcome may differ, so this one is forgotten before a peer can ask for it.
-            let announcement =
-                SettledRange { start: id.sequence, end: id.sequence + 1, exceptions: Vec::new() };
-            self.log_engine_record(EngineRecord::Settled {
-                coordinator: id.coordinator,
-                announcement,
-            });
+            self.log_engine_record(create_settled_record(
+                id.coordinator,
+                id.sequence,
+                id.sequence + 1,
+            ));
         }
         self.log_engine_record(EngineRecord::NextSequence(replacement.first_sequence));
-        self.log_engine_record(replacement.create_settled_record(self.context.id));
+        self.log_engine_record(create_settled_record(
+            self.context.id,
+            0,
+            replacement.first_sequence,
+        ));
+        undecided_headers.into_iter().for_each(|header| self.log_abstention(header));
         for peer in (fenced_shards - self.context.id.into()).iter() {
             assert!(self.fence_peer(peer, replacement), "shard {peer} is connected");
         }
@@ -300,6 +317,21 @@ impl ShardStateMachine {
         outbox.append_record(&LogRecord::Started { incarnation });
         outbox.mark_transaction_end();
         outbox.request_flush();
+    }
+
+    fn log_abstention(&mut self, header: Header) {
+        let (id, shard) = (header.id, self.context.id);
+        let Context { database, outbox, now, .. } = &mut self.context;
+        let lacks_record =
+            header.participants.contains(shard) && !database.engine.is_prepared_or_decided(id);
+        if lacks_record && id.coordinator == shard {
+            // With a record that has no steps, it learns the outcome and settles the transaction.
+            let (time, caller, steps) = (now.wall, Default::default(), Vec::new());
+            let record = TransactionRecord { header, time, age: 0, request: None, caller, steps };
+            outbox.append_record(&LogRecord::Transaction(record.clone()));
+            database.add_prepared(record, Default::default(), None, outbox);
+        }
+        self.log_engine_record(EngineRecord::Abstained { id, lacks_record });
     }
 
     fn log_engine_record(&mut self, record: EngineRecord) {

@@ -176,7 +176,7 @@ fn shard_that_is_rolled_back_to_an_old_copy_settles_with_its_peers() {
         cluster.replace_disk(lost.to_unreplicated_server(), copy);
         cluster.apply_fault(Fault::StartServer(lost.to_unreplicated_server()));
         let rollback =
-            Rollback { replacement, fenced_shards: lost.into(), committed_ids: Default::default() };
+            Rollback { replacement, fenced_shards: lost.into(), outcomes: Default::default() };
         cluster.update_state_machine(lost, |shard| shard.log_rollback(rollback));
 
         tasks.extend(start_callers(&mut cluster, &workload));

@@ -1,7 +1,12 @@
 //! `varve recover` from a copy that counts as incomplete: its transactions in doubt, and interruptions.
 
+use std::collections::BTreeMap;
+
 use fastrand::Rng;
-use varve_core::{Replacement, Replay, Rollback, StoreReader};
+use varve_core::{
+    Replacement, Replay, Rollback, RollbackDecision, RollbackOutcomes, StoreReader,
+    TransactionRecord,
+};
 use varve_proto::{Change, DirectoryHandle, MetadataServerId, ShardId, ShardSet};
 use varve_replica::{GroupId, ReplicationRequest};
 use varve_sim::{Cluster, ClusterConfig, Disk, Fault, PROGRESS_TIMEOUT, Task};
@@ -46,21 +51,131 @@ fn roll_back(cluster: &mut Cluster, lost: ShardId, disk: Disk, is_fenced: bool) 
     cluster.replace_disk(lost.to_unreplicated_server(), disk);
     cluster.apply_fault(Fault::StartServer(lost.to_unreplicated_server()));
 
-    let mut records = replay_replica(cluster, lost).0.list_in_doubt();
-    let record_count = records.len();
-    records.retain(|record| {
-        let find_evidence = |shard| {
-            let (mut replay, store) = replay_replica(cluster, shard);
-            (shard, replay.find_evidence(record, store))
-        };
-        let evidence = Vec::from_iter(record.header.participants.iter().map(find_evidence));
-        record.is_committed(&evidence, lost.into())
-    });
-    let committed_ids = records.iter().map(|record| record.header.id).collect();
-    let rollback = Rollback { replacement, fenced_shards: lost.into(), committed_ids };
+    let decisions = decide_in_doubt(cluster, lost.into());
+    let outcomes = RollbackOutcomes::select_for_shard(lost, &decisions);
+    let commit_count = outcomes.committed_ids.len();
+    let rollback = Rollback { replacement, fenced_shards: lost.into(), outcomes };
     assert_eq!(Rollback::decode(&rollback.encode()).unwrap(), rollback);
     cluster.update_state_machine(lost, |shard| shard.log_rollback(rollback));
-    [records.len(), record_count - records.len()]
+    [commit_count, decisions.len() - commit_count]
+}
+
+/// Acts like `varve_fsck::decide_in_doubt`. All servers run.
+fn decide_in_doubt(
+    cluster: &Cluster,
+    lost: ShardSet,
+) -> Vec<(TransactionRecord, RollbackDecision)> {
+    let shards = cluster.get_all_shards().iter();
+    let records = shards.flat_map(|shard| replay_replica(cluster, shard).0.list_in_doubt());
+    let records = records.filter(|it| !(it.header.get_queried_shards() & lost).is_empty());
+    let records = BTreeMap::from_iter(records.map(|record| (record.header.id, record)));
+    let decide_record = |record: TransactionRecord| {
+        let find_evidence = |shard| {
+            let (mut replay, store) = replay_replica(cluster, shard);
+            (shard, replay.find_evidence(&record, store))
+        };
+        let evidence = Vec::from_iter(record.header.participants.iter().map(find_evidence));
+        let decision = record.decide_rollback(&evidence, lost);
+        (record, decision)
+    };
+    records.into_values().map(decide_record).collect()
+}
+
+/// Runs a recovery of the stopped shards of `copies`, which ends after `restart_count` of them. Returns the
+/// participants of each transaction in doubt.
+fn run_recovery(
+    cluster: &mut Cluster,
+    copies: &[(ShardId, &Disk)],
+    restart_count: usize,
+    random: &mut Rng,
+) -> Vec<ShardSet> {
+    let lost = ShardSet::from_iter(copies.iter().map(|(shard, _)| *shard));
+    let start_copy = |cluster: &mut Cluster, &(shard, disk): &(ShardId, &Disk)| {
+        cluster.replace_disk(shard.to_unreplicated_server(), disk.copy_disk());
+        cluster.apply_fault(Fault::StartServer(shard.to_unreplicated_server()));
+    };
+    cluster.run_for(5 * SECOND);
+    flush_logs(cluster, cluster.get_all_shards() - lost);
+    copies.iter().for_each(|copy| start_copy(cluster, copy));
+    let decisions = decide_in_doubt(cluster, lost);
+    let incarnation = random.u64(..);
+    let first_sequence = lost.iter().map(|it| choose_first_sequence(cluster, it)).max().unwrap();
+    lost.iter().for_each(|it| cluster.apply_fault(Fault::CutPower(it.to_unreplicated_server())));
+    for copy @ &(shard, _) in &copies[..restart_count] {
+        start_copy(cluster, copy);
+        let rollback = Rollback {
+            replacement: Replacement { incarnation, first_sequence },
+            fenced_shards: lost,
+            outcomes: RollbackOutcomes::select_for_shard(shard, &decisions),
+        };
+        assert_eq!(Rollback::decode(&rollback.encode()).unwrap(), rollback);
+        cluster.update_state_machine(shard, |it| it.log_rollback(rollback));
+        flush_logs(cluster, shard.into());
+        cluster.run_events(1 << random.usize(..10), || false);
+        // The abstentions replay, from the log or from a checkpoint.
+        if random.bool() {
+            if random.bool() {
+                cluster.write_checkpoint(shard);
+            }
+            cluster.apply_fault(Fault::CutPower(shard.to_unreplicated_server()));
+            cluster.apply_fault(Fault::StartServer(shard.to_unreplicated_server()));
+        }
+    }
+    decisions.iter().map(|(record, _)| record.header.participants).collect()
+}
+
+/// Two shards fail under load, with transactions that the others cannot decide. The second has an old copy
+/// at first, and its intact one after the interruption.
+#[test]
+fn recovery_that_is_interrupted_at_any_step_leaves_every_transaction_whole() {
+    for seed in 0..600 {
+        let mut random = Rng::with_seed(seed);
+        let shard_count = random.u8(3..=5);
+        let (mut cluster, workload) = start_workload(shard_count, seed);
+        let mut shards = Vec::from_iter((0..shard_count).map(ShardId));
+        random.shuffle(&mut shards);
+        let (first, second) = (shards[0], shards[1]);
+        let copy_disk =
+            |it: &Cluster, id: ShardId| it.get_disk(id.to_unreplicated_server()).copy_disk();
+        let tasks = start_callers(&mut cluster, &workload);
+        cluster.run_events(random.usize(100..1500), || false);
+        let old_disk = copy_disk(&cluster, second);
+        cluster.run_events(1 << random.usize(..9), || false);
+        let failed_count = random.usize(2..=shards.len());
+        let servers =
+            Vec::from_iter(shards[..failed_count].iter().map(|it| it.to_unreplicated_server()));
+        servers.iter().for_each(|server| cluster.apply_fault(Fault::CutPower(*server)));
+        servers[2..].iter().for_each(|server| cluster.apply_fault(Fault::StartServer(*server)));
+        let [first_disk, second_disk] = [first, second].map(|it| copy_disk(&cluster, it));
+
+        let restart_count = seed as usize % 3;
+        let copies = [(first, &first_disk), (second, &old_disk)];
+        let in_doubt = run_recovery(&mut cluster, &copies, restart_count, &mut random);
+        let has_used_old_copy = match restart_count {
+            0 => {
+                for (server, disk) in servers.iter().zip([first_disk, second_disk]) {
+                    cluster.replace_disk(*server, disk);
+                    cluster.apply_fault(Fault::StartServer(*server));
+                }
+                false
+            }
+            1 => {
+                run_recovery(&mut cluster, &[(second, &second_disk)], 1, &mut random);
+                in_doubt.iter().any(|it| it.contains(first) && it.contains(second))
+            }
+            _ => true,
+        };
+        let is_finished = |_: &Cluster| tasks.iter().all(Task::is_finished);
+        assert!(cluster.run_until(PROGRESS_TIMEOUT, is_finished), "seed {seed}");
+        cluster.wait_until_settled();
+        assert!(has_used_old_copy || list_findings(&mut cluster).is_empty(), "seed {seed}");
+    }
+    let marks = varve_txn::coverage::take_marks();
+    for name in
+        ["acceptor_abstained", "chose_abort_for_abstainer", "chose_commit_without_lost_disk"]
+    {
+        assert!(marks.get(name).is_some_and(|count| *count >= 10), "{name}: {marks:?}");
+    }
 }
 
 #[test]
@@ -171,11 +286,11 @@ fn shard_whose_server_restarts_during_a_rollback_serves_only_with_one() {
         members.iter().for_each(|server| cluster.apply_fault(Fault::CutPower(*server)));
         let force_recovery = |cluster: &mut Cluster| {
             let replacement = Replacement { incarnation: 7, first_sequence: 0 };
-            let (fenced_shards, committed_ids) = (ShardSet::from(shard), Default::default());
+            let (fenced_shards, outcomes) = (ShardSet::from(shard), Default::default());
             cluster.prepare_rollback(
                 source,
                 shard,
-                Rollback { replacement, fenced_shards, committed_ids },
+                Rollback { replacement, fenced_shards, outcomes },
             );
             let version = cluster.get_map().groups[0].version;
             let request = ReplicationRequest::ForceRecovery { group, version, starts_empty: false };
