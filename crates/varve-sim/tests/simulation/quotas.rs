@@ -559,6 +559,45 @@ fn dead_server_stops_no_other_shard_and_learns_the_limits_that_it_missed() {
 }
 
 #[test]
+fn half_of_the_shards_use_half_of_the_remainder_during_a_partition() {
+    let mut cluster = start_with_project(1, 1);
+    set_limits(&mut cluster, PROJECT, None, Some(109));
+    let directories = [0, 1, 2, 3].map(|index| {
+        cluster.create_file(&format!("/project/{index}/first"));
+        let path = format!("/project/{index}");
+        cluster.run_task(0, async move |it| it.resolve_directory(path).await.unwrap())
+    });
+    // Each shard learns the others' usage.
+    set_limits(&mut cluster, PROJECT, None, Some(9));
+    (0..4).for_each(|index| _ = fill_directory(&mut cluster, &format!("/project/{index}/none")));
+    set_limits(&mut cluster, PROJECT, None, Some(109));
+    let set_partition = |cluster: &mut Cluster, is_blocked| {
+        for (source, destination) in (0..4).flat_map(|it| (0..4).map(move |other| (it, other))) {
+            if source / 2 != destination / 2 {
+                let [source, destination] =
+                    [source, destination].map(|index| Machine::Server(MetadataServerId(index)));
+                cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked });
+            }
+        }
+        cluster.run_for(5 * SECOND);
+    };
+    let fill_shard = |cluster: &mut Cluster, index: usize, prefix: &str| {
+        let refusal = (0..).find_map(|count| {
+            let name = create_name(&format!("{prefix}-{count}"));
+            Some((cluster.run_change(build_create(directories[index], name)).err()?, count))
+        });
+        let (error, count) = refusal.unwrap();
+        assert_eq!(error, Errno::EDQUOT);
+        count
+    };
+    set_partition(&mut cluster, true);
+    assert_eq!([0, 1, 2, 3].map(|index| fill_shard(&mut cluster, index, "split")), [50, 0, 50, 0]);
+    set_partition(&mut cluster, false);
+    cluster.run_task(0, async |client| client.unlink("/project/2/first").await.unwrap());
+    assert_eq!(fill_shard(&mut cluster, 0, "healed"), 1);
+}
+
+#[test]
 fn limits_survive_a_restart_with_and_without_a_checkpoint() {
     let mut cluster = start_with_project(1, 1);
     for limit in [10, 20] {
