@@ -312,8 +312,10 @@ impl Checker<'_> {
         results: &mut Results,
     ) -> Result<bool> {
         let (inode, copy) = (object.id.inode, CopyId { server, object_index: object.id.index });
-        let has_later_epoch =
-            object.epoch > data.fencing.epoch || object.committed_time > data.lease.committed_time;
+        // Such an object refuses the epoch of each repair, and the check of its inode reports the loss.
+        let is_fenced = object.is_damaged && object.epoch < data.fencing.epoch;
+        let has_later_epoch = object.epoch > data.fencing.epoch
+            || object.committed_time > data.lease.committed_time && !is_fenced;
         if !has_later_epoch && !exceeds_size(&object, copy, data, size) {
             return Ok(false);
         } else if has_later_epoch || !self.options.deletes_orphans {
