@@ -226,3 +226,8 @@ It read the usage directly after a write, which may get the exclusive lease and 
 
 Reads and writes now give `EIO` if their file has lost writes for which an unlock has not waited (seed 4090000000041). The seeds accept that error only in a run in which a shard has found such a loss,
 and count the call as cancelled. The last reader syncs first if any unlock has marked a lease. Workloads, seeds and the checks of contents are unchanged.
+### A sync's `EIO` in the file seeds
+
+Stricter. A handle may report two losses for each unresponsive period of a node that has opened its file for writing. One would be exact,
+but seed 4080000000007 showed a second report of one lease after a `ChangeCopies`: `LostLease` has the content digest, which such a change alters (from reading). A node with an unfinished create counts for every file,
+because that create may have left it a lease: four of about 1,100 seeds showed such a report.

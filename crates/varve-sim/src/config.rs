@@ -1,5 +1,6 @@
 //! The parameters of a simulated cluster, and their randomization.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -9,6 +10,11 @@ use varve_host::HostSettings;
 use varve_proto::MetadataServerId;
 
 use crate::random::RandomExt;
+use crate::snapshot_load::SNAPSHOT_SEED_OFFSET;
+
+/// The seeds at these offsets from each kind's first one run in the format that an upgraded cluster keeps
+/// until `varve upgrade finalize`.
+pub const PREVIOUS_FORMAT_SEED_OFFSETS: Range<u64> = 30_000_000_000..40_000_000_000;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -114,6 +120,12 @@ impl ClusterConfig {
 
     pub fn get_client_count(&self) -> usize {
         self.client_options.len()
+    }
+
+    pub(crate) fn select_format(&mut self, seed: u64) {
+        if PREVIOUS_FORMAT_SEED_OFFSETS.contains(&(seed % SNAPSHOT_SEED_OFFSET)) {
+            self.active_version = varve_proto::MIN_ACTIVE_VERSION;
+        }
     }
 
     /// Returns a random configuration in which a healthy cluster can still make progress.

@@ -161,6 +161,7 @@ impl FileRun {
     fn start_run(seed: u64, is_tracing: bool) -> Self {
         let mut random = Rng::with_seed(seed);
         let mut config = ClusterConfig { is_tracing, ..draw_config(&mut random) };
+        config.select_format(seed);
         if seed.is_multiple_of(3) {
             config.min_append_streak = 1;
         }

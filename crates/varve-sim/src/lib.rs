@@ -38,7 +38,7 @@ mod time;
 pub use audit::{LogAudit, LoggedTransaction};
 pub use campaign::{CampaignReport, run_campaign};
 pub use cluster::{Cluster, PROGRESS_TIMEOUT, Task};
-pub use config::ClusterConfig;
+pub use config::{ClusterConfig, PREVIOUS_FORMAT_SEED_OFFSETS};
 pub use data_server::DataFault;
 pub use description::decode_all;
 pub use disk::{Disk, DiskSpace, MemoryStore};

@@ -169,6 +169,7 @@ impl Run {
     fn start_run(seed: u64, is_tracing: bool) -> Self {
         let mut random = Rng::with_seed(seed);
         let mut config = ClusterConfig { is_tracing, ..ClusterConfig::draw_config(&mut random) };
+        config.select_format(seed);
         if seed >= FIRST_REPLICATED_SEED {
             config.draw_replication(&mut random);
         } else if seed >= FIRST_LATE_VOTE_SEED {

@@ -250,7 +250,7 @@ impl Caller {
         let options = if is_writable { OpenOptions::READ_WRITE } else { OpenOptions::READ };
         let file = match client.open(path, options).await {
             Err(error) if error == Errno::ENOENT && is_writable => {
-                client.create_and_open(path, 0o666).await?
+                self.history.record_create(self.node, client.create_and_open(path, 0o666)).await?
             }
             result => result?,
         };
@@ -260,6 +260,9 @@ impl Caller {
             inode: file.get_handle().inode,
             has_timeout: client.get_timeout().is_some(),
         };
+        if is_writable {
+            self.history.record_writable_open(handle);
+        }
         self.open_file = Some(OpenFile { file, handle, is_writable, next_read_offset: 0 });
         if self.node == FINAL_NODE && has_mark("writes_required") {
             // A file that lacks such writes is readable once that is reported.

@@ -1,7 +1,7 @@
 //! The calls of one run, for the byte-level model.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use varve_check::coherence::{FileCall, FileOperation, check_file_history};
@@ -36,6 +36,12 @@ pub(super) struct History {
     modify_times: RefCell<BTreeMap<InodeId, BTreeMap<usize, Timestamp>>>,
     unresponsive_periods: RefCell<Vec<FileCall>>,
     evicted_nodes: RefCell<Vec<usize>>,
+    /// Each file with each node that has opened it for writing.
+    writable_opens: RefCell<BTreeSet<(InodeId, usize)>>,
+    /// By node, the creates that have returned no file. Each may have left it a lease on any file.
+    unfinished_create_counts: RefCell<BTreeMap<usize, usize>>,
+    /// By `Handle::number`, the syncs that have given `EIO`.
+    loss_report_counts: RefCell<BTreeMap<u64, usize>>,
     pub has_filled_disk: Cell<bool>,
     /// A create may give `ENOSPC`, but no call on an open file.
     pub has_filled_shard: Cell<bool>,
@@ -135,9 +141,7 @@ impl History {
                 assert!(is_expected, "a write of {handle:?} has returned without its space");
             }
             Err(error) if error == Errno::EIO && call.operation == FileOperation::Sync => {
-                let is_expected = !self.unresponsive_periods.borrow().is_empty();
-                assert!(is_expected, "{handle:?} reports a loss, but no node has expired");
-                record_mark("sync_reported_foreign_loss");
+                self.check_loss_report(handle)
             }
             Err(error) if error == Errno::EDQUOT && self.byte_limit.get().is_some() => {
                 use FileOperation::{Append, Truncate, Write};
@@ -150,6 +154,41 @@ impl History {
             }
             Err(error) => self.check_error(handle.node, handle.has_timeout, &error),
         }
+    }
+
+    pub(super) async fn record_create<T>(
+        &self,
+        node: usize,
+        create: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        *self.unfinished_create_counts.borrow_mut().entry(node).or_default() += 1;
+        let result = create.await;
+        if matches!(result, Ok(_) | Err(Error::Errno(Errno::EEXIST))) {
+            *self.unfinished_create_counts.borrow_mut().entry(node).or_default() -= 1;
+        }
+        result
+    }
+
+    pub(super) fn record_writable_open(&self, handle: Handle) {
+        self.writable_opens.borrow_mut().insert((handle.inode, handle.node));
+    }
+
+    /// Panics unless an expired writer of its file explains that `handle` reports a loss. A change of the
+    /// file's copies can cause a second report.
+    fn check_loss_report(&self, handle: Handle) {
+        let (periods, opens) = (self.unresponsive_periods.borrow(), self.writable_opens.borrow());
+        let create_counts = self.unfinished_create_counts.borrow();
+        let is_writer =
+            |node| opens.contains(&(handle.inode, node)) || create_counts.get(&node) > Some(&0);
+        let expiry_count = periods.iter().filter(|period| is_writer(period.node)).count();
+        let mut report_counts = self.loss_report_counts.borrow_mut();
+        let count = report_counts.entry(handle.number).or_default();
+        *count += 1;
+        assert!(
+            *count <= 2 * expiry_count,
+            "{handle:?} reports loss {count}, but its file's writers have expired {expiry_count} times"
+        );
+        record_mark("sync_reported_foreign_loss");
     }
 
     /// Adds the `results` that a snapshot has of `inode`, as calls that lasted for all of `period`.

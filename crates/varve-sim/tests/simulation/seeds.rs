@@ -2,7 +2,13 @@
 
 use std::num::NonZeroUsize;
 
-use varve_sim::{run_campaign, run_seed};
+use varve_sim::{
+    FIRST_ADMINISTRATION_SEED, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_LATE_VOTE_SEED,
+    FIRST_MIRROR_SEED, FIRST_REPLICATED_SEED, FIRST_SNAPSHOT_SEED, FIRST_STORAGE_SEED,
+    PREVIOUS_FORMAT_SEED_OFFSETS, SNAPSHOT_SEED_OFFSET, run_campaign, run_seed,
+};
+
+use crate::file_support::check_seeds;
 
 const SEED_COUNT: u64 = 2000;
 
@@ -75,6 +81,24 @@ fn quick_seeds_pass_and_reach_every_recovery_branch() {
     let missing: Vec<_> =
         EXPECTED_MARKS.iter().filter(|name| !report.marks.contains_key(*name)).collect();
     assert!(missing.is_empty(), "no seed reached {missing:?}");
+}
+
+#[test]
+fn seeds_of_each_kind_pass_in_the_previous_format() {
+    for first_seed in [
+        0,
+        SNAPSHOT_SEED_OFFSET,
+        FIRST_LATE_VOTE_SEED,
+        FIRST_REPLICATED_SEED,
+        FIRST_ADMINISTRATION_SEED,
+        FIRST_STORAGE_SEED,
+        FIRST_FILE_SEED,
+        FIRST_MIRROR_SEED,
+        FIRST_INLINE_SEED,
+        FIRST_SNAPSHOT_SEED,
+    ] {
+        check_seeds(first_seed + PREVIOUS_FORMAT_SEED_OFFSETS.start, 30, &[]);
+    }
 }
 
 #[test]
