@@ -11,12 +11,14 @@ That walk uses neither parents nor link counts. Modified inodes are still found 
 | Rejected option | Why |
 |---|---|
 | Compare all names once after each recovery | The faults stay until the repair, so the second run misses changes again |
-| Compare all names until the repair | Nothing durable records a repair |
 | The repair deletes the backups' snapshots | Runs before it still differ, and such a snapshot may be needed after a loss |
 | The backup checks the namespace until that is clean | It needs the server credentials, and scans the whole cluster |
 
-**Cost.** A cluster that has ever had a forced recovery, even a lossless one or the drain of a server with an unstarted shard, compares all names in every backup, for good.
-A durable record of a clean check would end that. Each other run asks all metadata servers for their map, and waits for the timeouts of unresponsive ones. Neither was measured.
+**The end of the comparisons.** At first, a cluster that had ever been recovered compared all names for good. Now `fsck --repair` reads the recovery epochs before its scan, and after a clean result stores them
+in an extended attribute of the root (`repair_marker.rs`). A run trusts the diff if its base snapshot has the present epochs. Snapshots order that record with the changes, which one in the map would not.
+
+**Cost.** After any forced recovery, even a lossless one or the drain of a server with an unstarted shard, backups compare all names until a repair.
+Each run asks all metadata servers for their map, and waits for the timeouts of unresponsive ones. Neither was measured.
 
 **The same mistake elsewhere.** By reading, `varve snapshot diff` uses the same parents and counts, in snapshots that fsck lists as `damaged_snapshot`. It is unchanged.
 `replace-disk` has no map, and is not detected. It loses a whole shard, not a part of a change, and was not tried.

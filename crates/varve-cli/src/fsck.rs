@@ -19,6 +19,7 @@ use varve_net::{AdminConnection, ClusterConfig, TlsCredentials};
 use varve_proto::{DataServerId, MetadataServerId, ShardId, ShardSet};
 
 use crate::client::{ClientArgs, find_client_error};
+use crate::repair_marker::Recoveries;
 use crate::replication::{REQUEST_TIMEOUT, is_refusing};
 use crate::text::{escape_bytes, print_diagnostic, write_json, write_stdout};
 
@@ -329,6 +330,10 @@ async fn check_and_repair(
     if args.scrub {
         scrub_data_servers(client).await?;
     }
+    let recoveries = match args.repair && !args.dry_run {
+        true => Recoveries::fetch_recoveries(connector).await,
+        false => None,
+    };
     let mut cluster = Cluster::connect_shards(config, ShardSet::EMPTY, args.client.timeout).await?;
     // A reply tells the client the version.
     client.get_cluster_status().await;
@@ -358,6 +363,14 @@ async fn check_and_repair(
         .await?;
         (report, repair_count) = (repair.final_report, repair.applied_count);
         output.print_text(|| format!("repair: {repair_count} updates applied\n"))?;
+    }
+    if let Some(recoveries) = recoveries.filter(|_| report.fault_count == 0) {
+        match recoveries.record_repair(client).await {
+            Err(varve_client::Error::Errno(errno)) => print_diagnostic(format_args!(
+                "varve: cannot record the repair on the root, so backups compare all names: {errno}"
+            )),
+            result => result?,
+        }
     }
     let deletes_orphans = args.repair && !args.dry_run;
     let options = DataCheckOptions {

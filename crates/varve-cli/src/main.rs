@@ -19,6 +19,7 @@ mod metadata_server;
 mod mount_identity;
 mod operand;
 mod quota;
+mod repair_marker;
 mod replication;
 mod setup;
 mod snapshot;

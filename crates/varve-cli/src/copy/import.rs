@@ -5,6 +5,7 @@
 mod acl;
 pub(crate) mod backup;
 mod contents;
+mod fields;
 mod importer;
 mod marker;
 mod remover;
@@ -137,7 +138,7 @@ pub(super) fn import_trees(
                 copy_operand(&importer, client, source, (&path, mounts), is_target_operand, options).await;
             importer.check_result(source, result)?;
         }
-        Ok(importer.report_results())
+        importer.finish_copies().await
     })
 }
 
@@ -252,6 +253,7 @@ async fn copy_operand(
                 (target.parent.handle, target.name.clone()),
                 source_path,
                 options.delete,
+                source.get_layout(),
             )
             .await?
         };

@@ -17,10 +17,12 @@ use rustix::fs::{
 use rustix::io::Errno;
 use varve_proto::{COPY_COUNT_XATTR, NewFile, STRIPE_COUNT_XATTR, STRIPE_UNIT_BYTES};
 
+use crate::repair_marker::REPAIR_MARKER_XATTR;
+
 /// Linux's limit on a value, and on the list of names.
 const MAX_XATTR_BYTES: usize = 64 << 10;
-/// Attributes that describe the source file system's own placement of a file, or an import.
-const PLACEMENT_XATTR_NAMES: [&[u8]; 9] = [
+/// Attributes that describe the source file system's own placement of a file, an import or a repair.
+const PLACEMENT_XATTR_NAMES: [&[u8]; 10] = [
     b"trusted.link",
     b"trusted.lma",
     b"trusted.lmv",
@@ -28,6 +30,7 @@ const PLACEMENT_XATTR_NAMES: [&[u8]; 9] = [
     b"trusted.som",
     ADMINISTRATOR_MARKER_XATTR,
     USER_MARKER_XATTR,
+    REPAIR_MARKER_XATTR,
     COPY_COUNT_XATTR,
     STRIPE_COUNT_XATTR,
 ];

@@ -50,4 +50,16 @@ fn backup_has_changes_below_a_wrong_parent_and_under_an_uncounted_link() {
     let copies = ["run/result", "index/result", "output/new"]
         .map(|path| fs::read_to_string(backup_path.join("current").join(path)).unwrap_or_default());
     assert_eq!(copies, ["second", "second", "new"]);
+
+    // Only a comparison of all names finds an entry that no snapshot has.
+    let extra_path = backup_path.join("current/output/extra");
+    let compares_all_names = || {
+        fs::write(&extra_path, "").unwrap();
+        run_backup();
+        !extra_path.exists()
+    };
+    assert!(compares_all_names());
+    // The backup's snapshot keeps its faults.
+    assert!(cluster.run_command(["fsck", "--repair"]).stdout.contains("damaged_snapshot"));
+    assert_eq!([compares_all_names(), compares_all_names()], [true, false]);
 }

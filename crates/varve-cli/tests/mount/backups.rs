@@ -361,6 +361,49 @@ assert actual == expected, (actual, expected)
 }
 
 #[test]
+fn restores_keep_projects_immutable_flags_and_layouts() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+def read_fields(top: str) -> list[list]:
+    rows = []
+    for path in list_tree(top):
+        row = [os.getxattr(path, f"system.varve.{name}", follow_symlinks=False) for name in ("project", "immutable")]
+        layout = {} if os.path.islink(path) else json.loads(run_varve("layout", "--json", path))
+        row += [layout.get(key) for key in ("default_stripe_count", "data_replica_count")]
+        rows.append(row + [layout.get(key) for key in ("stripe_count", "data_stripe_count") if os.path.isdir(path)])
+    return rows
+def check_restores(name: str) -> None:
+    run_varve("snapshot", "create", name)
+    run_varve("restore", "--snapshot", name, "source", f"{name}-restored")
+    run_varve("backup", "source", BACKUP)
+    run_varve("cp", "-a", f"{BACKUP}/current", f"varve:{name}-imported")
+    run_varve("cp", "-aT", f"{BACKUP}/current", f"varve:{name}-imported")
+    for top in (f"{name}-restored", f"{name}-imported"):
+        assert read_fields(top) == read_fields("source"), (top, read_fields(top), read_fields("source"))
+        assert describe_tree(top) == describe_tree("source"), top
+os.mkdir("source/plain"), write_file("source/plain/file", b"1"), write_file("source/earlier", b"2")
+run_varve("layout", "source", "--set-data-replicas", "1", "--set-data-stripe-count", "1", "--set-default-stripe-count", "-1")
+os.mkdir("source/striped"), write_file("source/striped/later", b"3"), os.symlink("later", "source/striped/link")
+os.link("source/striped/later", "source/plain/second")
+run_varve("project", "set", "7", "source"), run_varve("project", "set", "0", "source/plain")
+for path in ("source/striped/later", "source/striped"):
+    os.setxattr(path, "system.varve.immutable", b"1")
+check_restores("first")
+run_varve("layout", "source/earlier", "--set-data-replicas", "1")
+run_varve("project", "set", "8", "source/plain/file")
+for path in ("source/striped/later", "source/striped"):
+    os.setxattr(path, "system.varve.immutable", b"0")
+check_restores("second")
+assert not os.listdir(f"{BACKUP}/removed")
+# The backup of a larger cluster.
+os.setxattr(f"{BACKUP}/current/plain", "trusted.varve.fields", b'{"stripe_count":60,"default_stripe_count":60}')
+run_varve("cp", "-a", f"{BACKUP}/current", "varve:smaller")
+assert describe_tree("smaller") == describe_tree("source")
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
 fn full_target_keeps_the_earlier_copy_of_a_file_that_a_rename_has_replaced() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"

@@ -32,8 +32,8 @@ pub enum SnapshotChangeKind {
     Removed,
     Added,
     Renamed,
-    /// The contents, the modification time, the owner, the mode or an extended attribute. The time of
-    /// a directory with other changes among its entries counts only if it was set explicitly.
+    /// The contents, the modification time, the owner, the mode, the layout or an extended attribute.
+    /// The time of a directory with other changes among its entries counts only if it was set explicitly.
     Modified,
 }
 

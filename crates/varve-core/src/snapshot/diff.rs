@@ -76,7 +76,8 @@ fn is_file_modified(old: &Inode, new: &Inode) -> bool {
         let extension = inode.extension.as_deref().cloned().unwrap_or_default();
         let reserved = extension.reserved.unwrap_or_default();
         let attributes = (inode.permissions, inode.size, inode.times.modify);
-        ((attributes, extension.xattrs, reserved), extension.data.unwrap_or_default())
+        let data = extension.data.unwrap_or_default();
+        ((attributes, extension.xattrs, reserved, data.layout.policy.copy_count), data)
     };
     let [(old_attributes, old_data), (new_attributes, new_data)] = [old, new].map(summarize_file);
     old_attributes != new_attributes

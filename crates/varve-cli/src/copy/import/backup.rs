@@ -24,7 +24,6 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::BinaryBytes;
 use serde::{Deserialize, Serialize};
 use varve_client::{Client, Connector, SnapshotChange, Symlinks};
-use varve_cluster::Redundancy;
 use varve_net::ClusterConfig;
 use varve_proto::{
     DirectoryHandle, Errno, InodeId, Name, Node, Snapshot, SnapshotCut, SnapshotName,
@@ -36,6 +35,7 @@ use self::walk::WalkMode;
 use super::raise_descriptor_limit;
 use crate::client::ClientArgs;
 use crate::operand::{Access, Operand, OperandResolver};
+use crate::repair_marker::Recoveries;
 use crate::snapshot::{create_snapshot, delete_snapshot, extend_timeout};
 use crate::text::{print_diagnostic, write_stdout};
 
@@ -125,17 +125,6 @@ async fn resolve_source(client: &Client, path: &Path) -> Result<DirectoryHandle>
     Ok(directory)
 }
 
-/// Returns whether the cluster may ever have had a forced recovery. That can leave wrong parents and link
-/// counts, which hide changes from a comparison of snapshots, and nothing records their repair.
-async fn may_have_recovered(connector: &Connector) -> bool {
-    let table = connector.get_server_table();
-    let config = table.refresh_config(Duration::ZERO).await;
-    match Redundancy::fetch_reports(&config, table.get_credentials()).await {
-        Some(redundancy) => redundancy.map.groups.iter().any(|group| group.recovery_epoch.0 > 0),
-        None => config.replica_count > 1,
-    }
-}
-
 struct BackupRun<'a> {
     clients: &'a [Client],
     connector: Connector,
@@ -166,6 +155,15 @@ impl BackupRun<'_> {
             }
         }
         Ok(base)
+    }
+
+    /// Returns whether `base` and all later snapshots so far lack the faults that a recovery leaves.
+    async fn is_consistent_since(&self, base: Option<SnapshotCut>) -> bool {
+        let reader = base.and_then(|base| self.clients[0].at_snapshot(base.epoch).ok());
+        match reader.zip(Recoveries::fetch_recoveries(&self.connector).await) {
+            Some((reader, recoveries)) => recoveries.are_repaired(&reader).await,
+            None => false,
+        }
     }
 
     /// Makes the copies of all files that may differ in `cut` unverified. Returns the changes of the tree
@@ -221,7 +219,7 @@ impl BackupRun<'_> {
         let readers = self.clients.iter().map(|client| client.at_snapshot(cut.epoch));
         let readers = readers.collect::<Result<Vec<_>, _>>()?;
         let top = resolve_source(&readers[0], &self.source_path).await?;
-        if self.state.copied_directory.is_some() && may_have_recovered(&self.connector).await {
+        if self.state.copied_directory.is_some() && !self.is_consistent_since(base).await {
             self.state.copied_directory = None;
         }
         let changes = self.invalidate_copies(base, cut, top.inode).await?;

@@ -1,13 +1,14 @@
 //! Walks a tree and its copy together.
 
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -47,6 +48,8 @@ pub(super) struct Importer {
     claimed_inodes: Mutex<FxHashSet<InodeId>>,
     remover: Arc<TreeWalker<CopyRemover>>,
     changed_ownership_count: AtomicUsize,
+    /// The copies of immutable sources. The flag would refuse their further names and entries.
+    immutable_copies: Mutex<Vec<(Node, PathBuf)>>,
     pub failures: Arc<Failures>,
     progress: ProgressBar,
 }
@@ -74,6 +77,7 @@ impl Importer {
             linked_files: Mutex::default(),
             claimed_inodes: Mutex::default(),
             changed_ownership_count: AtomicUsize::new(0),
+            immutable_copies: Mutex::default(),
             remover: TreeWalker::with_progress(
                 &workers,
                 Arc::new(CopyRemover),
@@ -86,13 +90,31 @@ impl Importer {
     }
 
     /// Call this after the last copy.
-    pub(super) fn report_results(&self) -> ExitCode {
+    pub(super) async fn finish_copies(&self) -> anyhow::Result<ExitCode> {
+        let set_flag = async |(node, path): (Node, PathBuf)| {
+            let result = match self.select_client().set_immutable(node, true).await {
+                Err(Error::Errno(errno)) => self.check_omissions(Omissions {
+                    attributes: Vec::new(),
+                    ownership: vec![format!("the immutable flag: {errno}")],
+                }),
+                result => result.map_err(Into::into),
+            };
+            self.check_result(&path, result)
+        };
+        let copies = std::mem::take(&mut *self.immutable_copies.lock());
+        stream::iter(copies).map(Ok).try_for_each_concurrent(MAX_FILE_COUNT, &set_flag).await?;
         if let count @ 1.. = self.changed_ownership_count.load(Ordering::Relaxed) {
             print_diagnostic(format_args!(
-                "varve: {count} copies have another owner or group, which only root can keep"
+                "varve: {count} copies have another owner or group, or lack a project or an immutable flag, which only root can keep"
             ));
         }
-        self.failures.get_exit_code()
+        Ok(self.failures.get_exit_code())
+    }
+
+    fn record_copy(&self, source: &Source, node: Node) {
+        if source.fields.is_some_and(|fields| fields.is_immutable) {
+            self.immutable_copies.lock().push((node, source.path.clone()));
+        }
     }
 
     fn select_client(&self) -> &Client {
@@ -130,23 +152,21 @@ impl Importer {
             let directory = target.ensure_directory(client, source).await?;
             let client =
                 &if has_old_directory { target.require_old_node(client) } else { client.clone() };
-            // The entries inherit it, and are copied also if it is refused.
-            let policy_result = source.copy_data_policy(client, Node::Directory(directory)).await;
             self.copy_entries(
                 source,
                 target.parent.create_child(target.name, directory),
                 has_old_directory,
             )
             .await?;
-            self.finish_directory(
-                client,
-                source,
-                directory,
-                has_old_directory,
-                target.may_inherit_acl,
-            )
-            .await?;
-            return policy_result.context("the copy is complete except for its data layout");
+            return self
+                .finish_directory(
+                    client,
+                    source,
+                    directory,
+                    has_old_directory,
+                    target.may_inherit_acl,
+                )
+                .await;
         }
         if let (Some(NewFile::Symlink { target: contents }), Some(_)) =
             (&source.special_file, target.old_node)
@@ -169,6 +189,7 @@ impl Importer {
         };
         let file = *first_copy.get_or_try_init(|| ensure_contents).await?;
         if let Some(omissions) = new_omissions {
+            self.record_copy(source, Node::File(file));
             self.check_omissions(omissions)?;
             check_unchanged(source).await?;
         } else if target.old_node != Some(Node::File(file)) {
@@ -202,6 +223,7 @@ impl Importer {
         may_inherit_acl: bool,
     ) -> anyhow::Result<()> {
         let node = Node::Directory(directory);
+        self.record_copy(source, node);
         let attributes =
             if has_existed { Some(client.get_attributes_of(node).await?) } else { None };
         self.check_omissions(
@@ -300,6 +322,8 @@ impl Importer {
                 }
             }
             let directory = Node::Directory(parent.handle);
+            // The entries inherit them. `finish_directory` reports a refusal.
+            _ = source.copy_fields(client, directory).await?;
             let may_inherit_acl = find_xattr(client, directory, DEFAULT_ACL_XATTR).await?.is_some();
             let mut tasks = JoinSet::new();
             for (name, is_directory) in entries {

@@ -46,6 +46,7 @@ pub(super) async fn create_marked_directory(
     (parent, name): (DirectoryHandle, Name),
     source: &Path,
     has_delete: bool,
+    layout: LayoutRequest,
 ) -> anyhow::Result<DirectoryHandle> {
     let temporary_name = create_temporary_name(parent, &name)?;
     match client.rmdir_at(parent, temporary_name.clone()).await {
@@ -53,8 +54,7 @@ pub(super) async fn create_marked_directory(
         result => drop(result?),
     }
     let directory =
-        create_private_directory(client, parent, temporary_name.clone(), LayoutRequest::Default)
-            .await?;
+        create_private_directory(client, parent, temporary_name.clone(), layout).await?;
     let change = XattrChange::Set(encode_value(directory, source, has_delete)?);
     let mark_and_rename = async {
         client.change_xattr_of(Node::Directory(directory), get_xattr_name(client), change).await?;

@@ -65,6 +65,6 @@ pub(crate) fn run_restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         let importer =
             Importer::new(clients, resolver.clone(), ImportOptions::default(), descriptor_limit);
         importer.check_result(&source.path, importer.copy_entry(&source, target).await)?;
-        Ok(importer.report_results())
+        importer.finish_copies().await
     })
 }

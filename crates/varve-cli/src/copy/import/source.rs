@@ -10,13 +10,13 @@ use anyhow::{bail, ensure};
 use tokio::task::spawn_blocking;
 use varve_client::{Client, Error};
 use varve_proto::{
-    ACCESS_ACL_XATTR, AttributeChanges, Attributes, COPY_COUNT_XATTR, Change, DEFAULT_ACL_XATTR,
-    DataChange, Errno, FileKind, InodeId, LayoutRequest, MODE_MASK, MODE_SETGID, MODE_SETUID, Name,
-    NewFile, Node, Permissions, STRIPE_COUNT_XATTR, TimeChange, Timestamp, XattrChange,
+    ACCESS_ACL_XATTR, AttributeChanges, Attributes, DEFAULT_ACL_XATTR, Errno, FileKind, InodeId,
+    LayoutRequest, MODE_MASK, MODE_SETGID, MODE_SETUID, Name, NewFile, Node, Permissions,
+    TimeChange, Timestamp, XattrChange,
 };
 
 use super::acl;
-use super::target::find_xattr;
+use super::fields::{FIELDS_XATTR, InodeFields};
 use crate::copy::local_file::{
     InodeIdentity, Xattrs, get_descriptor_path, is_placement_xattr, open_entry, open_known_path,
     read_special_file, read_xattrs,
@@ -36,8 +36,8 @@ pub(super) struct Source {
     /// `None` for a regular file or a directory.
     pub special_file: Option<NewFile>,
     pub xattrs: Xattrs,
-    /// Is set for a directory of a snapshot.
-    default_stripe_count: Option<i16>,
+    /// `None` if the copy inherits them from its parent.
+    pub fields: Option<InodeFields>,
     /// Describes what no copy can have.
     omissions: Vec<String>,
 }
@@ -51,8 +51,9 @@ pub(super) enum Origin {
 /// Describes the attributes that a copy lacks.
 #[must_use]
 pub(super) struct Omissions {
-    attributes: Vec<String>,
-    ownership: Vec<String>,
+    pub attributes: Vec<String>,
+    /// Those that only root can keep.
+    pub ownership: Vec<String>,
 }
 
 impl Omissions {
@@ -94,7 +95,11 @@ impl Source {
     pub(super) async fn read_entry(&self, name: &Name, path: &Path) -> anyhow::Result<Arc<Self>> {
         match self.origin {
             Origin::Local(identity) => {
-                Self::read_local(path, Some((self.path.clone(), identity))).await
+                let mut entry = Self::read_local(path, Some((self.path.clone(), identity))).await?;
+                // A backup omits the defaults, which the parent's fields would otherwise replace.
+                let fields = &mut Arc::get_mut(&mut entry).expect("it is not shared yet").fields;
+                *fields = fields.or(self.fields.map(|it| it.create_entry_defaults()));
+                Ok(entry)
             }
             Origin::Snapshot(ref client, Node::Directory(parent)) => {
                 Self::read_in_snapshot(client, path, client.stat_at(parent, name.clone()).await?)
@@ -139,6 +144,15 @@ impl Source {
                 omissions.push(format!("the access control list {}", name.escape_ascii()));
             }
         }
+        let mut fields = None;
+        for (name, value) in xattrs.extract_if(.., |(name, _)| name == FIELDS_XATTR) {
+            match serde_json::from_slice(&value) {
+                Ok(value) => fields = Some(value),
+                Err(error) => {
+                    omissions.push(format!("the attribute {}: {error}", name.escape_ascii()))
+                }
+            }
+        }
         let (modify_time, is_exact) = convert_time(metadata.mtime(), metadata.mtime_nsec());
         if !is_exact {
             omissions.push("the modification time, which is outside the years 1678 to 2261".into());
@@ -155,7 +169,7 @@ impl Source {
             permissions: Permissions { mode, uid: metadata.uid(), gid: metadata.gid() },
             special_file,
             xattrs,
-            default_stripe_count: None,
+            fields,
             omissions,
         }
     }
@@ -180,10 +194,12 @@ impl Source {
                 FileKind::BlockDevice => Some(NewFile::BlockDevice { device }),
             },
         };
+        let (names, fields) = futures::try_join!(
+            client.list_xattrs_of(node),
+            InodeFields::read_node(client, &attributes)
+        )?;
         let mut xattrs = Xattrs::new();
-        for name in
-            client.list_xattrs_of(node).await?.into_iter().filter(|it| !is_placement_xattr(it))
-        {
+        for name in names.into_iter().filter(|it| !is_placement_xattr(it)) {
             let value = client.get_xattr_of(node, &name).await?;
             xattrs.push((name, value));
         }
@@ -199,7 +215,7 @@ impl Source {
             permissions: attributes.permissions,
             special_file,
             xattrs,
-            default_stripe_count: node.is_directory().then_some(attributes.default_stripe_count),
+            fields: Some(fields),
             omissions: Vec::new(),
         }))
     }
@@ -227,44 +243,42 @@ impl Source {
         matches!(self.special_file, Some(NewFile::Symlink { .. }))
     }
 
-    /// A directory of a snapshot keeps its stripe count.
-    pub(super) fn get_layout(&self) -> LayoutRequest {
-        match self.origin {
-            Origin::Snapshot(_, Node::Directory(directory)) if directory.inode != InodeId::ROOT => {
-                LayoutRequest::StripeCount(directory.shards.len() as i16)
-            }
-            _ => LayoutRequest::Default,
-        }
+    /// The cluster of `client` may be smaller than that of a backup.
+    fn get_default_stripe_count(&self, client: &Client) -> Option<i16> {
+        let count = self.fields.filter(|_| self.is_directory)?.default_stripe_count?;
+        Some(count.min(client.get_shard_count() as i16))
     }
 
-    /// Gives the new `node` the data policy of this inode of a snapshot, instead of its parent's.
-    pub(super) async fn copy_data_policy(&self, client: &Client, node: Node) -> Result<(), Error> {
-        let Origin::Snapshot(ref snapshot, source_node) = self.origin else { return Ok(()) };
-        let inode = node.get_inode();
-        if self.is_directory {
-            for name in [COPY_COUNT_XATTR, STRIPE_COUNT_XATTR] {
-                let (count, inherited_count) = futures::try_join!(
-                    find_xattr(snapshot, source_node, name),
-                    find_xattr(client, node, name)
-                )?;
-                if count != inherited_count {
-                    let change = count.map_or(XattrChange::Remove, XattrChange::Set);
-                    client.change_xattr_of(node, name, change).await?;
-                }
+    pub(super) fn get_layout(&self) -> LayoutRequest {
+        let stripe_count = self.fields.and_then(|fields| fields.stripe_count);
+        stripe_count.map_or(LayoutRequest::Default, LayoutRequest::StripeCount)
+    }
+
+    /// Gives `node` the data policy and the project of the source, if that has any, instead of its parent's.
+    pub(super) async fn copy_fields(
+        &self,
+        client: &Client,
+        node: Node,
+    ) -> Result<Omissions, Error> {
+        let mut omissions = Omissions { attributes: Vec::new(), ownership: Vec::new() };
+        let Some(fields) = self.fields else { return Ok(omissions) };
+        let results = futures::join!(
+            fields.apply_data_policy(client, node),
+            fields.apply_project(client, node)
+        );
+        match results.0 {
+            Err(Error::Errno(errno)) => {
+                omissions.attributes.push(format!("the data layout: {errno}"))
             }
-        } else if self.special_file.is_none() {
-            let (state, new_state) = futures::try_join!(
-                snapshot.get_file_state(source_node.get_inode(), 0),
-                client.get_file_state(inode, 0)
-            )?;
-            let [copy_count, inherited_count] = [state, new_state]
-                .map(|it| it.data.map_or(0, |data| data.layout.policy.copy_count));
-            if copy_count != inherited_count {
-                let change = DataChange::SetCopyCount { copy_count, is_default: false };
-                client.change(Change::Data { inode, change }).await?;
-            }
+            result => result?,
         }
-        Ok(())
+        match results.1 {
+            Err(Error::Errno(errno)) => {
+                omissions.ownership.push(format!("the project {}: {errno}", fields.project))
+            }
+            result => result?,
+        }
+        Ok(omissions)
     }
 
     /// Returns each name in this directory, and whether it is a directory.
@@ -301,13 +315,9 @@ impl Source {
         old_attributes: Option<Attributes>,
         may_inherit_acl: bool,
     ) -> Result<Omissions, Error> {
-        let (mut omissions, mut ownership_omissions) = (self.omissions.clone(), Vec::new());
-        if !self.is_directory {
-            match self.copy_data_policy(client, node).await {
-                Err(Error::Errno(errno)) => omissions.push(format!("the count of copies: {errno}")),
-                result => result?,
-            }
-        }
+        let Omissions { attributes: mut omissions, ownership: mut ownership_omissions } =
+            self.copy_fields(client, node).await?;
+        omissions.extend_from_slice(&self.omissions);
         let mut xattr_changes =
             self.plan_xattr_changes(client, old_attributes.map(|_| node)).await?;
         if old_attributes.is_none() && may_inherit_acl && !self.is_symlink() {
@@ -318,6 +328,9 @@ impl Source {
         let is_current = xattr_changes.is_empty()
             && old_attributes.is_some_and(|old| {
                 (old.permissions, old.modify_time) == (self.permissions, self.modify_time)
+                    && self
+                        .get_default_stripe_count(client)
+                        .is_none_or(|it| it == old.default_stripe_count)
             });
         if !is_current {
             if let Some(old) = old_attributes.filter(|_| !xattr_changes.is_empty()) {
@@ -425,7 +438,7 @@ impl Source {
                 gid: Some(gid),
                 access_time: Some(TimeChange::At(self.access_time)),
                 modify_time: Some(TimeChange::At(self.modify_time)),
-                default_stripe_count: self.default_stripe_count,
+                default_stripe_count: self.get_default_stripe_count(client),
             };
             client.set_attributes_of(node, changes).await.map(drop)
         };

@@ -27,7 +27,14 @@ pub(super) async fn create_private_directory(
     name: Name,
     layout: LayoutRequest,
 ) -> Result<DirectoryHandle, Error> {
-    let created = client.mkdir_at(parent, name, 0o700, layout).await?;
+    let create_directory = |layout| client.mkdir_at(parent, name.clone(), 0o700, layout);
+    let created = match (create_directory(layout).await, layout) {
+        // Fewer shards take new directories than the source had.
+        (Err(Error::Errno(Errno::ENOSPC | Errno::EINVAL)), LayoutRequest::StripeCount(2..)) => {
+            create_directory(LayoutRequest::StripeCount(-1)).await?
+        }
+        (result, _) => result?,
+    };
     if created.permissions.mode & 0o700 != 0o700 {
         grant_owner_access(client, Node::Directory(created.handle)).await?;
     }
@@ -152,16 +159,8 @@ impl Target {
     ) -> Result<DirectoryHandle, Error> {
         let Some(node @ Node::Directory(directory)) = self.old_node else {
             self.remove_old_node(client).await?;
-            let create_directory = |layout| {
-                create_private_directory(client, self.parent.handle, self.name.clone(), layout)
-            };
-            return match (create_directory(source.get_layout()).await, source.get_layout()) {
-                // Fewer shards take new directories than the snapshot's directory has.
-                (Err(Error::Errno(Errno::ENOSPC)), LayoutRequest::StripeCount(2..)) => {
-                    create_directory(LayoutRequest::StripeCount(-1)).await
-                }
-                (result, _) => result,
-            };
+            let (parent, name) = (self.parent.handle, self.name.clone());
+            return create_private_directory(client, parent, name, source.get_layout()).await;
         };
         let old = client.get_permissions_of(node).await?;
         let permissions = match find_xattr(client, node, ACCESS_ACL_XATTR).await? {

@@ -103,10 +103,14 @@ fn set_permissions_and_xattrs(source: &Source, path: &Path) -> AttributeResult {
     results.into_iter().collect()
 }
 
+fn write_fields(source: &Source, path: &Path) -> AttributeResult {
+    source.fields.unwrap_or_default().write_local(path)
+}
+
 /// Gives `path` the attributes of `source`, and reads them back, because a file system may round a time
 /// or ignore an owner without an error. It blocks.
 pub(super) fn copy_attributes(source: &Source, path: &Path) -> AttributeResult {
-    let result = set_permissions_and_xattrs(source, path);
+    let result = set_permissions_and_xattrs(source, path).and(write_fields(source, path));
     set_times(source, path).context("cannot set the times")?;
     result?;
     compare_attributes(source, &*Source::read_local_blocking(path.into(), None)?)?;
@@ -159,8 +163,8 @@ pub(super) async fn create_copy(source: Arc<Source>, path: PathBuf) -> Result<At
     spawn_blocking(finish_copy).await?
 }
 
-/// Returns what [`create_copy`] would, if the file `path` is what that would create. It may create and
-/// remove `trial_path`.
+/// Returns what [`create_copy`] would, if the file `path` is what that would create apart from its
+/// fields, which it updates. It may create and remove `trial_path`.
 pub(super) async fn verify_copy(
     source: &Arc<Source>,
     path: PathBuf,
@@ -201,6 +205,6 @@ pub(super) async fn verify_copy(
     }
     // The comparison has changed the access time.
     let source = source.clone();
-    spawn_blocking(move || set_times(&source, &path)).await??;
-    Ok(Some(result))
+    let finish_copy = move || set_times(&source, &path).map(|()| write_fields(&source, &path));
+    Ok(Some(result.and(spawn_blocking(finish_copy).await??)))
 }

@@ -135,7 +135,12 @@ impl<'a> Transfer<'a> {
     async fn read_source(&self, path: &Path, node: Node) -> Result<Arc<Source>> {
         let index = node.get_inode().0 as usize % INODE_LOCK_COUNT;
         let client = &self.clients[index % self.clients.len()];
-        Source::read_in_snapshot(client, path, client.get_attributes_of(node).await?).await
+        let attributes = client.get_attributes_of(node).await?;
+        let mut source = Source::read_in_snapshot(client, path, attributes).await?;
+        let depth = self.source_path.iter().count() - 1 + path.iter().count();
+        let fields = &mut Arc::get_mut(&mut source).expect("it is not shared yet").fields;
+        fields.take_if(|fields| fields.are_automatic(depth, client.get_shard_count()));
+        Ok(source)
     }
 
     /// With `has_old_version`, `current` may have an entry of exactly this name.

@@ -1,0 +1,160 @@
+//! The settings of an inode that only Varve has. A backup stores them in an extended attribute.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use futures::try_join;
+use rustix::fs::{XattrFlags, lgetxattr, lremovexattr, lsetxattr};
+use serde::{Deserialize, Serialize};
+use varve_client::{Client, Error};
+use varve_proto::limits::MAX_AUTOMATIC_STRIPE_COUNT;
+use varve_proto::{
+    Attributes, COPY_COUNT_XATTR, Change, DataChange, DataPolicy, FileKind, InodeId, Node,
+    STRIPE_COUNT_XATTR, XattrChange,
+};
+
+use super::target::find_xattr;
+
+/// Has [`InodeFields`] as JSON, unless they are automatic. No ordinary user can forge it.
+pub(super) const FIELDS_XATTR: &[u8] = b"trusted.varve.fields";
+/// Exceeds the length of each value of `FIELDS_XATTR`.
+const MAX_VALUE_BYTES: usize = 256;
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct InodeFields {
+    #[serde(skip_serializing_if = "is_default")]
+    pub project: u32,
+    #[serde(skip_serializing_if = "is_default")]
+    pub is_immutable: bool,
+    /// `None` for a file, and for the root.
+    #[serde(skip_serializing_if = "is_default")]
+    pub stripe_count: Option<i16>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub default_stripe_count: Option<i16>,
+    /// 0 is unset, as it is in `data_stripe_count`.
+    #[serde(skip_serializing_if = "is_default")]
+    data_replica_count: u8,
+    #[serde(skip_serializing_if = "is_default")]
+    data_stripe_count: u8,
+}
+
+/// A file has no count of stripes of its own.
+async fn read_data_policy(client: &Client, node: Node) -> Result<DataPolicy, Error> {
+    let read_count = async |name| {
+        let value = find_xattr(client, node, name).await?;
+        Ok::<_, Error>(value.and_then(|it| DataPolicy::parse_count(name, &it).ok()).unwrap_or(0))
+    };
+    let (copy_count, stripe_count) = match node {
+        Node::Directory(_) => {
+            try_join!(read_count(COPY_COUNT_XATTR), read_count(STRIPE_COUNT_XATTR))?
+        }
+        Node::File(file) if file.kind == FileKind::Regular => {
+            let state = client.get_file_state(file.inode, 0).await?;
+            (state.data.map_or(0, |data| data.layout.policy.copy_count), 0)
+        }
+        Node::File(_) => (0, 0),
+    };
+    Ok(DataPolicy { copy_count, stripe_count })
+}
+
+impl InodeFields {
+    pub(super) async fn read_node(client: &Client, attributes: &Attributes) -> Result<Self, Error> {
+        let node = attributes.node;
+        let (project, is_immutable, policy) = try_join!(
+            client.get_project_of(node),
+            client.is_immutable(node),
+            read_data_policy(client, node)
+        )?;
+        let stripe_count = match node {
+            Node::Directory(it) if it.inode != InodeId::ROOT => Some(it.shards.len() as i16),
+            _ => None,
+        };
+        let default_stripe_count = node.is_directory().then_some(attributes.default_stripe_count);
+        Ok(Self {
+            project,
+            is_immutable,
+            stripe_count,
+            default_stripe_count,
+            data_replica_count: policy.copy_count,
+            data_stripe_count: policy.stripe_count,
+        })
+    }
+
+    /// Returns whether an inode at `depth` below the root gets these fields unless somebody sets one, in a
+    /// cluster of `shard_count`.
+    pub(super) fn are_automatic(&self, depth: usize, shard_count: usize) -> bool {
+        let stripe_counts = match depth {
+            1 if shard_count > 1 => 2..=MAX_AUTOMATIC_STRIPE_COUNT as i16,
+            _ => 1..=1,
+        };
+        self.stripe_count.is_none_or(|count| stripe_counts.contains(&count))
+            && self.default_stripe_count.is_none_or(|it| it == if depth == 0 { -1 } else { 1 })
+            && is_default(&Self { stripe_count: None, default_stripe_count: None, ..*self })
+    }
+
+    /// Returns the fields of an entry of this directory that has no `FIELDS_XATTR`.
+    pub(super) fn create_entry_defaults(&self) -> Self {
+        Self { stripe_count: self.stripe_count.map(|_| 1), ..Self::default() }
+    }
+
+    /// Gives `node` this data policy, instead of its parent's.
+    pub(super) async fn apply_data_policy(&self, client: &Client, node: Node) -> Result<(), Error> {
+        let policy = read_data_policy(client, node).await?;
+        let counts = [
+            (COPY_COUNT_XATTR, self.data_replica_count, policy.copy_count),
+            (STRIPE_COUNT_XATTR, self.data_stripe_count, policy.stripe_count),
+        ];
+        for (name, count, _) in counts.into_iter().filter(|(_, count, old)| count != old) {
+            let change = match (node, count) {
+                (Node::File(file), copy_count) => {
+                    let change = DataChange::SetCopyCount { copy_count, is_default: false };
+                    client.change(Change::Data { inode: file.inode, change }).await?;
+                    continue;
+                }
+                (_, 0) => XattrChange::Remove,
+                _ => XattrChange::Set(count.to_string().into()),
+            };
+            client.change_xattr_of(node, name, change).await?;
+        }
+        Ok(())
+    }
+
+    /// An ordinary user gets `EPERM` only if the project differs.
+    pub(super) async fn apply_project(&self, client: &Client, node: Node) -> Result<(), Error> {
+        if client.get_project_of(node).await? != self.project {
+            client.set_project_of(node, self.project).await?;
+        }
+        Ok(())
+    }
+
+    /// Stores the fields with the local inode `path`, and reads them back. It blocks.
+    pub(super) fn write_local(&self, path: &Path) -> anyhow::Result<()> {
+        let expected_value = (!is_default(self)).then(|| serde_json::to_vec(self)).transpose()?;
+        let read_value = || {
+            let mut buffer = [0; MAX_VALUE_BYTES];
+            lgetxattr(path, FIELDS_XATTR, &mut buffer).ok().map(|length| buffer[..length].to_vec())
+        };
+        if read_value() == expected_value {
+            return Ok(());
+        }
+        let write_value = || {
+            match &expected_value {
+                Some(value) => lsetxattr(path, FIELDS_XATTR, value, XattrFlags::empty())?,
+                None => lremovexattr(path, FIELDS_XATTR)?,
+            }
+            ensure!(read_value() == expected_value, "it returns another value");
+            Ok(())
+        };
+        write_value().with_context(|| {
+            format!(
+                "the target refuses the attribute {}, which has the project ID, the immutable flag and the layout",
+                FIELDS_XATTR.escape_ascii()
+            )
+        })
+    }
+}
