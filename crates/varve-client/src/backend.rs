@@ -7,7 +7,7 @@ use std::pin::Pin;
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use varve_proto::{
-    Attributes, Change, DataServerStatus, DirectoryHandle, Errno, FileHandle, ListingId,
+    Attributes, Change, DataServerStatus, DirectoryHandle, Errno, FileHandle, LastRead, ListingId,
     MonotonicTime, Name, SnapshotEpoch,
 };
 
@@ -49,12 +49,13 @@ pub(crate) trait Backend: Send + Sync {
     }
 
     /// Looks up a prefix of `names`, each in the directory before it. Returns `None` if that would
-    /// save nothing over single lookups.
+    /// save nothing over single lookups. `last` only extends their path hint.
     fn walk_directories<'a>(
         &'a self,
         _client: &'a Client,
         _directory: DirectoryHandle,
-        _names: &mut dyn Iterator<Item = Name>,
+        _names: &[Name],
+        _last: Option<&(Name, LastRead)>,
         _deadline: MonotonicTime,
     ) -> Option<BoxFuture<'a, Result<Vec<DirectoryHandle>, Error>>> {
         None

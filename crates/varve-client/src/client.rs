@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures::future::Either;
 use varve_proto::{
     Change, ChangeOutput, ClientId, Credentials, DirectoryHandle, Errno, FileHandle, InodeUpdate,
-    MonotonicTime, Node, PathEntry, Permissions, Query, QueryOutput, ShardId, ShardSet, Timestamp,
+    LastRead, MAX_HINT_NAME_COUNT, MonotonicTime, Node, PathEntry, PathHint, Permissions, Query,
+    QueryOutput, ShardId, ShardSet, Timestamp,
 };
 
 use crate::backend::{Backend, CallFuture, CallHandle, InProcess};
@@ -129,6 +130,8 @@ pub struct Client {
     pub(crate) protects_symlinks: bool,
     /// See [`Self::with_expected_path`].
     pub(crate) expected_path: Option<Arc<Vec<PathEntry>>>,
+    /// See [`Self::with_path_hint`].
+    pub(crate) path_hint: Option<Arc<PathHint>>,
 }
 
 impl fmt::Debug for Client {
@@ -163,6 +166,7 @@ impl Client {
             call_label: 0,
             protects_symlinks: false,
             expected_path: None,
+            path_hint: None,
         }
     }
 
@@ -170,7 +174,20 @@ impl Client {
     #[must_use]
     pub fn with_credentials(&self, credentials: impl Into<Arc<Credentials>>) -> Self {
         let (shared, expected_path) = (self.shared.clone(), self.expected_path.clone());
-        Self { shared, credentials: credentials.into(), expected_path, ..*self }
+        let path_hint = self.path_hint.clone();
+        Self { shared, credentials: credentials.into(), expected_path, path_hint, ..*self }
+    }
+
+    /// Returns a handle whose lookups also bring the leases for `hint`, once the active version is 6.
+    /// Names beyond [`MAX_HINT_NAME_COUNT`] are left out.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_path_hint(&self, mut hint: PathHint) -> Self {
+        if hint.names.len() > MAX_HINT_NAME_COUNT {
+            hint.names.truncate(MAX_HINT_NAME_COUNT);
+            hint.last_read = LastRead::Entry;
+        }
+        Self { path_hint: (!hint.names.is_empty()).then(|| hint.into()), ..self.clone() }
     }
 
     /// Returns a handle whose changes of attributes and extended attributes give `ENOENT` unless

@@ -86,6 +86,13 @@ impl Client {
         self.get_engine().read_cache(|cache| cache.find_entry(&parent, name.as_bytes()))
     }
 
+    /// Returns whether a lookup of `name` needs more than a renewal, and could carry a path hint.
+    #[doc(hidden)]
+    pub fn may_use_path_hint(&self, parent: DirectoryHandle, name: &Name) -> bool {
+        !self.get_engine().read_cache(|cache| cache.has_entry_lease(&parent, name))
+            && self.get_active_version() >= 6
+    }
+
     /// Returns the attributes of `directory`, if valid leases cover all its stripes. It renews none of
     /// their timers, so that a path walk need not keep all servers busy.
     pub fn peek_cached_attributes(&self, directory: DirectoryHandle) -> Option<Attributes> {

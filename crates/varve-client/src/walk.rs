@@ -7,10 +7,11 @@ use smallvec::SmallVec;
 use varve_proto::limits::{MAX_PATH_BYTES, MAX_SYMLINK_DEPTH};
 use varve_proto::{
     ACCESS_EXECUTE, Attributes, CapabilitySet, ContentState, DirectoryHandle, Errno, FileHandle,
-    FileKind, LayoutRequest, MonotonicTime, Name, Node, Query,
+    FileKind, LastRead, LayoutRequest, MonotonicTime, Name, Node, PathHint, Query,
 };
 
 use crate::handle::{extract_attributes, extract_bytes};
+use crate::proxy::MAX_WALK_NAME_COUNT;
 use crate::{Client, Error};
 
 /// Whether a symbolic link in the last component of a path is followed. Others always are.
@@ -47,6 +48,8 @@ pub(crate) struct Walk<'a> {
     caller_byte_count: usize,
     /// Shared by all calls of the operation. The first cache read sets it if it is unset.
     deadline: Option<MonotonicTime>,
+    /// What the operation reads of the last component, if anything. It only selects the path hint.
+    last_read: Option<LastRead>,
 }
 
 #[inline]
@@ -74,6 +77,7 @@ impl<'a> Walk<'a> {
                 is_relative: false,
                 caller_byte_count: path.len(),
                 deadline,
+                last_read: None,
             }),
             _ => Err(Errno::ENAMETOOLONG),
         }
@@ -139,6 +143,7 @@ impl<'a> Walk<'a> {
 
     /// Resolves the whole path.
     pub(crate) async fn resolve_node(&mut self, symlinks: Symlinks) -> Result<Node, Error> {
+        self.last_read = Some(LastRead::Entry);
         let last = self.resolve_parent().await?;
         self.resolve_last(last, symlinks).await
     }
@@ -168,6 +173,7 @@ impl<'a> Walk<'a> {
         &mut self,
         symlinks: Symlinks,
     ) -> Result<Attributes, Error> {
+        self.last_read = Some(LastRead::Attributes);
         loop {
             let query = match self.resolve_parent().await? {
                 LastComponent::Name(name) => Query::Stat { parent: self.directory, name },
@@ -218,19 +224,32 @@ impl<'a> Walk<'a> {
         })
     }
 
+    /// Returns the next inner components, up to one that is no name. If the last component follows them
+    /// and the operation reads it, also returns that.
+    fn list_next_names(&self) -> (Vec<Name>, Option<(Name, LastRead)>) {
+        let (mut names, mut component) = (Vec::new(), self.component.clone());
+        while let Ok(name) = Name::new(&self.path[component.clone()]) {
+            component = find_component(&self.path, component.end);
+            if component.is_empty() {
+                return (names, self.last_read.map(|last_read| (name, last_read)));
+            } else if names.len() == MAX_WALK_NAME_COUNT {
+                break;
+            }
+            names.push(name);
+        }
+        (names, None)
+    }
+
     /// Lets the backend advance over several directories in one exchange. Returns whether
     /// it has advanced.
-    async fn skip_components_in_backend(&mut self) -> Result<bool, Error> {
+    async fn skip_components_in_backend(
+        &mut self,
+        names: &[Name],
+        last: Option<&(Name, LastRead)>,
+    ) -> Result<bool, Error> {
         let (client, deadline) = (self.client, self.get_deadline());
-        let path = &self.path;
-        let components = std::iter::successors(Some(self.component.clone()), |component| {
-            Some(find_component(path, component.end))
-        });
-        let mut names = components
-            .take_while(|component| !find_component(path, component.end).is_empty())
-            .map_while(|component| Name::new(&path[component]).ok());
         let Some(walk) =
-            client.shared.backend.walk_directories(client, self.directory, &mut names, deadline)
+            client.shared.backend.walk_directories(client, self.directory, names, last, deadline)
         else {
             return Ok(false);
         };
@@ -243,12 +262,14 @@ impl<'a> Walk<'a> {
     }
 
     async fn resolve_inner_component(&mut self) -> Result<(), Error> {
-        if self.skip_components_in_backend().await? {
+        let (names, last) = self.list_next_names();
+        if self.skip_components_in_backend(&names, last.as_ref()).await? {
             return Ok(());
         }
         match self.parse_component()? {
             LastComponent::Name(name) => {
-                match self.client.fetch_entry(self.directory, name, self.get_deadline()).await? {
+                let client = self.client.with_path_hint(PathHint::from_names(&names[1..], last));
+                match client.fetch_entry(self.directory, name, self.get_deadline()).await? {
                     Node::Directory(directory) => self.enter_directory(directory),
                     Node::File(link) if link.kind == FileKind::Symlink => {
                         return self.follow_symlink(link).await;

@@ -32,6 +32,7 @@ mod message;
 mod migration;
 mod outbox;
 mod participant;
+mod path_walk;
 mod permission_fetch;
 mod placement;
 mod purge;

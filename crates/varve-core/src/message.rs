@@ -136,4 +136,12 @@ pub enum PeerMessage {
     DurableVersion(crate::LogVersion),
     Snapshot(crate::SnapshotMessage),
     Quota(crate::quota::QuotaMessage),
+    /// It needs the active version 6.
+    WalkRequest(Box<crate::path_walk::WalkStep>),
+    /// The grants of one step, for the walk's origin to relay. Only the last step has `step_count`.
+    WalkResponse {
+        tag: u64,
+        step_count: Option<u8>,
+        update: Option<EncodedLeaseUpdate>,
+    },
 }

@@ -17,7 +17,9 @@ use crate::latency::RequestTimer;
 use crate::lease::{EncodedLeaseUpdate, GrantBuilder};
 use crate::listing::Listings;
 use crate::message::ReadFailure;
-use crate::permission_fetch::PermissionFetch;
+use crate::path_walk::WalkPlan;
+use crate::permission_fetch::{DirectoryLookup, FetchTimeout};
+use crate::query_queue::ClientQuery;
 use crate::recall::Recalls;
 use crate::snapshot::{answer_catalog_request, start_snapshot_read};
 use crate::stripe_read::StripeReads;
@@ -71,6 +73,15 @@ impl Origin {
         }
     }
 
+    /// Sends another shard's `update` to the client, ahead of the reply.
+    #[inline]
+    pub(crate) fn relay_update(self, context: &mut Context, update: &EncodedLeaseUpdate) {
+        if let Self::Client { connection, tag, .. } = self {
+            let append_message = |output: &mut _| update.append_message(tag, output);
+            context.outbox.write_to_client(connection, append_message, SendPolicy::Immediate);
+        }
+    }
+
     #[inline]
     pub(crate) fn send_response(
         self,
@@ -112,6 +123,7 @@ pub(crate) struct QueryTask {
     pub(crate) origin: Origin,
     pub(crate) caller: Credentials,
     pub(crate) query: Query,
+    pub(crate) walk_plan: Option<Box<WalkPlan>>,
     pub(crate) deadline: MonotonicTime,
 }
 
@@ -240,6 +252,7 @@ pub(crate) struct Reads {
     pub(crate) listings: Listings,
     pub(crate) recalls: Recalls,
     pub(crate) subscriptions: Subscriptions,
+    pub(crate) fetch_timeout: FetchTimeout,
 }
 
 impl Reads {
@@ -247,9 +260,7 @@ impl Reads {
     pub(crate) fn start_query(
         &mut self,
         context: &mut Context,
-        origin: Origin,
-        caller: Credentials,
-        query: Query,
+        ClientQuery { origin, caller, query, walk_plan }: ClientQuery,
     ) {
         self.run_query(
             context,
@@ -257,6 +268,7 @@ impl Reads {
                 origin,
                 caller,
                 query,
+                walk_plan,
                 deadline: context.now.monotonic + context.settings.request_timeout,
             },
         );
@@ -328,7 +340,8 @@ impl Reads {
                 node: Node::Directory(directory), ..
             })) => {
                 let policy = context.get_read_policy(&locks);
-                return PermissionFetch { task, directory, policy }.start_fetch(context);
+                let lookup = DirectoryLookup { task, directory, policy };
+                return lookup.start_fetch(context, &self.fetch_timeout);
             }
             Ok(QueryStep::Done(output)) => Ok(output),
             Ok(QueryStep::FetchAttributes(node)) => {
@@ -517,11 +530,8 @@ pub(crate) fn relay_attributes_grant(
     waiter: WaiterId,
     update: &EncodedLeaseUpdate,
 ) {
-    if let Some(Task::RemoteStat(stat)) = context.tasks.get_task(waiter)
-        && let Origin::Client { connection, tag, .. } = stat.task.origin
-    {
-        let append_message = |output: &mut _| update.append_message(tag, output);
-        context.outbox.write_to_client(connection, append_message, SendPolicy::Immediate);
+    if let Some(Task::RemoteStat(stat)) = context.tasks.get_task(waiter) {
+        stat.task.origin.relay_update(context, update);
     }
 }
 

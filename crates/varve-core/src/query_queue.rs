@@ -8,12 +8,14 @@ use varve_txn::coverage::record_mark;
 
 use crate::context::Context;
 use crate::fair_queue::{FairQueue, REQUEST_OVERHEAD_BYTES};
+use crate::path_walk::WalkPlan;
 use crate::query::Origin;
 
 pub(crate) struct ClientQuery {
     pub(crate) origin: Origin,
     pub(crate) caller: Credentials,
     pub(crate) query: Query,
+    pub(crate) walk_plan: Option<Box<WalkPlan>>,
 }
 
 #[derive(Default)]
@@ -58,7 +60,10 @@ impl QueryQueue {
         let now = context.now.monotonic;
         match self.queue.check_capacity(connection, context.settings.admission.queue_bytes, now) {
             Ok(()) => {
-                let byte_count = REQUEST_OVERHEAD_BYTES + size_of_val(&query.caller.groups[..]);
+                let names = query.walk_plan.as_ref().map_or(&[][..], |plan| &plan.hint.names);
+                let byte_count = REQUEST_OVERHEAD_BYTES
+                    + size_of_val(&query.caller.groups[..])
+                    + size_of_val(names);
                 self.queue.push_back(connection, query, byte_count, now);
             }
             Err(refusal) => {

@@ -31,7 +31,6 @@ use crate::cluster_snapshot::ClusterSnapshots;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::query::Reads;
-use crate::query_queue::ClientQuery;
 use crate::snapshot::{advance_snapshots, greet_peer};
 use crate::store::Completion;
 use crate::subscription::Subscriptions;
@@ -227,10 +226,9 @@ impl ShardStateMachine {
 
     fn run_queued_requests(&mut self) {
         while self.clients.is_starting_queries(&self.context, &self.executor)
-            && let Some(ClientQuery { origin, caller, query }) =
-                self.clients.queries.pop_query(&self.context)
+            && let Some(query) = self.clients.queries.pop_query(&self.context)
         {
-            self.executor.reads.start_query(&mut self.context, origin, caller, query);
+            self.executor.reads.start_query(&mut self.context, query);
             self.run_ready_work();
         }
         while self.clients.is_starting_changes(&self.context, &self.executor)

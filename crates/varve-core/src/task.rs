@@ -15,6 +15,7 @@ use varve_txn::{LockKey, LockTable, WaiterId};
 use crate::coordinator::ChangeTask;
 use crate::lease::RestoreTask;
 use crate::participant::PrepareTask;
+use crate::path_walk::WalkStep;
 use crate::permission_fetch::{PermissionFetch, PermissionGrant};
 use crate::query::{QueryTask, RemoteStat};
 use crate::rank_update::{RankCall, RankUpdateTask};
@@ -28,6 +29,7 @@ pub(crate) enum Task {
     RemoteStat(Box<RemoteStat>),
     PermissionFetch(Box<PermissionFetch>),
     PermissionGrant(Box<PermissionGrant>),
+    WalkStep(Box<WalkStep>),
     Restore(Box<RestoreTask>),
     RankUpdate(Box<RankUpdateTask>),
     RankCall(Box<RankCall>),
@@ -106,7 +108,18 @@ impl Tasks {
 
     /// Suspends `task` until it is woken or taken, or until `deadline`.
     pub(crate) fn suspend_task(&mut self, task: Task, deadline: MonotonicTime) -> WaiterId {
-        self.insert_task(task, deadline, None)
+        let waiter = self.allocate_id();
+        self.insert_task(waiter, task, deadline, None)
+    }
+
+    /// As `suspend_task`, under the ID that `task` had before, or one from `allocate_id`.
+    pub(crate) fn suspend_task_as(
+        &mut self,
+        waiter: WaiterId,
+        task: Task,
+        deadline: MonotonicTime,
+    ) {
+        self.insert_task(waiter, task, deadline, None);
     }
 
     /// As `suspend_task`, for a task that the caller queues on the lock `key`.
@@ -116,7 +129,8 @@ impl Tasks {
         deadline: MonotonicTime,
         key: LockKey,
     ) -> WaiterId {
-        self.insert_task(task, deadline, Some(key))
+        let waiter = self.allocate_id();
+        self.insert_task(waiter, task, deadline, Some(key))
     }
 
     pub(crate) fn allocate_id(&mut self) -> WaiterId {
@@ -126,11 +140,11 @@ impl Tasks {
 
     fn insert_task(
         &mut self,
+        waiter: WaiterId,
         task: Task,
         deadline: MonotonicTime,
         lock: Option<LockKey>,
     ) -> WaiterId {
-        let waiter = self.allocate_id();
         self.waiting.insert(waiter, (task, lock));
         if deadline != MonotonicTime::NEVER {
             self.timers.push(Reverse((deadline, waiter)));

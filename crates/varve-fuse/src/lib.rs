@@ -37,6 +37,7 @@ mod namespace;
 mod outage;
 mod own_thread;
 mod page_cache;
+mod path_hint;
 mod prefetch;
 mod reader_pool;
 mod recent_lookup;

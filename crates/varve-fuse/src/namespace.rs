@@ -42,6 +42,7 @@ use crate::errno::report_stale_inode;
 use crate::inode_table::{DentryKey, InodeTable};
 use crate::lookup::EntryContents;
 use crate::mount_point::MountPoint;
+use crate::path_hint::HintReader;
 use crate::prefetch::Prefetcher;
 use crate::recent_lookup::{RecentInode, RecentLookups, ThreadRecord};
 use crate::relocation::Relocator;
@@ -57,6 +58,7 @@ pub struct Namespace {
     recent_lookups: Mutex<RecentLookups>,
     directory_handles: DirectoryHandleCounts,
     pub(crate) prefetcher: Prefetcher,
+    hint_reader: HintReader,
     /// Set once the file system is mounted.
     relocator: OnceLock<Arc<Relocator>>,
     notifier: OnceLock<Notifier>,
@@ -68,6 +70,7 @@ impl Namespace {
         let inodes = Arc::new(Mutex::new(InodeTable::new(client.get_root())));
         Self {
             prefetcher: Prefetcher::new(client.clone()),
+            hint_reader: HintReader::new(),
             client,
             classifier,
             inodes,

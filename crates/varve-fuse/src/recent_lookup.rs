@@ -62,6 +62,9 @@ pub(crate) struct ThreadRecord {
     pub(crate) walk: WalkState,
     /// The entry for which the thread's latest SETATTR has made the kernel repeat the call.
     pub(crate) stale_change: Option<(DentryKey, Node)>,
+    /// The directory of the thread's latest LOOKUP for which the mount has found no path hint.
+    #[serde(skip)]
+    pub(crate) hintless_parent: Option<INodeNo>,
     /// The latest results for distinct keys, the oldest first.
     entries: Vec<FoundEntry>,
     /// How many of them were found after the thread's last other request.

@@ -10,6 +10,7 @@ mod transfer;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags};
@@ -21,6 +22,7 @@ use crate::own_thread::run_on_own_thread;
 /// `/proc/TID/syscall` is readable once the thread sleeps, normally microseconds after its request.
 /// This many reads follow each other without a timer.
 const UNDELAYED_READ_COUNT: usize = 8;
+const MAX_POLL_COUNT: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_millis(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// A smaller argument is a descriptor, a mode or flags.
@@ -75,9 +77,8 @@ impl SystemCall {
         let deadline = Instant::now() + READ_TIMEOUT;
         let mut read_count = 0;
         while Instant::now() < deadline {
-            let text = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).ok()?;
-            if !text.starts_with("running") {
-                return Self::parse_call(thread_id, &text);
+            if let Poll::Ready(call) = Self::try_read_call(thread_id) {
+                return call;
             }
             read_count += 1;
             if read_count >= UNDELAYED_READ_COUNT {
@@ -85,6 +86,24 @@ impl SystemCall {
             }
         }
         None
+    }
+
+    /// Like [`Self::read_call`], but it blocks, and gives `None` if the thread does not sleep soon.
+    pub(crate) fn poll_call(thread_id: u32) -> Option<Self> {
+        for _ in 0..MAX_POLL_COUNT {
+            if let Poll::Ready(call) = Self::try_read_call(thread_id) {
+                return call;
+            }
+            std::thread::yield_now();
+        }
+        None
+    }
+
+    fn try_read_call(thread_id: u32) -> Poll<Option<Self>> {
+        match std::fs::read_to_string(format!("/proc/{thread_id}/syscall")) {
+            Ok(text) if text.starts_with("running") => Poll::Pending,
+            result => Poll::Ready(result.ok().and_then(|text| Self::parse_call(thread_id, &text))),
+        }
     }
 
     /// `text` has the decimal number, and then the hexadecimal arguments and stack pointer.
@@ -177,6 +196,26 @@ impl SystemCall {
             path.split(|&byte| byte == b'/').rfind(|name| !name.is_empty()).map(<[u8]>::to_vec)
         };
         tokio::task::spawn_blocking(move || run_on_own_thread(read_name)).await.ok()?.ok()?
+    }
+
+    /// Returns the arguments that are likely to be the paths that this call resolves. It belongs on an
+    /// own thread.
+    pub(crate) fn read_paths(&self) -> Vec<Vec<u8>> {
+        let has_descriptor =
+            self.arguments[0] < MIN_ADDRESS || self.arguments[0] as i32 == libc::AT_FDCWD;
+        let has_two_paths = match self.number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_link | libc::SYS_symlink => true,
+            number => number == libc::SYS_linkat || self.find_rename_kind().is_some(),
+        };
+        let indexes: &[usize] = match (has_descriptor, has_two_paths) {
+            _ if self.number == libc::SYS_symlinkat => &[2],
+            (false, false) => &[0],
+            (false, true) => &[0, 1],
+            (true, false) => &[1],
+            (true, true) => &[1, 3],
+        };
+        indexes.iter().filter_map(|&index| self.read_string(self.arguments[index], 0)).collect()
     }
 
     /// Returns false if this call has string arguments, and none of them contains `..`.

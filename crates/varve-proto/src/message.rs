@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attachment, Change, ChangeReply, ClientId, ConnectionGeneration, Credentials, Errno,
-    LeaseRequest, LeaseTarget, LeaseUpdate, ListingId, Notice, Query, QueryOutput, RequestId,
-    Revocation, SessionId, ShardId,
+    LeaseRequest, LeaseTarget, LeaseUpdate, ListingId, Notice, PathHint, Query, QueryOutput,
+    RequestId, Revocation, SessionId, ShardId, ShardSet,
 };
 
 /// The arguments of a change.
@@ -80,6 +80,16 @@ pub enum ClientMessage<'a> {
     /// answered by a `Leased` without a tag.
     RestoreLeases {
         targets: Vec<LeaseTarget>,
+    },
+    /// Like `Query`. If that is a `Query::Lookup` and finds a directory, the reply also has grants for
+    /// `hint`, from those of `attached_shards` that respond in time. It needs the active version 6.
+    HintedQuery {
+        tag: u64,
+        credentials: Cow<'a, Credentials>,
+        query: Cow<'a, Query>,
+        lease: LeaseRequest,
+        hint: Cow<'a, PathHint>,
+        attached_shards: ShardSet,
     },
 }
 

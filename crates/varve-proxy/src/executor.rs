@@ -8,8 +8,8 @@ use tokio::sync::SemaphorePermit;
 use varve_client::proxy::{ProxyCall, ProxyOutput, ProxyReply};
 use varve_client::{Cause, Client, Error, OpenOptions, Request};
 use varve_proto::{
-    ACCESS_EXECUTE, DataState, DirectoryHandle, Errno, ListingId, Name, Node, Query, QueryOutput,
-    ShardSet,
+    ACCESS_EXECUTE, DataState, DirectoryHandle, Errno, LastRead, ListingId, Name, Node, PathHint,
+    Query, QueryOutput, ShardSet,
 };
 
 use crate::ProxyServer;
@@ -156,7 +156,14 @@ impl<'a> Executor<'a> {
                 ProxyOutput::Query(QueryOutput::Status(client.probe_shard(shard).await?.into()))
             }
             ProxyCall::Walk { directory, names } => {
-                ProxyOutput::Directories(walk_directories(client, directory, names).await?)
+                ProxyOutput::Directories(walk_directories(client, directory, &names, None).await?)
+            }
+            ProxyCall::HintedWalk { directory, names, last } => ProxyOutput::Directories(
+                walk_directories(client, directory, &names, Some(last)).await?,
+            ),
+            ProxyCall::HintedLookup { parent, name, hint } => {
+                let node = client.with_path_hint(hint).lookup_at(parent, name).await?;
+                ProxyOutput::Query(QueryOutput::Entry { node, lease: None })
             }
             ProxyCall::TakeDirectory(inode) => {
                 ProxyOutput::Directories(vec![self.grants.take_grant(inode)?])
@@ -252,15 +259,17 @@ async fn has_search_permission(client: &Client, call: &ProxyCall) -> Result<bool
 async fn walk_directories(
     client: &Client,
     mut parent: DirectoryHandle,
-    names: Vec<Name>,
+    names: &[Name],
+    mut last: Option<(Name, LastRead)>,
 ) -> Result<Vec<DirectoryHandle>, Error> {
     let mut directories = Vec::with_capacity(names.len());
     for name in names {
-        let node = if directories.is_empty() {
-            client.lookup_at(parent, name).await?
-        } else if let Some((directory, control)) = client.find_cached_directory(parent, &name) {
+        let node = if let Some((directory, control)) = client.find_cached_directory(parent, name) {
             client.check_search_permission(&control)?;
             Node::Directory(directory)
+        } else if directories.is_empty() {
+            let hint = PathHint::from_names(&names[1..], last.take());
+            client.with_path_hint(hint).lookup_at(parent, name.clone()).await?
         } else {
             break;
         };

@@ -44,8 +44,10 @@ impl Scope {
         let step = match call {
             ProxyCall::Query(
                 Lookup { .. } | Stat { .. } | GetPermissions { .. } | CheckAccess { .. },
-            ) => call,
-            ProxyCall::Walk { directory, mut names } => {
+            )
+            | ProxyCall::HintedLookup { .. } => call,
+            ProxyCall::Walk { directory, mut names }
+            | ProxyCall::HintedWalk { directory, mut names, .. } => {
                 names.truncate(1);
                 ProxyCall::Walk { directory, names }
             }

@@ -1,9 +1,13 @@
 //! Runs the workload through the client library.
 
 use varve_client::{Changed, Client, Error, Request};
-use varve_proto::{Change, Credentials, Errno, Listing, Node, Query, QueryOutput};
+use varve_proto::{
+    Change, Credentials, DirectoryHandle, Errno, LastRead, Listing, Name, Node, PathHint, Query,
+    QueryOutput,
+};
 
 use super::Namespace;
+use super::generator::create_name;
 use crate::history::Outcome;
 use crate::model::InitialState;
 
@@ -27,12 +31,23 @@ fn convert_result(result: Result<Changed, Error>) -> Outcome {
     }
 }
 
+/// Returns up to four of the names that the workload uses most. Later queries hit the resulting leases.
+fn create_path_hint(client: &Client, parent: DirectoryHandle, name: &Name) -> PathHint {
+    let seed = name.get_hash() ^ parent.inode.0 ^ client.get_counters().sent_request_count;
+    let mut random = fastrand::Rng::with_seed(seed);
+    let names = (0..random.usize(..5)).map(|_| create_name("n", random.usize(..3))).collect();
+    let last_read =
+        [LastRead::Entry, LastRead::Permissions, LastRead::Attributes][random.usize(..3)];
+    PathHint { names, last_read }
+}
+
 /// Returns `None` if the snapshot was lost between two pages.
 async fn read_whole_answer(client: &Client, query: &Query) -> Result<Option<QueryOutput>, Error> {
     Ok(Some(match query.clone() {
         Query::Lookup { parent, name, requests_lease, .. } => {
             // Half of the names are looked up as a mount does it.
             let stats_file = (name.get_hash() ^ parent.inode.0).is_multiple_of(2);
+            let client = client.with_path_hint(create_path_hint(client, parent, &name));
             match client.query(Query::Lookup { parent, name, requests_lease, stats_file }).await? {
                 QueryOutput::Attributes(found) => {
                     QueryOutput::Entry { node: found.node, lease: None }

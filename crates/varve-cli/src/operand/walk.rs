@@ -11,10 +11,11 @@ use varve_client::proxy::read_file_identity;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::limits::MAX_SYMLINK_DEPTH;
 use varve_proto::{
-    DirectoryHandle, Errno, FileHandle, FileKind, InodeId, Name, Node, PathEntry, Permissions,
+    DirectoryHandle, Errno, FileHandle, FileKind, InodeId, LastRead, MAX_HINT_NAME_COUNT, Name,
+    Node, PathEntry, PathHint, Permissions,
 };
 
-use super::{ClusterPath, Mount, OperandResolver};
+use super::{Access, ClusterPath, Mount, OperandResolver};
 use crate::client::find_client_error;
 use crate::file::ignore_unresolvable;
 use crate::mount_identity::Membership;
@@ -154,8 +155,7 @@ impl<'a> Walk<'a> {
                 self.leave_level();
             } else if name != b"." {
                 let is_followed = !names.is_empty() || symlinks == Symlinks::Follow;
-                let Some(target) = self.enter_level(&name, is_followed, names.is_empty()).await?
-                else {
+                let Some(target) = self.enter_level(&name, is_followed, &names).await? else {
                     self.has_dangling_link |= is_from_link
                         && self.get_level().get_lookup_result() == Some(Err(Errno::ENOENT));
                     continue;
@@ -224,8 +224,9 @@ impl<'a> Walk<'a> {
         &mut self,
         name: &[u8],
         is_followed: bool,
-        is_trailing: bool,
+        remaining_names: &[Vec<u8>],
     ) -> anyhow::Result<Option<Vec<u8>>> {
+        let is_trailing = remaining_names.is_empty();
         self.local_path.push(OsStr::from_bytes(name));
         if let Some(resolver) = self.resolver
             && let Some(mount) =
@@ -239,7 +240,8 @@ impl<'a> Walk<'a> {
         let mut level = Level { cluster_path, ..*self.get_level() };
         let mut target = None;
         if let (Some(Node::Directory(parent)), Some(path)) = (parent, &mut level.cluster_path) {
-            match self.client.lookup_at(parent, Name::new(name).map_err(Error::from)?).await {
+            let client = self.client.with_path_hint(self.create_path_hint(remaining_names));
+            match client.lookup_at(parent, Name::new(name).map_err(Error::from)?).await {
                 Ok(Node::File(link)) if link.kind == FileKind::Symlink => {
                     target = Some(self.read_cluster_link((parent, name), link, is_trailing).await?);
                 }
@@ -252,6 +254,16 @@ impl<'a> Walk<'a> {
         }
         self.levels.push(level);
         Ok(target)
+    }
+
+    /// The first of the remaining names is on top of `stack`. A change sends the last without a lookup.
+    fn create_path_hint(&self, stack: &[Vec<u8>]) -> PathHint {
+        let is_change = self.resolver.is_some_and(|resolver| resolver.access == Access::Change);
+        let names = stack.iter().skip(is_change.into()).rev().take(MAX_HINT_NAME_COUNT);
+        let names = Vec::from_iter(names.map_while(|name| Name::new(name).ok()));
+        let last_read =
+            if names.len() == stack.len() { LastRead::Attributes } else { LastRead::Entry };
+        PathHint { names, last_read }
     }
 
     fn enter_resolved_directory(&mut self, name: &[u8], directory: DirectoryHandle) {

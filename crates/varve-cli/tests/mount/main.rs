@@ -40,6 +40,7 @@ mod name_races;
 mod open_name_bugs;
 mod other_kernels;
 mod parallel_io;
+mod path_hints;
 mod paused_mounts;
 mod permissions;
 mod prefetch;

@@ -7,12 +7,6 @@ fn recursive_walk_requests_sibling_directories_and_sees_later_changes() {
     let Some(mounts) = MountedCluster::start() else { return };
     let output = mounts.run_python(
         r#"
-import re, tomllib, urllib.request
-def count_queries():
-    config = tomllib.loads(open(f"{os.environ['CLUSTER']}/cluster.toml").read())
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    texts = [opener.open(f"http://{server['metrics_address']}/metrics").read() for server in config["metadata_servers"]]
-    return sum(map(int, re.findall(rb"^varve_mds_queries_total\S* (\d+)", b"".join(texts), re.M)))
 DIRECTORY_COUNT, FILE_COUNT = 5, 12
 for directory in range(DIRECTORY_COUNT):
     os.makedirs(f"{SECOND}/tree/{directory}/child")

@@ -55,6 +55,14 @@ def pause_processes(process_ids):
             os.kill(process_id, signal.SIGCONT)
 
 
+def count_queries() -> int:
+    import re, tomllib, urllib.request
+    config = tomllib.loads(open(f"{os.environ['CLUSTER']}/cluster.toml").read())
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    texts = [opener.open(f"http://{server['metrics_address']}/metrics").read() for server in config["metadata_servers"]]
+    return sum(map(int, re.findall(rb"^varve_mds_queries_total\S* (\d+)", b"".join(texts), re.M)))
+
+
 class Call:
     """Runs `function` in a child process, whose exit status is the errno."""
 

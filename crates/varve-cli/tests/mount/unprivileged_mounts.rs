@@ -12,7 +12,11 @@ pub(crate) fn run_with_user_mount(mounts: &MountedCluster, script: &str) -> Stri
 }
 
 /// Like [`run_with_user_mount`], after the same process has run `root_script` as root.
-fn run_as_root_and_user(mounts: &MountedCluster, root_script: &str, script: &str) -> String {
+pub(crate) fn run_as_root_and_user(
+    mounts: &MountedCluster,
+    root_script: &str,
+    script: &str,
+) -> String {
     let (program, setup) = (env!("CARGO_BIN_EXE_varve"), include_str!("user_mount.py"));
     mounts.run_race(&format!("VARVE = {program:?}\n{root_script}{setup}{script}"))
 }

@@ -28,6 +28,7 @@ impl Backend for InProcess {
             request,
             &client.credentials,
             client.call_label,
+            client.path_hint.clone(),
             deadline,
         )?;
         Ok(CallHandle::Engine(index))

@@ -176,6 +176,14 @@ impl<'a> CacheReader<'a> {
         })
     }
 
+    /// Returns whether `find_entry` succeeds once all timers run. It counts no hit.
+    #[inline]
+    pub(crate) fn has_entry_lease(&mut self, parent: &DirectoryHandle, name: &Name) -> bool {
+        let mut reader =
+            CacheReader { ignores_timers: true, ..CacheReader::new(self.cache, self.now) };
+        reader.find_entry(parent, name.as_bytes()).is_some()
+    }
+
     /// The lease of a stripe says only whether the directory has an access control list.
     #[inline]
     fn find_directory_control(

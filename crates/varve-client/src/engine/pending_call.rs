@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use varve_proto::{Credentials, MonotonicTime};
+use varve_proto::{Credentials, MonotonicTime, PathHint};
 
 use super::call::{Call, CallState};
 use super::{CallRequest, CallResponse, Engine};
@@ -26,9 +26,10 @@ impl Engine {
         request: CallRequest,
         credentials: &Arc<Credentials>,
         label: u32,
+        path_hint: Option<Arc<PathHint>>,
         deadline: MonotonicTime,
     ) -> Result<usize, Error> {
-        let call = Call::new(request, credentials, label, deadline)?;
+        let call = Call::new(request, credentials, label, path_hint, deadline)?;
         Ok(self.update_state(|state| state.start_call(call, || self.get_time())))
     }
 }

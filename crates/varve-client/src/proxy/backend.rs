@@ -7,13 +7,13 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 use varve_proto::{
     Attributes, Change, ChangeReply, DataServerStatus, DirectoryHandle, Errno, FileHandle, InodeId,
-    ListingId, MonotonicTime, Name, SnapshotEpoch,
+    LastRead, ListingId, MonotonicTime, Name, Query, SnapshotEpoch,
 };
 
 use super::connection::ProxyConnection;
 use super::connector::{get_descriptor_path, send_request};
 use super::file::ProxiedFile;
-use super::{ConnectionRequest, MAX_WALK_NAME_COUNT, ProxyCall, ProxyOutput};
+use super::{ConnectionRequest, ProxyCall, ProxyOutput};
 use crate::backend::{Backend, CallHandle};
 use crate::engine::{CallRequest, CallResponse};
 use crate::{Client, Error, File, MountConnector, OpenOptions, Request};
@@ -41,6 +41,16 @@ impl Backend for Proxied {
     ) -> Result<CallHandle, Error> {
         let call = match request {
             CallRequest::Change { change, .. } => ProxyCall::Change(change),
+            CallRequest::Query(Query::Lookup {
+                parent,
+                name,
+                requests_lease: true,
+                stats_file: false,
+            }) if let Some(hint) = client.path_hint.as_deref()
+                && client.get_active_version() >= 6 =>
+            {
+                ProxyCall::HintedLookup { parent, name, hint: hint.clone() }
+            }
             CallRequest::Query(query) => ProxyCall::Query(query),
             CallRequest::Probe(shard) => ProxyCall::Probe(shard),
             CallRequest::Submit { change, id } => {
@@ -77,19 +87,20 @@ impl Backend for Proxied {
         &'a self,
         client: &'a Client,
         directory: DirectoryHandle,
-        names: &mut dyn Iterator<Item = Name>,
+        names: &[Name],
+        last: Option<&(Name, LastRead)>,
         deadline: MonotonicTime,
     ) -> Option<BoxFuture<'a, Result<Vec<DirectoryHandle>, Error>>> {
-        let names = Vec::from_iter(names.take(MAX_WALK_NAME_COUNT));
         if names.is_empty() {
             return None;
         }
+        let names = names.to_vec();
+        let call = match last.filter(|_| client.get_active_version() >= 6) {
+            Some(last) => ProxyCall::HintedWalk { directory, names, last: last.clone() },
+            None => ProxyCall::Walk { directory, names },
+        };
         Some(Box::pin(async move {
-            match self
-                .0
-                .run_call_until(client, ProxyCall::Walk { directory, names }, deadline)
-                .await?
-            {
+            match self.0.run_call_until(client, call, deadline).await? {
                 ProxyOutput::Directories(directories) => Ok(directories),
                 output => Err(Error::from_unexpected_reply(output)),
             }

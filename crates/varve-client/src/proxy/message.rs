@@ -9,8 +9,8 @@ use varve_net::append_frame_with;
 use varve_proto::codec::append_encoded;
 use varve_proto::{
     Attributes, CatalogRequest, Change, ChangeOutput, Credentials, DataChange, DataServerStatus,
-    DirectoryHandle, FileHandle, FileKind, InodeId, LinkSource, ListingId, Name, NewFile, Node,
-    PurgeQuery, Query, QueryOutput, QuotaQuery, ShardId, SnapshotEpoch,
+    DirectoryHandle, FileHandle, FileKind, InodeId, LastRead, LinkSource, ListingId, Name, NewFile,
+    Node, PathHint, PurgeQuery, Query, QueryOutput, QuotaQuery, ShardId, SnapshotEpoch,
 };
 
 use crate::{Changed, Error, OpenOptions, Request};
@@ -160,6 +160,18 @@ pub enum ProxyCall {
     SyncWrittenFiles,
     /// Returns the handle of a directory after [`ConnectionRequest::is_directory_grant`].
     TakeDirectory(InodeId),
+    /// Like `Walk`, with the path's `last` name for the hint of its lookup. It needs wire version 6.
+    HintedWalk {
+        directory: DirectoryHandle,
+        names: Vec<Name>,
+        last: (Name, LastRead),
+    },
+    /// Like a `Query::Lookup` without `stats_file`. It needs wire version 6.
+    HintedLookup {
+        parent: DirectoryHandle,
+        name: Name,
+        hint: PathHint,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -251,9 +263,11 @@ impl ProxyCall {
             Self::Probe(shard) => *shard,
             Self::TakeDirectory(inode) => inode.get_owner_shard(),
             Self::Open { file, .. } => file.inode.get_owner_shard(),
-            Self::Create { parent, name, .. } => parent.get_entry_shard(name),
+            Self::Create { parent, name, .. } | Self::HintedLookup { parent, name, .. } => {
+                parent.get_entry_shard(name)
+            }
             Self::File { .. } | Self::GetDataServerStatuses | Self::SyncWrittenFiles => ShardId(0),
-            Self::Walk { directory, names } => {
+            Self::Walk { directory, names } | Self::HintedWalk { directory, names, .. } => {
                 names.first().map(|name| directory.get_entry_shard(name)).unwrap_or_default()
             }
         }
@@ -287,11 +301,13 @@ impl ProxyCall {
         match self {
             Self::Change(change) | Self::Prepare(change) => list_change_nodes(change),
             Self::Query(query) => list_query_nodes(query),
-            Self::Walk { directory, names } => {
+            Self::Walk { directory, names } | Self::HintedWalk { directory, names, .. } => {
                 (names.len() <= MAX_WALK_NAME_COUNT).then(|| smallvec![Node::Directory(*directory)])
             }
             Self::Open { file, .. } => Some(smallvec![Node::File(*file)]),
-            Self::Create { parent, .. } => Some(smallvec![Node::Directory(*parent)]),
+            Self::Create { parent, .. } | Self::HintedLookup { parent, .. } => {
+                Some(smallvec![Node::Directory(*parent)])
+            }
             Self::File { call, .. } => {
                 (call.get_byte_count() <= MAX_DATA_BYTES).then(NodeList::new)
             }

@@ -123,6 +123,13 @@ impl<'a> GrantBuilder<'a> {
         }
     }
 
+    /// Returns whether `query` is a lookup, and the client could answer it from the added keys.
+    pub(crate) fn has_lookup_grants(&self, query: &Query) -> bool {
+        let Query::Lookup { parent, name, .. } = query else { return false };
+        self.contains_key(LeaseKey::from_entry(parent.inode, name))
+            && self.contains_key(LeaseKey::Inode(parent.inode))
+    }
+
     pub(super) fn add_target(&mut self, target: &LeaseTarget) -> Result<(), ReadError> {
         let mut get_handle = |inode| self.context.database.namespace.get_handle(inode);
         match *target {

@@ -16,6 +16,7 @@ use crate::coordinator::ChangeRequest;
 use crate::fair_queue::REQUEST_OVERHEAD_BYTES;
 use crate::latency::RequestTimer;
 use crate::lease::RestoreTask;
+use crate::path_walk::WalkPlan;
 use crate::query::Origin;
 use crate::query_queue::{ClientQuery, QueryQueue};
 use crate::session::check_request_id;
@@ -101,7 +102,26 @@ impl ClientInput {
                     (connection, tag),
                     credentials.into_owned(),
                     query.into_owned(),
-                    scope,
+                    (scope, None),
+                );
+            }
+            ClientMessage::HintedQuery {
+                tag,
+                credentials,
+                query,
+                lease,
+                hint,
+                attached_shards,
+            } => {
+                release_grants(context, Some(&lease));
+                let plan = WalkPlan::new(hint.into_owned(), lease.scope, attached_shards)?;
+                return self.receive_query(
+                    context,
+                    executor,
+                    (connection, tag),
+                    credentials.into_owned(),
+                    query.into_owned(),
+                    (Some(lease.scope), Some(Box::new(plan))),
                 );
             }
             ClientMessage::OpenSession { tag } => {
@@ -192,7 +212,7 @@ impl ClientInput {
         (connection, tag): (ConnectionId, u64),
         mut caller: Credentials,
         query: Query,
-        lease_scope: Option<LeaseScope>,
+        (lease_scope, walk_plan): (Option<LeaseScope>, Option<Box<WalkPlan>>),
     ) -> Result<Option<StatusRequest>, ProtocolError> {
         self.activity.count_query(&caller, &query);
         self.callers.admit_caller(connection, &mut caller)?;
@@ -227,13 +247,11 @@ impl ClientInput {
             }
             _ => {
                 let (query, is_paused) = (
-                    ClientQuery { origin, caller, query },
+                    ClientQuery { origin, caller, query, walk_plan },
                     !self.is_starting_queries(context, executor),
                 );
-                if let Some(ClientQuery { origin, caller, query }) =
-                    self.queries.admit_query(context, query, is_paused)
-                {
-                    executor.reads.start_query(context, origin, caller, query);
+                if let Some(query) = self.queries.admit_query(context, query, is_paused) {
+                    executor.reads.start_query(context, query);
                 }
                 return Ok(None);
             }

@@ -47,7 +47,10 @@ impl Executor {
             Task::Change(task) => coordinator.resume_change(context, task),
             Task::Prepare(task) => task.attempt_prepare(context, checkpointer, None),
             Task::Query(task) => reads.run_query(context, *task),
-            Task::PermissionFetch(fetch) => fetch.answer_lookup(context),
+            Task::PermissionFetch(fetch) => {
+                fetch.handle_timeout(context, &mut reads.fetch_timeout, waiter)
+            }
+            Task::WalkStep(step) => step.run_step(context),
             Task::PermissionGrant(grant) => grant.send_grant(context),
             Task::Restore(task) => task.send_grants(context),
             Task::RemoteStat(task) => reads.finish_remote_stat(context, *task, None),

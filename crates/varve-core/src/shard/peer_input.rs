@@ -6,9 +6,11 @@ use varve_txn::{EngineMessage, WaiterId};
 use super::executor::Executor;
 use crate::context::Context;
 use crate::coordinator::{handle_lease_update, handle_refusal};
+use crate::lease::EncodedLeaseUpdate;
 use crate::participant::{ForwardedLeaseRequests, PrepareTask};
 use crate::permission_fetch::{PermissionGrant, handle_permission_response};
 use crate::query::{Origin, Reads, relay_attributes_grant};
+use crate::query_queue::ClientQuery;
 use crate::rank_update::RankCall;
 use crate::snapshot::handle_snapshot_message;
 use crate::stripe_read::grant_stripe;
@@ -79,15 +81,24 @@ impl PeerInput {
                 PermissionGrant { peer, tag, directory, client }.send_grant(context)
             }
             PeerMessage::PermissionResponse { tag, update } => {
-                handle_permission_response(context, WaiterId(tag), update)
+                let update = update.as_ref().map(EncodedLeaseUpdate::new);
+                let timeout = &mut executor.reads.fetch_timeout;
+                handle_permission_response(context, timeout, WaiterId(tag), Some(1), update)
+            }
+            PeerMessage::WalkRequest(step) => step.run_step(context),
+            PeerMessage::WalkResponse { tag, step_count, update } => {
+                let timeout = &mut executor.reads.fetch_timeout;
+                handle_permission_response(context, timeout, WaiterId(tag), step_count, update)
             }
             PeerMessage::GrantStripe { directory, clients } => {
                 grant_stripe(context, &directory, &clients)
             }
             PeerMessage::AttributesRequest { tag, node, lease_client } => {
                 let origin = Origin::Peer { shard: peer, tag, lease_client };
-                let query = Query::GetAttributes { node };
-                executor.reads.start_query(context, origin, Credentials::default(), query);
+                let (caller, query) = (Credentials::default(), Query::GetAttributes { node });
+                executor
+                    .reads
+                    .start_query(context, ClientQuery { origin, caller, query, walk_plan: None });
             }
             PeerMessage::AttributesGrant { tag, update } => {
                 relay_attributes_grant(context, WaiterId(tag), &update)

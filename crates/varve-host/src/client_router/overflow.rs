@@ -49,6 +49,7 @@ fn find_refusable_tag(message: &ClientMessage<'_>) -> Option<u64> {
         ClientMessage::Query { query, .. } if matches!(**query, Query::ReportWrites { .. }) => None,
         ClientMessage::Change { tag, .. }
         | ClientMessage::Query { tag, .. }
+        | ClientMessage::HintedQuery { tag, .. }
         | ClientMessage::Acknowledge { tag, .. } => Some(*tag),
         _ => None,
     }

@@ -38,6 +38,7 @@ mod open_file_bugs;
 mod open_lease_terms;
 mod overload;
 mod partial_partitions;
+mod path_walks;
 mod progress;
 mod purge;
 mod quotas;

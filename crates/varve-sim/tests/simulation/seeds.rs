@@ -31,6 +31,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "duplicate_got_stored_reply",
     "duplicate_joined_running_request",
     "duplicate_replaced_aborted_attempt",
+    "fetch_timed_out",
     "freeze_avoided_for_slow_stripe",
     "freeze_failed",
     "fsck_saw_half_applied_transaction",
@@ -68,6 +69,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "undecidable_without_dead_servers",
     "votes_complete_after_promise",
     "waited_for_earlier_leases",
+    "walk_forwarded",
     "watermark_with_exceptions",
     "witness_promised",
 ];
