@@ -35,19 +35,11 @@ struct Options {
     has_busy_writers: bool,
     /// Some of this node's changes are `fallocate` calls.
     has_allocations: bool,
-    /// A write takes the lease after its publication, and keeps it until its call has returned.
-    leases_writes: bool,
-    /// A write that ends beyond the file delays new reads, waits for the admitted ones, and fails short READs.
-    holds_reads: bool,
 }
 
 struct World {
     /// A write that a truncation had overtaken has raised the size before its lowering had returned.
     has_late_write: bool,
-    is_holding_reads: bool,
-    admitted_read_count: usize,
-    has_refused_read: bool,
-    has_refused_splice: bool,
     options: Options,
     scheduler: Scheduler,
     kernel: Kernel,
@@ -80,10 +72,6 @@ fn run_seed(seed: u64, options: Options, is_traced: bool) {
     let trace = Vec::with_capacity(usize::from(is_traced));
     WORLD.set(Some(World {
         has_late_write: false,
-        is_holding_reads: false,
-        admitted_read_count: 0,
-        has_refused_read: false,
-        has_refused_splice: false,
         options,
         scheduler,
         kernel,
@@ -122,8 +110,6 @@ const DEFAULT_OPTIONS: Options = Options {
     has_unordered_raises: false,
     has_busy_writers: false,
     has_allocations: false,
-    leases_writes: false,
-    holds_reads: false,
 };
 
 #[test]
@@ -181,44 +167,6 @@ fn preempted_reader_gets_no_padding_beside_an_overtaken_write() {
 fn read_succeeds_beside_a_busy_writer_and_a_truncation() {
     (0..100_000).for_each(|seed| {
         run_seed(seed, Options { has_busy_writers: true, ..DEFAULT_OPTIONS }, false)
-    });
-}
-
-/// Prints the count and the first seed of each outcome.
-#[test]
-#[ignore = "takes minutes"]
-fn compare_designs_for_an_overtaken_write() {
-    std::panic::set_hook(Box::new(|_| {}));
-    let seed_count: u64 = std::env::var("VARVE_MODEL_SEED_COUNT").unwrap().parse().unwrap();
-    let run_design = move |leases_writes, holds_reads| {
-        let options =
-            Options { has_unordered_raises: true, leases_writes, holds_reads, ..DEFAULT_OPTIONS };
-        let mut outcomes = std::collections::BTreeMap::<String, (u64, u64)>::new();
-        for seed in 0..seed_count {
-            let outcome = match std::panic::catch_unwind(|| run_seed(seed, options, false)) {
-                Ok(()) if with_world(|world| world.has_refused_splice) => "splice refused".into(),
-                Ok(()) => continue,
-                Err(payload) => {
-                    let text = payload.downcast_ref::<String>().map(String::as_str);
-                    let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
-                    match text.contains("is Some(0)") {
-                        true => "zeros".into(),
-                        false => String::from_iter(
-                            text.chars().filter(|it| it.is_alphabetic() || *it == ' ').take(40),
-                        ),
-                    }
-                }
-            };
-            outcomes.entry(outcome).or_insert((0, seed)).0 += 1;
-        }
-        println!("lease {leases_writes}, hold {holds_reads}: {outcomes:?}");
-    };
-    std::thread::scope(|scope| {
-        for (leases_writes, holds_reads) in
-            [(false, false), (true, false), (false, true), (true, true)]
-        {
-            scope.spawn(move || run_design(leases_writes, holds_reads));
-        }
     });
 }
 

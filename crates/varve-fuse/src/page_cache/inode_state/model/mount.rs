@@ -259,15 +259,7 @@ pub(super) async fn read_pages(range: Range<u64>) -> Option<Vec<u8>> {
         }
         outcome = wait_for_outcome(id).await.ok()?;
     }
-    let is_short = (bytes.len() as u64) < range.end - range.start;
-    let is_refused = with_world(|world| {
-        let is_refused = is_short
-            && world.is_holding_reads
-            && world.mount.state.size.find_pending_write().is_some();
-        world.has_refused_read |= is_refused;
-        is_refused
-    });
-    (!is_refused).then_some(bytes)
+    Some(bytes)
 }
 
 /// Returns the index of the change, unless the request fails. With `may_continue`, an append keeps the lease.
@@ -311,14 +303,6 @@ pub(super) async fn write_bytes(
             refresh_state(Purpose::Use).await?;
         }
         publish_change().await;
-        let options = with_world(|world| world.options);
-        if options.leases_writes {
-            run_call(Call::Lease).await?;
-        }
-        if options.holds_reads && fetch_status().await.0.size < range.end {
-            with_world(|world| world.is_holding_reads = true);
-            wait_until(|world| world.admitted_read_count == 0).await;
-        }
         run_call(Call::Write { end: range.end, thread_id, may_continue }).await
     };
     let result = finish_write.await;

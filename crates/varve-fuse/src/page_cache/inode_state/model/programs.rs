@@ -50,17 +50,10 @@ async fn read_byte(sends_request: bool) {
     {
         return with_world(|world| world.check_failure());
     }
-    if sends_request {
-        wait_until(|world| !world.is_holding_reads).await;
-        with_world(|world| world.admitted_read_count += 1);
-    }
     let (mut page_index, is_mapped) = (None, with_world(|world| world.options.is_mapped));
     if take_step(|world| offset < world.kernel.size).await {
         let Some(index) = kernel::get_page(offset / PAGE_BYTES).await else {
-            return with_world(|world| match !sends_request && world.has_refused_read {
-                true => world.has_refused_splice = true,
-                false => world.check_failure(),
-            });
+            return with_world(|world| world.check_failure());
         };
         if !is_mapped {
             with_world(|world| {
@@ -75,7 +68,6 @@ async fn read_byte(sends_request: bool) {
         pause().await;
     }
     with_world(|world| {
-        world.admitted_read_count -= usize::from(sends_request);
         let byte =
             page_index.map(|index| world.kernel.pages[index].bytes[(offset % PAGE_BYTES) as usize]);
         world.check_observation(start_index, format_args!("byte {offset} is {byte:?}"), |file| {
@@ -197,7 +189,6 @@ async fn write_bytes(offset: Option<u64>, length: u64) {
         }
         raise_size(last_index, end).await;
     }
-    with_world(|world| world.is_holding_reads = false);
     kernel::unlock_inode().await;
     with_world(|world| {
         let sizes = world.cluster.history[last_index..].iter().map(|file| file.bytes.len() as u64);
