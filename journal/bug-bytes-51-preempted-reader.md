@@ -60,3 +60,24 @@ Only the last design is right, and it was not built. The model has one kernel, s
 - Only an `lseek` of the mount can keep the lock, and a mount that cannot call itself has none. The lock must also be released if the truncating client dies, which needs a lease that survives a failover.
 
 It would also add a round of notices to each shrinking truncation of a file that another node has open for writing. Such a change of the protocol needs a model with two kernels first.
+
+## A fourth attempt: a lease, and a hold of reads
+
+After its publication, a write takes the lease and keeps it until its call has returned, so that no truncation overtakes the reply. If its end is already beyond the file, the mount delays the GETATTR of new reads,
+waits for the admitted ones, and fails each short READ until the size is raised. Only `sendfile` and `splice`, which send no GETATTR, then meet that error.
+It was tried in the model, in its best case: the mount knows at once when a read has ended and when the size is raised. Commit e41d721b has it, and 1c161ccf reverts it. Seeds 0 to 999,999:
+
+| Design | Runs with zeros | Runs with a failed `splice` |
+|---|---|---|
+| Today | 78 | 0 |
+| Only the lease | 42 | 0 |
+| Only the hold | 34 | 544 |
+| Both | 0 | 634 |
+
+So both together are right in the model, and no `read` failed or hung. They were not built:
+
+- They fail eight calls for each wrong one that they prevent. The model also counts a page fault as a `splice`. A real mount must answer a fault's READ, which exposes a `splice` that waits for the same page.
+- Each write on a node that has the file open for reading would need the exclusive lease. One `tail -f` beside an appender would end the write-sharing of a log at each record.
+- A real mount sees the end of an admitted read only by polling its thread, and such a read can be waiting for a page fault on another file.
+
+The triage's proposal for the unknown thread was not tried.

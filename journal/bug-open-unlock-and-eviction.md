@@ -24,6 +24,9 @@ The holder releases a marked lease after the commit, so a later crash fails no r
 | Store the list of files with the lock | It would not need their shards. But lock files are removed and created again, and only new clients would obey it |
 | Fail all reads of a dead writer's file | F8 promises what it had flushed. The mark limits the exception to writes that L1 had promised |
 
+**A bug of the first version.** On real servers, a snapshot stayed pending beside a marked lease of an evicted node. The sealing had fallen back to a `Stat`, whose reply never calls an evicted holder unresponsive.
+It now takes the `EIO` itself as that proof: `snapshot_contents::snapshot_passes_a_file_that_lacks_required_writes`.
+
 **Tests.** `lock_files.rs` and `evictions::write_that_waits_for_a_layout_blames_the_eviction` in the simulator. The testers' two scripts now give 0 old files of 30, and 0.1 s.
 
 **Cost.** An unlock also waits for other users' flushes, for up to 2 s. The first in an outage waits up to 2 s for the detection, and later ones 0.1 s and one commit per file.

@@ -33,14 +33,14 @@ pub async fn seal_contents(
     };
     if !try_seal(None).await? {
         // A second recall could hit the holder's next lease, and make the file write-shared.
-        let query_use = |it| query_file_use(owner_shard, it, true, HolderWait::Wait, deadline);
-        let file_use = match query_use(FileIntent::Read).await {
-            // The file lacks required writes, which must not block the snapshot.
-            Err(error) if error == Errno::EIO => query_use(FileIntent::Stat).await?,
-            result => result?,
+        let recall =
+            query_file_use(owner_shard, FileIntent::Read, true, HolderWait::Wait, deadline);
+        let (state, is_unresponsive) = match recall.await {
+            // The holder of required writes has expired or was evicted, and keeps its lease.
+            Err(error) if error == Errno::EIO => (owner_shard.get_state().await?, true),
+            result => result.map(|it| (it.state, it.is_holder_unresponsive))?,
         };
-        let generation = get_data(&file_use.state)?.lease.generation;
-        let generation = file_use.is_holder_unresponsive.then_some(generation);
+        let generation = is_unresponsive.then_some(get_data(&state)?.lease.generation);
         if !try_seal(generation).await? {
             owner_shard.engine.sleep(RETRY_DELAY).await;
             return Ok(());
