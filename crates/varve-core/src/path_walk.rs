@@ -65,9 +65,10 @@ impl WalkPlan {
             }),
             (_, [], LastRead::Entry) => None,
             (_, [], LastRead::Permissions) => Some(Query::GetPermissions { node }),
-            (Node::Directory(directory), [], LastRead::Attributes) => (directory.get_layout_kind()
-                == LayoutKind::Single)
-                .then_some(Query::GetAttributes { node }),
+            (Node::Directory(directory), [], LastRead::Attributes | LastRead::AllAttributes) => {
+                (directory.get_layout_kind() == LayoutKind::Single)
+                    .then_some(Query::GetAttributes { node })
+            }
         }
     }
 
@@ -117,7 +118,12 @@ impl WalkStep {
                 builder.add_query(&query);
                 child = found.filter(|_| builder.has_lookup_grants(&query));
             }
-            if let Query::Lookup { .. } = query {
+            if let Query::Lookup { parent, .. } = query {
+                if self.plan.hint.last_read == LastRead::AllAttributes
+                    && parent.get_layout_kind() == LayoutKind::Single
+                {
+                    builder.add_current_stripe(&parent);
+                }
                 // A mount checks these before it looks the name up.
                 builder.add_query(&Query::GetPermissions { node: self.node });
             }

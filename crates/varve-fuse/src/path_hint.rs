@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use varve_proto::{LastRead, Name, PathHint};
 
+use crate::call_stack::is_verified;
 use crate::caller_memory::can_trace_callers;
 use crate::own_thread::OwnThreadPool;
 use crate::system_call::SystemCall;
@@ -58,7 +59,8 @@ fn find_hint(paths: &[Vec<u8>], parent_name: Option<&Name>, name: &Name) -> Opti
             ancestors.last().copied() != parent_name.map(Name::as_bytes)
         })?;
     let names = Vec::from_iter(rest[1..].iter().map_while(|bytes| Name::new(bytes).ok()));
-    (!names.is_empty()).then_some(PathHint { names, last_read: LastRead::Permissions })
+    let last_read = if is_verified() { LastRead::Permissions } else { LastRead::AllAttributes };
+    (!names.is_empty()).then_some(PathHint { names, last_read })
 }
 
 #[cfg(test)]

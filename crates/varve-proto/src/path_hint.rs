@@ -24,6 +24,8 @@ pub enum LastRead {
     Permissions,
     /// The entry and the inode's attributes.
     Attributes,
+    /// The same, also for each directory before it, as a mount that cannot read kernel stacks does.
+    AllAttributes,
 }
 
 impl PathHint {

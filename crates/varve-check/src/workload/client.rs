@@ -37,7 +37,8 @@ fn create_path_hint(client: &Client, parent: DirectoryHandle, name: &Name) -> Pa
     let mut random = fastrand::Rng::with_seed(seed);
     let names = (0..random.usize(..5)).map(|_| create_name("n", random.usize(..3))).collect();
     let last_read =
-        [LastRead::Entry, LastRead::Permissions, LastRead::Attributes][random.usize(..3)];
+        [LastRead::Entry, LastRead::Permissions, LastRead::Attributes, LastRead::AllAttributes]
+            [random.usize(..4)];
     PathHint { names, last_read }
 }
 
