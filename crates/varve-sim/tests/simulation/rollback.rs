@@ -14,11 +14,18 @@ use varve_sim::{Cluster, ClusterConfig, Disk, Fault, PROGRESS_TIMEOUT, Task};
 use crate::lost_disk::{flush_logs, list_findings, start_callers, start_workload};
 use crate::support::*;
 
-fn replay_replica(cluster: &Cluster, shard: ShardId) -> (Replay, &dyn StoreReader) {
+/// Returns `None` while the store has a checkpoint of which the server has not learned.
+fn replay_replica(cluster: &Cluster, shard: ShardId) -> Option<(Replay, &dyn StoreReader)> {
     let server = shard.to_unreplicated_server();
     let (store, log) = cluster.get_host(server).unwrap().read_replica_log(shard).unwrap();
     let store = cluster.get_disk(server).find_store(store).unwrap();
-    (log.apply_batches(store).unwrap(), store)
+    Some((log.apply_batches(store).ok()?, store))
+}
+
+fn prepare_inspection(cluster: &mut Cluster, survivors: ShardSet) {
+    flush_logs(cluster, survivors);
+    let can_replay = |it: &Cluster| survivors.iter().all(|id| replay_replica(it, id).is_some());
+    assert!(cluster.run_until(PROGRESS_TIMEOUT, can_replay), "a survivor's log does not replay");
 }
 
 fn choose_first_sequence(cluster: &Cluster, lost: ShardId) -> u64 {
@@ -45,7 +52,7 @@ fn roll_back(cluster: &mut Cluster, lost: ShardId, disk: Disk, is_fenced: bool) 
         let replacement = Replacement { incarnation: 6, first_sequence: 0 };
         assert!(cluster.update_state_machine(id, |it| it.fence_peer(lost, replacement)).unwrap());
     }
-    flush_logs(cluster, survivors);
+    prepare_inspection(cluster, survivors);
     let replacement =
         Replacement { incarnation: 7, first_sequence: choose_first_sequence(cluster, lost) };
     cluster.replace_disk(lost.to_unreplicated_server(), disk);
@@ -66,12 +73,13 @@ fn decide_in_doubt(
     lost: ShardSet,
 ) -> Vec<(TransactionRecord, RollbackDecision)> {
     let shards = cluster.get_all_shards().iter();
-    let records = shards.flat_map(|shard| replay_replica(cluster, shard).0.list_in_doubt());
+    let records =
+        shards.flat_map(|shard| replay_replica(cluster, shard).unwrap().0.list_in_doubt());
     let records = records.filter(|it| !(it.header.get_queried_shards() & lost).is_empty());
     let records = BTreeMap::from_iter(records.map(|record| (record.header.id, record)));
     let decide_record = |record: TransactionRecord| {
         let find_evidence = |shard| {
-            let (mut replay, store) = replay_replica(cluster, shard);
+            let (mut replay, store) = replay_replica(cluster, shard).unwrap();
             (shard, replay.find_evidence(&record, store))
         };
         let evidence = Vec::from_iter(record.header.participants.iter().map(find_evidence));
@@ -95,7 +103,7 @@ fn run_recovery(
         cluster.apply_fault(Fault::StartServer(shard.to_unreplicated_server()));
     };
     cluster.run_for(5 * SECOND);
-    flush_logs(cluster, cluster.get_all_shards() - lost);
+    prepare_inspection(cluster, cluster.get_all_shards() - lost);
     copies.iter().for_each(|copy| start_copy(cluster, copy));
     let decisions = decide_in_doubt(cluster, lost);
     let incarnation = random.u64(..);
