@@ -19,6 +19,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "data_server_crashed_inside_an_operation",
     "lease_holder_unresponsive",
     "lock_taken_from_unresponsive_node",
+    "sync_reported_foreign_loss",
     "unresponsive_node_got_estale",
     "write_got_enospc",
 ];
