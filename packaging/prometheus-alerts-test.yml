@@ -32,6 +32,7 @@ tests:
       - {series: 'up{job="varve",instance="mds0"}', values: 0x20}
       - {series: 'varve_mds_degraded_files{server="0"}', values: 5x20}
       - {series: 'varve_mds_repair_copied_bytes_total{server="0"}', values: 9x20}
+      - {series: 'varve_mds_evacuated{server="0"}', values: 1x20}
       - {series: 'varve_mds_in_doubt_transactions{server="0"}', values: 7x20}
       - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="0.01"}', values: 0+50x20}
       - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="1"}', values: 0+100x20}
@@ -61,6 +62,7 @@ tests:
           - {labels: '{alertname="VarveDataRepairStalled"}', value: 1}
           - {labels: '{alertname="VarvePeerUnreachable"}', value: 1}
           - {labels: '{alertname="VarveTransactionsInDoubt"}', value: 1}
+          - {labels: '{alertname="VarveSlowServer"}', value: 1}
           - {labels: '{alertname="VarveSlowDisk"}', value: 1}
           - {labels: '{alertname="VarveHungDisk"}', value: 1}
           - {labels: '{alertname="VarveSlowOperations"}', value: 1}

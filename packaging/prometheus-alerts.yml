@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.server }} has a damaged replica, or a slow or hung disk"
+      - alert: VarveSlowServer
+        expr: varve_mds_evacuated > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} is much slower than its peers; `varve status` names the delay"
       - alert: VarveTransactionsInDoubt
         expr: varve_mds_in_doubt_transactions > 0
         for: 1m

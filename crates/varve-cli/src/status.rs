@@ -159,7 +159,8 @@ async fn collect_report(connector: &Connector, client: &Client) -> Report {
     };
     report.find_problems();
     if let Some(redundancy) = &redundancy {
-        redundancy::find_problems(&mut report, redundancy);
+        let slow_servers = redundancy.fetch_slow_servers(&config, table.get_credentials()).await;
+        redundancy::find_problems(&mut report, redundancy, &slow_servers);
     }
     if client.get_active_version() >= 6 {
         find_waiting_data_servers(&mut report, &config, table.get_credentials()).await;

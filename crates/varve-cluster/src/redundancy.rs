@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde::de::DeserializeOwned;
 use varve_net::{ClusterConfig, TlsCredentials, query_server};
 use varve_proto::codec::decode_value;
 use varve_proto::{MetadataServerId, MetadataServerSet, SectionKind};
-use varve_replica::{ClusterMap, GroupId, ReplicaRole, ReplicaStatus, ReplicationStatus};
+use varve_replica::{ClusterMap, GroupId, ReplicaRole, ReplicaStatus, ReplicationStatus, Slowness};
 
 /// Bound on the wait for one unresponsive server.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -17,12 +18,22 @@ pub(crate) async fn fetch_replication_status(
     credentials: &TlsCredentials,
     server: MetadataServerId,
 ) -> anyhow::Result<Option<ReplicationStatus>> {
-    let query = query_server(config, credentials, server, SectionKind::ReplicationStatus);
+    let status: ReplicationStatus =
+        query_value(config, credentials, server, SectionKind::ReplicationStatus).await?;
+    Ok(status.map.is_active().then_some(status))
+}
+
+async fn query_value<T: DeserializeOwned>(
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+    server: MetadataServerId,
+    kind: SectionKind,
+) -> anyhow::Result<T> {
+    let query = query_server(config, credentials, server, kind);
     let Ok(body) = tokio::time::timeout(QUERY_TIMEOUT, query).await else {
         anyhow::bail!("no reply within {QUERY_TIMEOUT:?}");
     };
-    let status: ReplicationStatus = decode_value(&body?)?;
-    Ok(status.map.is_active().then_some(status))
+    Ok(decode_value(&body?)?)
 }
 
 /// The reports of all metadata servers of a replicated cluster.
@@ -74,6 +85,23 @@ impl Redundancy {
                 None => return Some(Self { map, statuses }),
             }
         }
+    }
+
+    /// Returns each server that reports that it is slow, with the cause unless it has not answered.
+    pub async fn fetch_slow_servers(
+        &self,
+        config: &ClusterConfig,
+        credentials: &TlsCredentials,
+    ) -> Vec<(MetadataServerId, Option<Slowness>)> {
+        let statuses = self.statuses.iter().flatten().filter(|status| status.is_disk_slow);
+        join_all(statuses.map(async |&ReplicationStatus { server, .. }| {
+            if self.map.active_version < 6 {
+                return (server, Some(Slowness::Disk));
+            }
+            let slowness = query_value(config, credentials, server, SectionKind::Slowness).await;
+            (server, slowness.unwrap_or_default())
+        }))
+        .await
     }
 
     pub fn find_status(&self, server: MetadataServerId) -> Option<&ReplicationStatus> {

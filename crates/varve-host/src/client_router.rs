@@ -122,6 +122,10 @@ impl ClientRouter {
                 client.count_unread_reply()?;
                 client.send_value(header, &context.logs.replicator.get_status(), context);
             }
+            (SectionKind::Slowness, _) => {
+                client.count_unread_reply()?;
+                client.send_value(header, &context.logs.replicator.find_slowness(), context);
+            }
             (SectionKind::Renewal, _) => {
                 let request: RenewalRequest = decode_value(body)?;
                 if let Some(report) =

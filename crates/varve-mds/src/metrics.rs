@@ -187,9 +187,19 @@ fn register_redundancy(registry: &mut Registry, report: &Report) {
         ("replication_lag_bytes", "Log that a follower lacks", replicas.lag_bytes as usize),
         ("quorum_lost", "1 while it hears too few voters", replicas.lacks_quorum.into()),
         ("disk_slow", "1 while its disk is much slower than others", replicas.is_disk_slow.into()),
+        ("evacuated", "1 while it gives up its shards as an outlier", replicas.is_evacuated.into()),
     ] {
         registry.register(name, help, ConstGauge::new(value as u64));
     }
+    let family = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
+    if let Some(outlier) = replicas.outlier {
+        family.get_or_create(&[("kind", outlier.kind.get_name())]).set(outlier.delay.as_secs_f64());
+    }
+    registry.register(
+        "outlier_delay_seconds",
+        "A delay that is much longer than its peers'",
+        family,
+    );
 }
 
 fn register_quotas(registry: &mut Registry, report: &Report) {

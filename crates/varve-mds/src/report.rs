@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use varve_core::{LatencyHistogram, ShardStateMachine};
 use varve_proto::{Quota, QuotaId, ShardId, ShardSet, ShardStatus};
-use varve_replica::{ReplicaRole, Replicator};
+use varve_replica::{Outlier, ReplicaRole, Replicator, Slowness};
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Report {
@@ -33,6 +33,8 @@ pub(crate) struct Redundancy {
     pub lag_bytes: u64,
     pub lacks_quorum: bool,
     pub is_disk_slow: bool,
+    pub is_evacuated: bool,
+    pub outlier: Option<Outlier>,
 }
 
 impl Redundancy {
@@ -59,7 +61,9 @@ impl Redundancy {
             single_copy_count: degraded.filter(|&count| count == 1).count(),
             lag_bytes: status.replicas.iter().map(|it| it.lag_bytes).max().unwrap_or(0),
             lacks_quorum: !status.has_quorum,
-            is_disk_slow: status.is_disk_slow,
+            is_disk_slow: replicator.find_slowness() == Some(Slowness::Disk),
+            is_evacuated: replicator.is_evacuated(status.server),
+            outlier: replicator.find_outlier(status.server),
         }
     }
 }

@@ -36,6 +36,8 @@ pub enum SectionKind {
     /// From wire version 6 on. A client's has no body. The server answers with its encoded active
     /// version, at once and after each change.
     ActiveVersion,
+    /// From wire version 6 on. As `ReplicationStatus`, with an `Option<varve_replica::Slowness>`.
+    Slowness,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

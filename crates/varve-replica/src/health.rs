@@ -6,6 +6,7 @@ mod latency;
 mod stability;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,29 @@ use crate::{ClusterMap, Settings};
 const OUTLIER_FACTOR: u32 = 4;
 /// Each tick at which the disk is no outlier cancels this many at which it was.
 const OUTLIER_DECAY_FACTOR: u32 = 3;
+
+/// Why a server counts as slow, and gives up its shards.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Slowness {
+    Disk,
+    Outlier(Outlier),
+    /// It is no longer an outlier, but still evacuated.
+    Recovered,
+}
+
+impl fmt::Display for Slowness {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Disk => {
+                formatter.write_str("its shards move away, because its disk is slow or hangs")
+            }
+            Self::Outlier(outlier) => write!(formatter, "its shards move away, because {outlier}"),
+            Self::Recovered => {
+                formatter.write_str("it has recovered, and its shards return if that lasts")
+            }
+        }
+    }
+}
 
 /// What a server reports about itself in each heartbeat.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]

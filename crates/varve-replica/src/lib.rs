@@ -62,7 +62,7 @@ mod watermark;
 pub use admin::*;
 pub use archive::SegmentId;
 pub use effect::{Effect, Write};
-pub use health::{DelayKind, Outlier, ServerLoad};
+pub use health::{DelayKind, Outlier, ServerLoad, Slowness};
 pub use log::{Batch, LogPoint};
 pub use map::{ClusterMap, GroupEntry, GroupId, Member, ServerState};
 pub use message::{Message, SyncReport};

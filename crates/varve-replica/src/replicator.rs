@@ -14,7 +14,7 @@ use crate::disk_monitor::DiskMonitor;
 use crate::effect::StateKey;
 use crate::environment::Environment;
 use crate::evacuation::{Evacuations, Stage};
-use crate::health::{Health, Outlier, ServerLoad};
+use crate::health::{Health, Outlier, ServerLoad, Slowness};
 use crate::log::{ReplicaLog, Retention};
 use crate::map::{MapChange, format_servers};
 use crate::message::{Body, LeaderMessage, SyncReport};
@@ -238,7 +238,8 @@ impl Replicator {
             self.environment.log_event(true, text);
         }
         if let Some(stage) = new_stage {
-            let text = stage.describe_start(self.environment.server);
+            let mut text = stage.describe_start(self.environment.server);
+            text.extend(self.find_outlier(self.environment.server).map(|it| format!(": {it}")));
             self.environment.log_event(stage != Stage::Returning, text);
         }
         for replica in &mut self.replicas {
@@ -661,6 +662,16 @@ impl Replicator {
         self.environment.health.latency.find_outlier(server)
     }
 
+    /// Returns why this server gives up its shards, if it does so because it is slow.
+    pub fn find_slowness(&self) -> Option<Slowness> {
+        let Environment { server, health, .. } = &self.environment;
+        if health.is_disk_slow() {
+            return Some(Slowness::Disk);
+        }
+        let slowness = self.find_outlier(*server).map_or(Slowness::Recovered, Slowness::Outlier);
+        self.is_evacuated(*server).then_some(slowness)
+    }
+
     /// For fault injection: makes this server count as much slower than its peers.
     pub fn set_simulated_outlier(&mut self, is_outlier: bool) {
         self.environment.evacuations.simulates_outlier = is_outlier;
@@ -722,7 +733,7 @@ impl Replicator {
             map: ClusterMap::clone(&self.environment.map),
             replicas: self.replicas.iter().filter_map(|replica| replica.get_status(*now)).collect(),
             has_quorum: self.environment.map.has_quorum(|voter| health.is_reachable(voter)),
-            is_disk_slow: health.is_disk_slow() || self.is_evacuated(*server),
+            is_disk_slow: self.find_slowness().is_some(),
             storage: self.environment.storage.find_report(*server).cloned().unwrap_or_default(),
             is_yielding: health.is_yielding(),
             is_isolated_from_clients: health.is_isolated_from_clients(*server),

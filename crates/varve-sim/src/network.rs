@@ -60,7 +60,7 @@ pub(crate) struct Network {
     server_count: usize,
     client_count: usize,
     machine_count: usize,
-    latency: Duration,
+    pub(crate) latency: Duration,
     /// `None` while links and CPUs are unlimited.
     pub(crate) capacity: Option<Capacity>,
     links: Vec<Link>,

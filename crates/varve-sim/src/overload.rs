@@ -12,8 +12,9 @@
 //! | `overload-with-lost-server` | Only that server's shards move, and 75% of the rate remains |
 //! | `flood` | The other clients keep 95% of their rate and a p99 below 300 ms, with no recovery and no change of the map |
 //! | `slow-server` | 98% of the rate, with no recovery and no change of the map |
-//! | `stalled-server`, `briefly-stalled-server`, `rarely-stalled-server`, `randomly-stalled-server`, `distant-server`, `two-stalled-servers`, `rotating-stalls` | 95% of the rate |
-//! | `starved-servers` | The same, with no recovery and no change of the map |
+//! | `stalled-server`, `briefly-stalled-server`, `rarely-stalled-server`, `randomly-stalled-server`, `distant-server`, `two-stalled-servers` | After 20 s, at most twice the healthy p99. Three copies and 95% of the rate throughout, and no other server is evacuated |
+//! | `congested-server` | It alone is evacuated, and the usual rate and p99 return |
+//! | `rotating-stalls`, `starved-servers`, `long-overload`, `hot-server`, `slightly-hot-server`, `rebuilt-server` | No server is evacuated |
 //! | `distant-clients`, `stalled-clients`, `cold-start`, `brief-congestion` | 95% of the rate, and no call over 2 s |
 //! | `killed-server`, `paused-server`, `isolated-server`, `hung-disk` | 90% of the rate in the third second, and no call over 2 s |
 //! | `power-loss` | 90% of the rate in the fifth second after the start |
@@ -22,7 +23,6 @@
 mod generator;
 mod scenario;
 mod slow_clients;
-mod slow_servers;
 mod window;
 mod workload;
 
@@ -93,6 +93,7 @@ impl LoadShape {
         ] {
             *count = count.div_ceil(self.scale as usize);
         }
+        config.host_settings.replication.min_probed_request_rate /= u64::from(self.scale);
         config
     }
 }

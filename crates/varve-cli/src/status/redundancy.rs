@@ -6,7 +6,7 @@ use varve_cluster::{Redundancy, ShardRedundancy};
 use varve_net::ClusterConfig;
 use varve_proto::MetadataServerId;
 use varve_proto::{ShardId, ShardStatus};
-use varve_replica::{ReplicaRole, ReplicationStatus, ServerState, StoreCondition};
+use varve_replica::{ReplicaRole, ReplicationStatus, ServerState, Slowness, StoreCondition};
 
 use super::{Report, Row};
 use crate::text::join_servers;
@@ -79,10 +79,18 @@ pub(super) fn merge_rows(
     rows
 }
 
-pub(super) fn find_problems(report: &mut Report, redundancy: &Redundancy) {
+pub(super) fn find_problems(
+    report: &mut Report,
+    redundancy: &Redundancy,
+    slow_servers: &[(MetadataServerId, Option<Slowness>)],
+) {
     for status in redundancy.statuses.iter().flatten() {
         let row = &mut report.servers[status.server.to_index()];
-        for (name, details) in list_conditions(status) {
+        let causes = slow_servers.iter().filter(|(server, _)| *server == status.server);
+        let causes = causes.map(|(_, cause)| {
+            ("slow", cause.map_or("its shards move away".into(), |it| it.to_string()))
+        });
+        for (name, details) in causes.chain(list_conditions(status)) {
             if !row.conditions.contains(&name) {
                 row.conditions.push(name);
             }
@@ -120,10 +128,6 @@ fn is_flapping(server: MetadataServerId, redundancy: &Redundancy) -> bool {
 
 fn list_conditions(status: &ReplicationStatus) -> Vec<(&'static str, String)> {
     let mut conditions = Vec::new();
-    if status.is_disk_slow {
-        conditions
-            .push(("slow", "its shards move away, because it or its disk is slow or hangs".into()));
-    }
     if !status.has_quorum {
         let voters = join_servers(&status.map.voters);
         let details = format!("it reaches no majority of servers {voters}, which failover needs");

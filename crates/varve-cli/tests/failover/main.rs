@@ -12,5 +12,6 @@ mod operations;
 mod placement;
 mod recovery;
 mod server_changes;
+mod slow_servers;
 mod stores;
 mod support;

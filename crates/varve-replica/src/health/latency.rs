@@ -7,6 +7,7 @@
 //! Load explains delays, so a server discounts its own if it has more of it than its peers.
 
 mod history;
+mod prober;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,15 +17,15 @@ use serde::{Deserialize, Serialize};
 use varve_proto::{MetadataServerId, MonotonicTime};
 
 use self::history::{History, Slot, Summary};
+use self::prober::Prober;
 use crate::Settings;
 use crate::environment::Environment;
 use crate::message::Body;
 
 /// The first format with [`LatencyMessage`].
 const MIN_ACTIVE_VERSION: u32 = 6;
-/// With the default lease term, a slot has 200 ms and about 20 probes.
+/// With the default lease term, a slot has 200 ms and about 40 probes.
 const TICKS_PER_SLOT: u32 = 4;
-const PROBES_PER_TICK: u32 = 5;
 /// Probes go on for this long without load, so that a load with pauses is measured.
 const MAX_IDLE_SLOT_COUNT: u32 = 25;
 const REPORT_LIFETIME_SLOT_COUNT: u32 = 5;
@@ -32,7 +33,7 @@ const REPORT_LIFETIME_SLOT_COUNT: u32 = 5;
 const MAX_OUTLIER_COUNT: usize = 4;
 /// A single peer cannot tell which of two servers is slow.
 const MIN_PEER_COUNT: usize = 2;
-/// The copies that replace an outlier slow its peers for a while. So its reference grows by at most this
+/// The copies that replace an evacuated server slow its peers for a while. So its reference grows by at most this
 /// part per slot.
 const REFERENCE_GROWTH_DIVISOR: u32 = 64;
 /// The count of slots over which the load is averaged.
@@ -63,12 +64,29 @@ pub enum DelayKind {
     ShardThread,
 }
 
-/// Why a server counts as slow.
+/// The delay in which a server differs from its peers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outlier {
     pub kind: DelayKind,
     pub delay: Duration,
     pub peer_delay: Duration,
+}
+
+impl DelayKind {
+    /// Returns the value of its label in metrics.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::MedianRoundTrip => "median_round_trip",
+            Self::RoundTrip => "round_trip",
+            Self::LogWrite => "log_write",
+            Self::ShardThread => "shard_thread",
+        }
+    }
+
+    /// Returns whether the server measures it itself.
+    fn is_local(self) -> bool {
+        matches!(self, Self::LogWrite | Self::ShardThread)
+    }
 }
 
 impl fmt::Display for Outlier {
@@ -120,14 +138,8 @@ pub(crate) struct LatencyMonitor {
     probed_slot_count: u32,
     /// The reference peer's delays, as they apply to this server.
     reference: Summary,
-    probe_time: Option<MonotonicTime>,
-    probed_peer: Option<MetadataServerId>,
-    /// The round trips that the peers have not been told yet.
-    round_trips: BTreeMap<MetadataServerId, u32>,
-}
-
-fn to_wrapped_micros(time: MonotonicTime) -> u32 {
-    (time.0 / 1000) as u32
+    /// `Some` while `probed_slot_count` is above zero.
+    prober: Option<Prober>,
 }
 
 impl LatencyMonitor {
@@ -136,7 +148,7 @@ impl LatencyMonitor {
     }
 
     pub(crate) fn get_probe_time(&self) -> MonotonicTime {
-        self.probe_time.unwrap_or(MonotonicTime::NEVER)
+        self.prober.as_ref().map_or(MonotonicTime::NEVER, |prober| prober.probe_time)
     }
 
     pub(crate) fn record_load(&mut self, load: ServerLoad) {
@@ -149,6 +161,8 @@ impl LatencyMonitor {
     fn finish_slot(
         &mut self,
         server: MetadataServerId,
+        now: MonotonicTime,
+        is_evacuated: bool,
         settings: &Settings,
     ) -> Option<LatencyReport> {
         let previous = self.reports.remove(&server).unwrap_or_default().0;
@@ -172,7 +186,7 @@ impl LatencyMonitor {
             LatencyReport { request_rate: self.request_rate, load, ..Default::default() };
         let mut slot = std::mem::take(&mut self.slot);
         if self.probed_slot_count == 0 {
-            self.history = History::default();
+            (self.history, self.prober) = Default::default();
             return (self.request_rate > 0).then_some(report);
         }
 
@@ -183,25 +197,32 @@ impl LatencyMonitor {
         slot.base_load = settings.min_probed_request_rate * BASE_LOAD_FACTOR;
         slot.is_exempt |= !has_load;
         self.history.push_slot(slot);
-        let delays = self.history.measure_delays(outlier_count);
+        let prober = self.prober.get_or_insert_with(|| Prober::new(server, now, settings));
+        let ignored_observers =
+            prober.finish_slot(self.reports.keys().copied().collect(), outlier_count);
+        let delays = self.history.measure_delays(ignored_observers);
         report.summary = Some(delays.summarize_delays());
         if summaries.len() >= MIN_PEER_COUNT {
             let mut reference =
                 Summary::combine_values(&summaries, |it| select_largest(it, outlier_count));
-            if previous.outlier.is_some() {
-                reference = Summary::combine_values(&[reference, self.reference], |values| {
-                    match values[1] {
-                        0 => values[0],
-                        previous => values[0].min(
-                            previous.saturating_add(previous.div_ceil(REFERENCE_GROWTH_DIVISOR)),
-                        ),
-                    }
+            if is_evacuated {
+                reference = Summary::combine_values(&[reference, self.reference], |it| {
+                    limit_growth(it[0], it[1])
                 });
             }
             self.reference = reference;
-            report.outlier = delays.find_outlier(&reference, previous.outlier.is_some());
+            report.outlier =
+                delays.find_outlier(&reference, previous.outlier.is_some(), is_evacuated);
         }
         Some(report)
+    }
+}
+
+fn limit_growth(delay: u32, previous_delay: u32) -> u32 {
+    match previous_delay {
+        0 => delay,
+        _ => delay
+            .min(previous_delay.saturating_add(previous_delay.div_ceil(REFERENCE_GROWTH_DIVISOR))),
     }
 }
 
@@ -232,9 +253,8 @@ impl Environment {
             (monitor.slot, monitor.byte_count) = Default::default();
             return;
         }
-        let report = monitor.finish_slot(self.server, &self.settings);
-        let probe_time = monitor.probe_time.unwrap_or(self.now);
-        monitor.probe_time = (monitor.probed_slot_count > 0).then_some(probe_time);
+        let is_evacuated = self.evacuations.is_evacuated(self.server);
+        let report = monitor.finish_slot(self.server, self.now, is_evacuated, &self.settings);
         if let Some(report) = report {
             monitor.reports.insert(self.server, (report.clone(), 0));
             self.broadcast_message(&Body::Latency(LatencyMessage::Report(report.into())));
@@ -245,20 +265,14 @@ impl Environment {
         if self.now < self.health.latency.get_probe_time() {
             return;
         }
-        // At a fixed interval, all probes could miss a periodic stall.
-        let interval =
-            self.settings.tick_interval / PROBES_PER_TICK * self.random.u32(50..150) / 100;
-        let previous_peer = self.health.latency.probed_peer.unwrap_or(self.server);
-        let peers = self.health.iterate_connected_peers();
-        let peer = (peers.filter(|peer| self.health.is_reachable(*peer)))
-            .min_by_key(|peer| (*peer <= previous_peer, *peer));
-        let monitor = &mut self.health.latency;
-        (monitor.probe_time, monitor.probed_peer) = (Some(self.now + interval), peer);
-        if let Some(peer) = peer {
-            let probe = LatencyMessage::Probe {
-                send_time: to_wrapped_micros(self.now),
-                previous_round_trip: monitor.round_trips.remove(&peer),
-            };
+        let peers = self
+            .health
+            .iterate_connected_peers()
+            .filter(|peer| self.health.is_reachable(*peer))
+            .collect();
+        if let Some(prober) = &mut self.health.latency.prober
+            && let Some((peer, probe)) = prober.create_probe(peers, self.now, &mut self.random)
+        {
             self.send_message(peer, Body::Latency(probe));
         }
     }
@@ -275,8 +289,9 @@ impl Environment {
                 self.send_message(peer, Body::Latency(LatencyMessage::ProbeResponse { send_time }));
             }
             LatencyMessage::ProbeResponse { send_time } => {
-                let round_trip = monitor.round_trips.entry(peer).or_default();
-                *round_trip = to_wrapped_micros(self.now).wrapping_sub(send_time).max(*round_trip);
+                if let Some(prober) = &mut monitor.prober {
+                    prober.record_response(peer, send_time, self.now);
+                }
             }
             LatencyMessage::Report(report) => drop(monitor.reports.insert(peer, (*report, 0))),
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
-use super::slow_servers::{Slowness, USUAL_STALLS};
+use self::slow_servers::{Slowness, USUAL_STALLS};
 use super::workload::flood_cluster;
 use super::{LoadShape, LoadedCluster, PROCESSES_PER_SERVER, Window};
 use crate::fault::Fault;
@@ -41,7 +41,7 @@ pub enum Scenario {
     HungDisk,
     /// A server runs for 10 ms in every 20 ms.
     SlowServer,
-    /// A server stalls for 30 ms in every 100 ms, for 30 s.
+    /// A server stalls for 30 ms in every 100 ms, on fast hardware.
     StalledServer,
     /// The same for 10 ms in every 200 ms.
     BrieflyStalledServer,
@@ -49,13 +49,23 @@ pub enum Scenario {
     RarelyStalledServer,
     /// The same at random times and for random durations.
     RandomlyStalledServer,
-    /// The packets that a server sends take 10 ms longer.
+    /// The packets that a server sends take at least 5 ms longer.
     DistantServer,
     TwoStalledServers,
     /// Every 5 s, another server is the one that stalls.
     RotatingStalls,
     /// All servers stall at random.
     StarvedServers,
+    /// One server's link has a quarter of its capacity for 35 s.
+    CongestedServer,
+    /// Four times the usual load, for 25 s.
+    LongOverload,
+    /// Further processes load one server's shards without pauses.
+    HotServer,
+    /// The same with few such processes, near the peak rate.
+    SlightlyHotServer,
+    /// A server restarts with an empty disk.
+    RebuiltServer,
     /// The clients' round trip is 50, 100, 200 and then 300 ms longer, at two thirds of the load.
     DistantClients,
     /// A tenth of the clients stall for 200 ms in every 300 ms, and then for longer than a lease term.
@@ -83,6 +93,8 @@ macro_rules! expect {
         })+
     };
 }
+
+mod slow_servers;
 
 impl Violations {
     /// Expects that nothing in `window` was taken for a failure.
@@ -153,13 +165,18 @@ impl Scenario {
             }
             Self::DistantServer => check.check_slow_servers(
                 FAULTY_SERVER.into(),
-                Slowness::Latency(Duration::from_millis(10)),
+                Slowness::Latency(Duration::from_millis(5)),
             ),
             Self::TwoStalledServers => check.check_slow_servers(
                 [MetadataServerId(0), FAULTY_SERVER].into_iter().collect(),
                 Slowness::Stalls(USUAL_STALLS),
             ),
             Self::RotatingStalls => check.check_rotating_stalls(),
+            Self::CongestedServer => check.check_congested_server(),
+            Self::LongOverload => check.check_long_overload(),
+            Self::HotServer => check.check_hot_server(1.0, 6.0),
+            Self::SlightlyHotServer => check.check_hot_server(2.0, 0.7),
+            Self::RebuiltServer => check.check_rebuild(),
             Self::StarvedServers => check.check_starved_servers(),
             Self::DistantClients => check.check_distant_clients(),
             Self::StalledClients => check.check_stalled_clients(),
@@ -382,28 +399,6 @@ impl Check<'_> {
             let window = self.run.run_window("after the congestion", 1.0, 4);
             self.expect_short_calls(window);
         }
-    }
-
-    fn check_stalls(&mut self, stalls: Stalls) {
-        self.check_slow_servers(FAULTY_SERVER.into(), Slowness::Stalls(stalls));
-    }
-
-    fn check_slow_servers(&mut self, servers: MetadataServerSet, slowness: Slowness) {
-        let windows = self.run.run_with_slow_servers(servers, slowness, 6);
-        self.expect_full_rate(&windows);
-    }
-
-    fn check_rotating_stalls(&mut self) {
-        let windows = self.run.run_with_rotating_stalls(8);
-        self.expect_full_rate(&windows);
-    }
-
-    fn check_starved_servers(&mut self) {
-        let stalls = Stalls { is_random: true, ..Stalls::from_millis(20, 1000) };
-        let servers = self.run.cluster.get_all_servers();
-        let windows = self.run.run_with_slow_servers(servers, Slowness::Stalls(stalls), 8);
-        windows.iter().for_each(|window| self.violations.expect_no_failure(window));
-        self.expect_full_rate(&windows);
     }
 
     fn check_slow_server(&mut self) {

@@ -127,6 +127,16 @@ fn brief_congestion_causes_no_long_call() {
 }
 
 #[test]
+fn stalled_server_is_evacuated_and_the_p99_returns() {
+    check_scenario(Scenario::StalledServer);
+}
+
+#[test]
+fn hot_server_is_not_evacuated() {
+    check_scenario(Scenario::SlightlyHotServer);
+}
+
+#[test]
 fn restarted_server_fails_no_call() {
     check_with_known_violation(Scenario::RestartedServer, "MAX_HANDOVER_CALL_DURATION");
 }

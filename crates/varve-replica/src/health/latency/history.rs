@@ -3,8 +3,7 @@
 //! Delays are microseconds. Each rule compares a low quantile of the server's delays with a high one of
 //! its peers', so that stalls which strike all servers at random accuse none.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -21,8 +20,8 @@ struct Rule {
     late_count: usize,
     /// This block of the reference peer, counted from its slowest, determines what is late.
     peer_rank: usize,
-    /// Added to twice the peer's delay.
-    margin: u32,
+    /// The sum of the late slots' delays, divided by the count of all slots, must reach this.
+    min_mean_delay: u32,
     /// It also counts the slots with a standing queue.
     counts_queues: bool,
 }
@@ -34,34 +33,33 @@ const FREQUENT: Rule = Rule {
     block_count: 15,
     late_count: 11,
     peer_rank: 3,
-    margin: 4000,
+    min_mean_delay: 0,
     counts_queues: false,
 };
-/// In 7 of the last 16 s. A delay below the margin would not reach the p99.
+/// In 7 of the last 16 s. Stalls for less than 4% of the time, as a busy machine's scheduler causes
+/// them, hardly reach the p99.
 const OCCASIONAL: Rule = Rule {
     slots_per_block: 5,
     block_count: 16,
     late_count: 7,
     peer_rank: 2,
-    margin: 20_000,
+    min_mean_delay: 8000,
     ..FREQUENT
 };
-/// A change pays a constant delay several times, so the margin is smaller.
-const CONSTANT: Rule = Rule { kind: DelayKind::MedianRoundTrip, margin: 2000, ..FREQUENT };
 
 const RULES: [Rule; 9] = [
-    CONSTANT,
+    Rule { kind: DelayKind::MedianRoundTrip, ..FREQUENT },
     // A burst of load can cause a queue, and the clients' pacing takes seconds to end it.
     Rule {
-        kind: CONSTANT.kind,
+        kind: DelayKind::MedianRoundTrip,
         late_count: 9,
-        margin: CONSTANT.margin,
+        min_mean_delay: 0,
         counts_queues: true,
         ..OCCASIONAL
     },
     FREQUENT,
     // In each of the last 4 s.
-    Rule { block_count: 4, late_count: 4, peer_rank: 1, margin: 6000, ..OCCASIONAL },
+    Rule { block_count: 4, late_count: 4, peer_rank: 1, ..OCCASIONAL },
     OCCASIONAL,
     Rule { kind: DelayKind::LogWrite, ..FREQUENT },
     Rule { kind: DelayKind::LogWrite, ..OCCASIONAL },
@@ -70,6 +68,8 @@ const RULES: [Rule; 9] = [
 ];
 const MAX_SLOT_COUNT: usize = OCCASIONAL.slots_per_block * OCCASIONAL.block_count;
 
+/// A delay is late from twice the reference peer's plus this margin on.
+const MARGIN: u32 = 2000;
 /// A slot has a standing queue if all its round trips exceed the reference peer's median by this much.
 const MIN_QUEUE_DELAY: u32 = 10_000;
 /// From this load ratio on, a standing queue may be the server's limit of capacity, and no defect.
@@ -81,7 +81,8 @@ const MAX_PAUSE_SLOT_COUNT: usize = 20;
 /// What a server's peers compare themselves with.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Summary {
-    /// For each of `RULES`, the delay of the block at `Rule::peer_rank`.
+    /// For each of `RULES`, the delay of the block at `Rule::peer_rank`. It is zero if fewer than
+    /// `Rule::late_count` blocks had such work.
     delays: [u32; RULES.len()],
     /// The longest iterations of its event loop, by the rule `FREQUENT`.
     iteration_cpu_time: u32,
@@ -117,12 +118,6 @@ pub(super) struct Slot {
     write_time: u32,
     thread_delay: u32,
     iteration_cpu_time: u32,
-}
-
-impl DelayKind {
-    fn is_local(self) -> bool {
-        matches!(self, Self::LogWrite | Self::ShardThread)
-    }
 }
 
 impl Slot {
@@ -175,32 +170,13 @@ impl History {
         self.0.push_front(slot);
     }
 
-    /// Leaves out the `outlier_count` peers with the longest round trips, whose own fault that may be.
-    pub(super) fn measure_delays(&self, outlier_count: usize) -> Delays<'_> {
+    pub(super) fn measure_delays(&self, ignored_observers: MetadataServerSet) -> Delays<'_> {
         let delays = RULES.each_ref().map(|rule| {
             let slots = self.0.iter().take(rule.slots_per_block * rule.block_count);
-            let ignored_observers = match rule.kind.is_local() {
-                true => MetadataServerSet::EMPTY,
-                false => find_slowest_observers(slots.clone(), outlier_count),
-            };
             slots.map(|slot| slot.get_delay(rule.kind, ignored_observers)).collect()
         });
         Delays { slots: &self.0, delays }
     }
-}
-
-fn find_slowest_observers<'a>(
-    slots: impl Iterator<Item = &'a Slot>,
-    count: usize,
-) -> MetadataServerSet {
-    let mut sums = BTreeMap::<_, (u64, u64)>::new();
-    for &(observer, round_trip) in slots.flat_map(|slot| &slot.round_trips) {
-        let (sum, sample_count) = sums.entry(observer).or_default();
-        (*sum, *sample_count) = (*sum + u64::from(round_trip), *sample_count + 1);
-    }
-    let mut observers = Vec::from_iter(sums);
-    observers.sort_by_key(|(_, (sum, sample_count))| Reverse(sum / sample_count));
-    observers.into_iter().take(count).map(|(observer, _)| observer).collect()
 }
 
 impl Rule {
@@ -216,7 +192,10 @@ impl Rule {
         let [latest_age, .., earliest_age] = late_ages[..] else { return false };
         let max_pause =
             (earliest_age - latest_age) * MAX_PAUSE_INTERVAL_COUNT / (late_ages.len() - 1);
-        latest_age <= max_pause.min(MAX_PAUSE_SLOT_COUNT)
+        let delay_sum: u64 = late_ages.iter().map(|&age| u64::from(slot_delays[age])).sum();
+        let slot_count = (self.slots_per_block * self.block_count) as u64;
+        delay_sum / slot_count >= u64::from(self.min_mean_delay)
+            && latest_age <= max_pause.min(MAX_PAUSE_SLOT_COUNT)
             && self.select_block(slot_delays, self.late_count) >= limit
     }
 }
@@ -232,7 +211,11 @@ impl Delays<'_> {
         let slots = self.slots.iter().take(FREQUENT.block_count);
         Summary {
             delays: std::array::from_fn(|index| {
-                RULES[index].select_block(&self.delays[index], RULES[index].peer_rank)
+                let (rule, delays) = (&RULES[index], &self.delays[index]);
+                match rule.select_block(delays, rule.late_count) {
+                    0 => 0,
+                    _ => rule.select_block(delays, rule.peer_rank),
+                }
             }),
             iteration_cpu_time: select_largest(
                 slots.map(|it| it.iteration_cpu_time),
@@ -241,24 +224,75 @@ impl Delays<'_> {
         }
     }
 
-    /// A server that `was_outlier` has a lower limit and no discount, so that it stays one until its
-    /// delays have ended.
-    pub(super) fn find_outlier(&self, reference: &Summary, was_outlier: bool) -> Option<Outlier> {
+    /// A server that `was_outlier` has a lower limit. One that `is_evacuated` has no discount, so that it
+    /// stays an outlier until its delays have ended.
+    pub(super) fn find_outlier(
+        &self,
+        reference: &Summary,
+        was_outlier: bool,
+        is_evacuated: bool,
+    ) -> Option<Outlier> {
         let rules = RULES.iter().zip(&self.delays).zip(reference.delays);
         // Peers that have not done such work allow no comparison.
         rules.filter(|(_, peer_delay)| *peer_delay > 0).find_map(|((rule, delays), peer_delay)| {
-            let excess = peer_delay.saturating_add(rule.margin);
-            let is_outlier = if was_outlier {
-                rule.is_met(delays, peer_delay.saturating_add(excess / 2))
-            } else {
-                let slots = self.slots.iter().zip(delays);
-                let delays =
-                    slots.map(|(slot, delay)| slot.discount_delay(*delay, rule, reference));
-                rule.is_met(&Vec::from_iter(delays), peer_delay.saturating_add(excess))
-            };
+            let excess = peer_delay.saturating_add(MARGIN) / if was_outlier { 2 } else { 1 };
+            let counted_delays =
+                self.slots.iter().zip(delays).map(|(slot, &delay)| match is_evacuated {
+                    true => delay,
+                    false => slot.discount_delay(delay, rule, reference),
+                });
+            let is_outlier =
+                rule.is_met(&Vec::from_iter(counted_delays), peer_delay.saturating_add(excess));
             let [delay, peer_delay] = [rule.select_block(delays, rule.late_count / 2), peer_delay]
                 .map(|it| Duration::from_micros(it.into()));
             is_outlier.then_some(Outlier { kind: rule.kind, delay, peer_delay })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER_LOAD: u64 = 10_000;
+    const STALL: [u32; 2] = [500, 30_000];
+    const QUEUE: [u32; 2] = [100_000, 150_000];
+
+    /// Returns the kind of outlier after 16 s of equal slots, beside peers whose delays are 1 ms.
+    fn find_kind(round_trips: [u32; 2], update_slot: fn(&mut Slot)) -> Option<DelayKind> {
+        let mut history = History::default();
+        for _ in 0..MAX_SLOT_COUNT {
+            let round_trips = round_trips.map(|it| (MetadataServerId(1), it)).into();
+            let mut slot =
+                Slot { round_trips, load: PEER_LOAD, peer_load: PEER_LOAD, ..Slot::default() };
+            update_slot(&mut slot);
+            history.push_slot(slot);
+        }
+        let reference = Summary { delays: [1000; RULES.len()], iteration_cpu_time: 1000 };
+        let outlier =
+            history.measure_delays(MetadataServerSet::EMPTY).find_outlier(&reference, false, false);
+        outlier.map(|outlier| outlier.kind)
+    }
+
+    #[test]
+    fn queue_counts_only_without_more_load_than_the_peers_have() {
+        assert_eq!(find_kind(QUEUE, |_| {}), Some(DelayKind::MedianRoundTrip));
+        assert_eq!(find_kind(QUEUE, |slot| slot.load = PEER_LOAD * 6 / 5), None);
+    }
+
+    #[test]
+    fn stalls_count_unless_load_or_cpu_time_or_a_copy_explains_them() {
+        assert_eq!(find_kind(STALL, |slot| slot.load *= 2), Some(DelayKind::RoundTrip));
+        assert_eq!(find_kind(STALL, |slot| slot.load *= 10), None);
+        assert_eq!(find_kind(STALL, |slot| slot.iteration_cpu_time = 20_000), None);
+        assert_eq!(find_kind(STALL, |slot| slot.is_exempt = true), None);
+    }
+
+    #[test]
+    fn stalls_of_a_shard_thread_count() {
+        assert_eq!(
+            find_kind([500; 2], |slot| slot.thread_delay = 30_000),
+            Some(DelayKind::ShardThread)
+        );
     }
 }
