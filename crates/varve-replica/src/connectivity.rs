@@ -2,7 +2,10 @@
 //!
 //! A transaction needs a link between the leaders of its groups, so two running servers that have
 //! lost each other must not both lead. Neither can see the other's links, so a server that hears both
-//! decides. The decision depends on the links alone, and thus stays the same once roles have moved.
+//! decides. The decision depends on the links alone, and thus stays the same once roles have moved,
+//! unless it would leave a group without a possible leader.
+
+mod yielding;
 
 use std::collections::BTreeMap;
 
@@ -24,6 +27,8 @@ pub(crate) struct LinkReport {
 #[derive(Default)]
 struct ServerLinks {
     report: LinkReport,
+    /// When that report arrived, or a later connection began.
+    report_time: MonotonicTime,
     /// When it last reported that it hears this server, plus the delay of its next heartbeat.
     mutual_time: MonotonicTime,
     /// Since when this server has heard it without interruption.
@@ -37,12 +42,19 @@ pub(crate) struct Connectivity {
     /// Includes this server.
     servers: BTreeMap<MetadataServerId, ServerLinks>,
     yield_deadline: MonotonicTime,
+    /// A connection to some peer has stalled, although the peer runs.
+    has_stalled_connection: bool,
 }
 
 impl Connectivity {
     pub(crate) fn new(server: MetadataServerId) -> Self {
         let servers = [(server, ServerLinks::default())].into();
-        Self { server, servers, yield_deadline: MonotonicTime::default() }
+        Self {
+            server,
+            servers,
+            yield_deadline: MonotonicTime::default(),
+            has_stalled_connection: false,
+        }
     }
 
     pub(crate) fn get_own_report(&self) -> LinkReport {
@@ -58,6 +70,7 @@ impl Connectivity {
     ) {
         let links = self.servers.entry(peer).or_default();
         let previous = std::mem::replace(&mut links.report, report);
+        links.report_time = now;
         if report.heard_servers.contains(self.server) {
             links.mutual_time = now;
         } else if previous.heard_servers.contains(self.server) {
@@ -69,8 +82,18 @@ impl Connectivity {
     }
 
     /// `peer` may have restarted too quickly to be missed, and still be connecting to the others.
-    pub(crate) fn record_connection(&mut self, peer: MetadataServerId) {
-        self.servers.entry(peer).and_modify(|links| links.heard_start = None);
+    pub(crate) fn record_connection(&mut self, peer: MetadataServerId, now: MonotonicTime) {
+        if let Some(links) = self.servers.get_mut(&peer) {
+            (links.heard_start, links.report_time) = (None, now);
+        }
+    }
+
+    pub(crate) fn record_stalled_connection(&mut self) {
+        self.has_stalled_connection = true;
+    }
+
+    pub(crate) fn take_stalled_connection(&mut self) -> bool {
+        std::mem::take(&mut self.has_stalled_connection)
     }
 
     /// Computes this server's report, and returns whether this server yields.
@@ -78,6 +101,7 @@ impl Connectivity {
         &mut self,
         now: MonotonicTime,
         health: &Health,
+        map: &ClusterMap,
         settings: &Settings,
     ) -> bool {
         let mut report = LinkReport::default();
@@ -95,13 +119,18 @@ impl Connectivity {
             }
         }
         self.record_report(self.server, report, now, settings);
-        let chosen_servers = self.choose_yielding_servers(stable_servers, health);
+        self.has_stalled_connection |=
+            self.servers.keys().any(|&peer| self.is_link_suspect(peer, now, health, settings));
+        let chosen_servers = self.choose_yielding_servers(stable_servers, health, map);
         for (&server, links) in &mut self.servers {
             links.choice_start =
                 chosen_servers.contains(server).then(|| links.choice_start.unwrap_or(now));
             if links.choice_start.is_some_and(|start| now - start >= settings.failure_timeout) {
                 report.yielding_servers.insert(server);
             }
+        }
+        if !chosen_servers.is_empty() && self.has_better_observer(stable_servers) {
+            report.yielding_servers = MetadataServerSet::EMPTY;
         }
         self.record_report(self.server, report, now, settings);
         if self.should_yield(self.server) {
@@ -110,35 +139,31 @@ impl Connectivity {
         now < self.yield_deadline
     }
 
-    fn should_yield(&self, server: MetadataServerId) -> bool {
+    /// Returns whether `peer` sends frames but no heartbeats, or has just become unresponsive
+    /// although another server hears it.
+    fn is_link_suspect(
+        &self,
+        peer: MetadataServerId,
+        now: MonotonicTime,
+        health: &Health,
+        settings: &Settings,
+    ) -> bool {
+        let (receive_time, timeout) = (health.get_receive_time(peer), settings.failure_timeout);
         let mut observers = self.get_own_report().heard_servers.iter();
-        observers.any(|observer| self.servers[&observer].report.yielding_servers.contains(server))
+        (receive_time - self.servers[&peer].report_time >= timeout)
+            || ((timeout..timeout * 2).contains(&(now - receive_time))
+                && observers.any(|observer| self.is_heard_by(peer, observer) == Some(true)))
     }
 
-    /// Returns a part of `servers` without which all of them hear each other. The server with the
-    /// most broken links goes first, then one that already yields, then the higher index.
-    fn choose_yielding_servers(
-        &self,
-        servers: MetadataServerSet,
-        health: &Health,
-    ) -> MetadataServerSet {
-        let mut remaining = servers;
-        loop {
-            let mut broken_link_counts = BTreeMap::<_, usize>::new();
-            for receiver in remaining.iter() {
-                for sender in (remaining - self.servers[&receiver].report.heard_servers).iter() {
-                    *broken_link_counts.entry(sender).or_default() += 1;
-                    *broken_link_counts.entry(receiver).or_default() += 1;
-                }
-            }
-            match broken_link_counts
-                .into_iter()
-                .max_by_key(|&(server, count)| (count, health.is_server_yielding(server), server))
-            {
-                Some((server, _)) => remaining.remove(server),
-                None => return servers - remaining,
-            }
-        }
+    /// Returns the servers that some server has chosen to yield, which they may not have heard.
+    pub(crate) fn list_yielding_servers(&self) -> MetadataServerSet {
+        let observers = self.get_own_report().heard_servers.iter();
+        let choices = observers.map(|observer| self.servers[&observer].report.yielding_servers);
+        choices.fold(MetadataServerSet::EMPTY, |union, servers| union | servers)
+    }
+
+    pub(crate) fn should_yield(&self, server: MetadataServerId) -> bool {
+        self.list_yielding_servers().contains(server)
     }
 
     pub(crate) fn hears_quorum(&self, map: &ClusterMap) -> bool {
@@ -164,15 +189,25 @@ impl Connectivity {
         has_report.then(|| self.servers[&receiver].report.heard_servers.contains(sender))
     }
 
+    /// Returns whether one of the two reports that it hears the other, and neither reports otherwise.
+    pub(crate) fn has_link(&self, first: MetadataServerId, second: MetadataServerId) -> bool {
+        let reports = [self.is_heard_by(first, second), self.is_heard_by(second, first)];
+        reports.contains(&Some(true)) && !reports.contains(&Some(false))
+    }
+
+    pub(crate) fn has_link_to_any(
+        &self,
+        server: MetadataServerId,
+        peers: MetadataServerSet,
+    ) -> bool {
+        peers.iter().any(|peer| self.has_link(server, peer))
+    }
+
     /// Returns whether `peer` has lost its link to this server, but has links to a quorum and
     /// need not yield.
     pub(crate) fn can_lead_without_link(&self, peer: MetadataServerId, map: &ClusterMap) -> bool {
-        let has_link = |server| {
-            self.is_heard_by(peer, server) == Some(true)
-                && self.is_heard_by(server, peer) != Some(false)
-        };
-        !has_link(self.server)
+        !self.has_link(self.server, peer)
             && !self.should_yield(peer)
-            && map.has_quorum(|voter| voter == peer || has_link(voter))
+            && map.has_quorum(|voter| voter == peer || self.has_link(voter, peer))
     }
 }

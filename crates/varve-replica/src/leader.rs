@@ -308,6 +308,9 @@ impl Leader {
         self.join_position = self.tick_end_position.min(log.get_synced_position());
         self.tick_end_position = log.get_end().position;
         self.in_sync_set.check_followers(log, self.start_record_end.is_some(), environment);
+        if self.in_sync_set.has_stalled_connection(environment) {
+            environment.connectivity.record_stalled_connection();
+        }
         self.update_durable_position(log, environment);
     }
 
@@ -351,7 +354,10 @@ impl Leader {
         entry
             .iterate_servers()
             .filter(|server| environment.can_change_map(*server))
-            .filter(|server| self.in_sync_set.get_membership_time(*server, environment).is_some())
+            .filter(|&server| {
+                self.in_sync_set.get_membership_time(server, environment).is_some()
+                    || self.in_sync_set.is_intermediate_leader(server, entry, environment)
+            })
             .filter(|server| !environment.storage.is_suspended(*server, self.group))
             .min_by_key(|&server| {
                 (

@@ -20,7 +20,7 @@
 //! | Give up a copy | The entry records the version of the request. Surplus targets, members and stores stay until the targets in the set have verified their stores since that version |
 //! | Evacuate a server | One that stays much slower than its peers hands over its shards, and leaves each set once a substitute is in it. `evacuation.rs` has the rules |
 //! | Depose a leader | After 0.5 s in which it is unresponsive or stuck, or does not hear the follower. A leader that still reaches a majority removes that follower instead |
-//! | Yield | Each heartbeat lists the servers that its sender hears. Of two that have lost each other, the one with more broken links, or else the higher index, gives up all its shards |
+//! | Yield | Each heartbeat lists the servers that its sender hears. Of two that have lost each other, the one with more broken links, or else the higher index, gives up all its shards. The other one does instead if that spares a shard a new copy. If all members of a shard yield, one that has a link to an absent target leads until that has rejoined; without such a member, the shard gets a substitute |
 //! | Add a follower | It fetches the missing log or a full copy. The leader starts to wait for it, and proposes it once it has acknowledged the whole log and a later message. The wait ends only when the entry's version changes |
 //! | Take over | A member that has not restarted has every durable batch, and may take over alone |
 //! | Take over after a restart | The member's disk may be old. Its log must reach as far as that of a second restarted member whose disk has recorded a membership, or be the longest of all members. A sole member is checked against what its peers and former followers remember |

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_proto::{LeaderEpoch, LogPosition};
+use varve_proto::{LeaderEpoch, LogPosition, MonotonicTime};
 
 use crate::GroupId;
 use crate::archive::LogArchive;
@@ -67,6 +67,10 @@ pub(crate) struct ReplicaLog {
     batches: VecDeque<Batch>,
     /// End of this replica's latest checkpoint.
     checkpoint_position: LogPosition,
+    /// An earlier `checkpoint_position`, below which batches may be freed.
+    freeable_position: LogPosition,
+    /// The next `freeable_position`, and the time at which it applies.
+    next_freeable: Option<(LogPosition, MonotonicTime)>,
     /// The log is known to be on all members up to here.
     durable_position: LogPosition,
     /// The log is on this server's disk up to here.
@@ -83,6 +87,8 @@ impl ReplicaLog {
             base,
             batches: VecDeque::new(),
             checkpoint_position: base.position,
+            freeable_position: base.position,
+            next_freeable: None,
             durable_position: base.position,
             synced_position: base.position,
             pending_writes: VecDeque::new(),
@@ -266,7 +272,16 @@ impl ReplicaLog {
         retention: Retention,
         environment: &mut Environment,
     ) {
-        let limit = LogPosition(self.checkpoint_position.0.saturating_sub(retention.memory_bytes));
+        // A checkpoint can arrive before the map from which this replica learns of an absent one.
+        let Environment { now, ref settings, .. } = *environment;
+        if let Some((position, _)) = self.next_freeable.take_if(|(_, time)| now >= *time) {
+            self.freeable_position = position;
+        }
+        if self.freeable_position < self.checkpoint_position {
+            let time = now + settings.failure_timeout / 2;
+            self.next_freeable.get_or_insert((self.checkpoint_position, time));
+        }
+        let limit = LogPosition(self.freeable_position.0.saturating_sub(retention.memory_bytes));
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.get_end().position <= limit)
         {
             let start = std::mem::replace(&mut self.base, batch.get_end());

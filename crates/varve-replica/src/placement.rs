@@ -88,10 +88,13 @@ impl Placement {
             self.balanced_state = state.filter(|_| !has_moved);
         }
         self.changes.extend(voters::plan_voters(map, environment));
+        let is_running = |server| {
+            environment.health.is_reachable(server) || plan.yielding_servers.contains(server)
+        };
         for ((group, entry), targets) in map.iterate_groups().zip(plan.targets) {
             // A new version would void the watermarks with which the other member takes over.
             if needs_watermark(entry, map)
-                && !entry.members.iter().all(|it| environment.health.is_reachable(it.server))
+                && !entry.members.iter().all(|member| is_running(member.server))
             {
                 continue;
             }
@@ -149,6 +152,7 @@ struct Plan<'a> {
     environment: &'a Environment,
     /// The servers that can take further replicas.
     candidates: Vec<MetadataServerId>,
+    yielding_servers: MetadataServerSet,
     /// Per group.
     targets: Vec<Vec<MetadataServerId>>,
     distribution: Distribution,
@@ -164,6 +168,7 @@ impl<'a> Plan<'a> {
             map,
             environment,
             candidates: candidates.collect(),
+            yielding_servers: environment.connectivity.list_yielding_servers(),
             targets: map.groups.iter().map(|entry| entry.targets.clone()).collect(),
             distribution: Distribution::new(
                 map,
@@ -211,12 +216,21 @@ impl<'a> Plan<'a> {
             let rank = entry.targets.iter().position(|other| *other == server);
             rank.filter(|_| self.may_keep(entry, server)).unwrap_or(usize::MAX)
         });
+        let connectivity = &self.environment.connectivity;
+        let target_set = targets.iter().copied().collect();
+        if replica_count > 1 && connectivity.is_stranded(entry, target_set, self.yielding_servers) {
+            targets.extend(self.choose_target(index, &targets, |server| {
+                !self.yielding_servers.contains(server)
+                    && connectivity.has_link(server, entry.leader)
+            }));
+        }
         // A surplus target may be the only intact one, so it must be able to rejoin after a failure.
         let is_verified = entry.pending_verification.is_none()
             || is_verification_complete(GroupId(index as u16), entry, self.environment);
         let Environment { evacuations, settings, .. } = self.environment;
         let mut members = targets.clone();
         members.retain(|&it| entry.has_member(it) && !evacuations.is_evacuated(it));
+        members.retain(|&server| !self.yielding_servers.contains(server));
         let awaits_stage = targets.iter().any(|&it| evacuations.awaits_stage(it, settings));
         if is_verified && !awaits_stage && members.len() >= replica_count {
             // The substitutes are last. Without them, the balance is that from before the evacuation.

@@ -193,6 +193,11 @@ impl Replicator {
         });
     }
 
+    /// Returns whether a connection to a running peer has stalled since the last call.
+    pub fn take_stalled_connection(&mut self) -> bool {
+        self.environment.connectivity.take_stalled_connection()
+    }
+
     /// Returns the time since the last frame from `peer`.
     pub fn get_unresponsive_time(&self, peer: MetadataServerId) -> std::time::Duration {
         self.environment.now - self.environment.health.get_receive_time(peer)
@@ -222,7 +227,7 @@ impl Replicator {
             &mut self.environment;
         self.next_tick_time = *now + settings.tick_interval;
         health.update_state(*now, disk, map, settings);
-        health.set_yielding(connectivity.update_report(*now, health, settings));
+        health.set_yielding(connectivity.update_report(*now, health, map, settings));
         let backoffs = health.update_stability(*now, settings);
         let new_stage = evacuations.update_own_stage(*now, health, map, settings);
         let log_count = self.replicas.iter().filter_map(Replica::get_log).count();
@@ -313,7 +318,7 @@ impl Replicator {
     /// Reports a new connection to `peer`, which replaces any earlier one.
     pub fn connect_peer(&mut self, peer: MetadataServerId) {
         self.environment.health.set_connected(peer, true);
-        self.environment.connectivity.record_connection(peer);
+        self.environment.connectivity.record_connection(peer, self.environment.now);
         self.create_heartbeat().for_each(|body| self.environment.send_message(peer, body));
         self.proposer.handle_connection(peer, &mut self.environment);
         for replica in &mut self.replicas {

@@ -135,6 +135,15 @@ impl AwaitedFollower {
             && self.get_lag_time(environment) >= timeout
     }
 
+    /// Returns whether its server's heartbeats arrive, but its responses do not. That holds early
+    /// enough for a test of the links to precede its removal.
+    pub(super) fn has_stalled_connection(&self, environment: &Environment) -> bool {
+        let receive_time = environment.health.get_receive_time(self.member.server);
+        let silent_time =
+            environment.measure_wait(self.response_time).min(receive_time - self.response_time);
+        !self.is_restarted && silent_time >= environment.settings.failure_timeout / 2
+    }
+
     pub(super) fn get_condition(&self, group: GroupId, environment: &Environment) -> Condition {
         let Environment { health, settings, storage, .. } = environment;
         let server = self.member.server;

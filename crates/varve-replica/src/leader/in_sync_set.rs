@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
+use varve_proto::{LogPosition, MetadataServerId, MetadataServerSet, MonotonicTime};
 
 use super::awaited_follower::{AwaitedFollower, Condition, Stage, TimedPosition};
 use crate::environment::Environment;
@@ -146,9 +146,10 @@ impl InSyncSet {
     ) -> bool {
         let Environment { now, ref health, .. } = *environment;
         let server = member.server;
-        // A slow second copy is better than none.
+        // A slow second copy is better than none, and a leader that yields needs a successor.
         let is_acceptable = || {
             health.is_stable(server, now)
+                || (health.is_yielding() && health.is_usable(server))
                 || (self.lacks_second_copy() && !health.is_server_stopping(server))
         };
         let is_dispensable = || {
@@ -225,6 +226,10 @@ impl InSyncSet {
         });
     }
 
+    pub(super) fn has_stalled_connection(&self, environment: &Environment) -> bool {
+        self.iterate_listed().any(|follower| follower.has_stalled_connection(environment))
+    }
+
     /// Returns for how long `server` has been awaited, if it is a healthy member that can take over.
     pub(super) fn get_membership_time(
         &self,
@@ -235,6 +240,31 @@ impl InSyncSet {
         let is_healthy = follower.lease_deadline > environment.now
             && follower.get_condition(self.group, environment) == Condition::Healthy;
         is_healthy.then(|| environment.now - follower.wait_start_time)
+    }
+
+    /// Returns whether the member on `server` yields like this leader, but unlike it has a link to a
+    /// target that does not. It can then add that target, and hand over to it.
+    pub(super) fn is_intermediate_leader(
+        &self,
+        server: MetadataServerId,
+        entry: &GroupEntry,
+        environment: &Environment,
+    ) -> bool {
+        let connectivity = &environment.connectivity;
+        let is_responsive = |follower: &AwaitedFollower| {
+            follower.member.server == server
+                && follower.lease_deadline > environment.now
+                && matches!(follower.get_condition(self.group, environment), Condition::Impaired(_))
+        };
+        let reaches_successor = |member| {
+            let servers: MetadataServerSet = entry.iterate_servers().collect();
+            connectivity.has_link_to_any(member, servers - connectivity.list_yielding_servers())
+        };
+        environment.health.is_yielding()
+            && environment.health.is_server_yielding(server)
+            && self.iterate_listed().any(is_responsive)
+            && !reaches_successor(environment.server)
+            && reaches_successor(server)
     }
 
     fn iterate_listed(&self) -> impl Iterator<Item = &AwaitedFollower> {

@@ -2,6 +2,7 @@
 
 mod acls;
 mod admission;
+mod broken_links;
 mod cached_blocks;
 mod concurrent_reads;
 mod contended_names;

@@ -1,0 +1,48 @@
+# Two broken links stalled a shard, and so did a loss of large packets beside a dead server
+
+**Found by** a tester of the core, a model.
+
+**How it showed.** With two of the links between six servers broken, a mkdir on all shards failed after 660 s. With one server dead and another losing packets over 1,400 bytes, shards with two copies
+had no leader, and `status` suggested `varve recover`.
+
+## Method
+
+The simulator drew two failures: a link, in one or both directions, that loses all packets or large ones; such a loss on all links into or out of one server; or a dead server. They were 0, 0.4 or 10 s apart.
+Before the fix, 33 of 500 cases on six servers with 24 shards stalled for over 30 s.
+
+## Causes and fixes
+
+Each fix but one has a test in `broken_links.rs` that fails if only that fix is removed. None changes a format, so all work before `varve upgrade finalize`.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A leader removes the follower that it has lost, before it is known who yields. Then it and its last follower both yield, and there is no successor | It hands over to that follower, if the follower has a link to the absent target. The target rejoins there, and takes over | `leader_hands_over_through_a_yielding_member` |
+| That follower had freed the log which the target lacked, because a checkpoint reached it before the map did. The target then needed a full copy | A replica frees its log 0.25 s after a checkpoint | The same |
+| A target that had failed repeatedly could not rejoin, although nobody else could lead | A yielding leader ignores the backoff | `yielding_leader_hands_over_to_a_flapping_server` |
+| A server at a broken link sees fewer servers, and chose another end. All choices count, so both ends yielded | A server announces no choice if another hears more, and is heard as widely | `shards_serve_beside_a_chain_of_broken_links` |
+| The chosen server was a shard's only member | The choice searches up to 32 alternatives for one that leaves each shard a leader without a copy | `sole_member_of_a_shard_does_not_yield` |
+| With no such choice, nothing replaced the members, because all targets counted as healthy | Placement adds a substitute that the leader reaches | `shard_whose_members_must_all_yield_gets_a_substitute` |
+| Padding stalled only the connection for heartbeats. Small commit frames still counted as contact, so nobody deposed a leader whose lease from the voters had lapsed | A test of the links pads both connections, in both directions. It also starts when a peer sends frames but no heartbeats; that trigger has no test of its own | `server_that_loses_large_packets_beside_a_dead_one_is_replaced` |
+| A server that loses large packets lost its links one at a time, 3 s apart. In between, it removed healthy followers, and so took the last in-sync copy with it | It tests all its links when a follower has not responded for 0.25 s although its heartbeats arrive, or when it loses a peer that others still hear | `server_that_loses_large_packets_removes_no_healthy_follower` |
+
+**Wrong guesses.** The first fix passed all cases, but only because a simulated copy takes milliseconds. The tests now slow copies down, which showed the freed log. The first search counted a substitute as a possible leader, for the same reason.
+Padding both connections at first made two failures worse, because it completed the failure of a server that had just removed a healthy follower.
+
+**Not chosen:** to remove no running follower until it is known who yields. That would lengthen the pause of a single broken link from 0.55 s to over 1 s, and a later failure can lead to the same sets.
+
+**Checked for the same mistake,** which is to count a server as healthy although it cannot serve: the choice of a successor, the join, the takeover's timeout, substitutes and the trimming of targets, the three triggers of the padding, and the choice of voters.
+The voters are unchanged: a server that the map proposer cannot hear stops being one. Two failures tolerate that, but three on six servers may not.
+
+## Result
+
+With slow copies, all shards served within 10 s in 100 of 100 random cases on four servers, 399 of 400 on six, and 120 of 120 on 16. The one exception is links-3. These are samples, not every pair.
+
+## What remains
+
+- **links-3.** A link breaks, and each end removes the other from a shard. If the third member of both shards fails within about a second of that, each end is a sole member. One of them serves with the others only after a full copy.
+- Four servers survive two broken links, but not a broken link beside a failed server: no three of them reach each other.
+- A last follower that receives nothing, but still sends heartbeats, is removed only after 5 s.
+
+## Cost
+
+A test of the links sends 18 KiB each way on each link of one server, at most every 2 s for stalls. A healthy cluster makes none. The log stays in memory for 0.25 s longer.
