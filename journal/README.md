@@ -27,6 +27,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [stored-values](stored-values.md) | How do values of two formats share a store? |
 | Clients and data | [client-engine](client-engine.md) | How do the library and the simulator share one client? |
 | | [client-overload](client-overload.md) | How do clients wait and renew without adding load, and what does each rule gain? |
+| | [requests-per-operation](requests-per-operation.md) | Which of a mount's requests can go, and why does a new empty file take no lease? |
 | | [packet-spacing](packet-spacing.md) | When do clients pause between packets, and which waits of a second need no fault? |
 | | [client-cost](client-cost.md) | What does a call cost in CPU? |
 | | [python](python.md) | How does a script share a mount's client across `fork`? |

@@ -162,6 +162,7 @@ impl Model {
             | NewFile::Temporary { .. }
             | NewFile::OpenRegular { .. }
             | NewFile::LeasedRegular { .. }
+            | NewFile::SubscribedRegular { .. }
             | NewFile::Fifo
             | NewFile::Socket => {}
         }

@@ -56,11 +56,15 @@ def pause_processes(process_ids):
 
 
 def count_queries() -> int:
+    return count_requests("queries")
+
+
+def count_requests(kind: str) -> int:
     import re, tomllib, urllib.request
     config = tomllib.loads(open(f"{os.environ['CLUSTER']}/cluster.toml").read())
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     texts = [opener.open(f"http://{server['metrics_address']}/metrics").read() for server in config["metadata_servers"]]
-    return sum(map(int, re.findall(rb"^varve_mds_queries_total\S* (\d+)", b"".join(texts), re.M)))
+    return sum(map(int, re.findall(rb"^varve_mds_%b_total\S* (\d+)" % kind.encode(), b"".join(texts), re.M)))
 
 
 class Call:
