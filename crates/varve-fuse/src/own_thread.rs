@@ -48,8 +48,16 @@ fn unshare_descriptors(descriptors: &[RawFd]) -> io::Result<()> {
     Ok(())
 }
 
+/// For a thread with its own table, which may outlast the process's replacement of these streams. A
+/// reader of their pipes would wait for that thread.
+fn discard_standard_streams() -> io::Result<()> {
+    let null_device = File::options().write(true).open("/dev/null")?;
+    rustix::stdio::dup2_stdout(&null_device)?;
+    Ok(rustix::stdio::dup2_stderr(null_device)?)
+}
+
 /// Starts `call` on a thread whose table is the only one that has `descriptor`. It has no standard
-/// streams, which the process may replace while the thread runs.
+/// streams.
 pub(crate) fn move_to_own_thread<T: Send + 'static>(
     descriptor: OwnedFd,
     call: impl FnOnce(OwnedFd) -> T + Send + 'static,
@@ -62,9 +70,7 @@ pub(crate) fn move_to_own_thread<T: Send + 'static>(
         thread_rendezvous.wait();
         thread_rendezvous.wait();
         result?;
-        let null_device = File::options().write(true).open("/dev/null")?;
-        rustix::stdio::dup2_stdout(&null_device)?;
-        rustix::stdio::dup2_stderr(null_device)?;
+        discard_standard_streams()?;
         // SAFETY: this thread's table has a copy of the descriptor, which nothing else owns.
         Ok(call(unsafe { OwnedFd::from_raw_fd(number) }))
     })?;

@@ -10,7 +10,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::{get_thread_id, unshare_descriptors};
+use super::{discard_standard_streams, get_thread_id, unshare_descriptors};
 use crate::restart::gate::begin_own_call;
 
 const MAX_IDLE_THREAD_COUNT: usize = 8;
@@ -33,7 +33,8 @@ impl PoolThread {
         let (calls, call_receiver) = mpsc::channel::<PoolCall>();
         let ((result_sender, results), (id_sender, id)) = (mpsc::channel(), mpsc::channel());
         std::thread::Builder::new().spawn(move || {
-            let result = unshare_descriptors(&[descriptor, completion_number]);
+            let result = unshare_descriptors(&[descriptor, completion_number])
+                .and_then(|()| discard_standard_streams());
             _ = id_sender.send(result.map(|()| get_thread_id()));
             for call in call_receiver {
                 let own_call = begin_own_call();
