@@ -210,6 +210,7 @@ impl<'a> GrantBuilder<'a> {
                         stripe.reserved = Some(fields.clone());
                     }
                     self.grants.push(stripe.create_grant());
+                    self.add_new_directory(&stripe);
                 }
                 _ => {}
             }
@@ -361,6 +362,17 @@ impl<'a> GrantBuilder<'a> {
             && let Ok(stripe) = self.context.database.namespace.get_stripe(directory)
         {
             self.grants.push(stripe.create_inode_grant(self.context.id));
+        }
+    }
+
+    /// A mount pins this lease when it opens the directory. `stripe` lacks the extended attributes.
+    fn add_new_directory(&mut self, stripe: &Stripe) {
+        let (inode, shard) = (stripe.handle.inode, self.context.id);
+        if inode.get_owner_shard() == shard
+            && self.admit_key(LeaseKey::Inode(inode), get_inode_lock(inode), LockMode::Read)
+            && let Grant::Directory { permissions, acls, .. } = stripe.create_inode_grant(shard)
+        {
+            self.grants.push(Grant::Directory { inode, permissions, xattrs: None, acls });
         }
     }
 

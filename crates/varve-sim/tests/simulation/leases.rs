@@ -548,3 +548,20 @@ fn lookup_of_a_mount_grants_the_directorys_permissions_unless_its_server_is_unre
         assert!(cluster.get_time() - start_time < MILLISECOND * 25);
     }
 }
+
+#[test]
+fn creator_of_a_directory_pins_its_permissions_without_a_request() {
+    let mut cluster = start_cluster(3);
+    let directory = cluster.run_task(HOLDER, async |client| {
+        client.get_cluster_status().await;
+        let created = client.mkdir("/new", 0o750, LayoutRequest::StripeCount(-1)).await.unwrap();
+        let request_count = client.get_counters().sent_request_count;
+        let pin = client.pin_permissions(created.handle).await.unwrap();
+        assert_eq!(pin.map(|pin| pin.permissions), Some(created.permissions));
+        assert_eq!(client.get_counters().sent_request_count, request_count);
+        created.handle
+    });
+    cluster.run_task(0, async |client| client.chmod("/new", 0o700).await).unwrap();
+    let pin = cluster.run_task(HOLDER, async move |client| client.pin_permissions(directory).await);
+    assert!(pin.unwrap().is_none_or(|pin| pin.permissions.mode == 0o700));
+}
