@@ -71,6 +71,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [access-without-credentials](access-without-credentials.md) | How do users reach the library? |
 | Administration | [command-line](command-line.md) | How do the commands identify processes and retry changes? |
 | | [import](import.md) | What may a repeated import skip? |
+| | [path-walks](path-walks.md) | How does a cold path take one request, and why does the lookup of a new name stay? |
 | | [parallel-tree-walk](parallel-tree-walk.md) | How do `find`, `du` and `rm -r` use all servers? |
 | | [fsck](fsck.md) | How are 2 billion files checked under load? |
 | | [administrators-manual](administrators-manual.md) | Where are the rules written down, and what did running the runbook show? |

@@ -29,7 +29,7 @@
 //! | With the answer to a probe | All shards of that server. A hit sends a probe two round trips, and at least 60 ms, before the timer ends, unless a round trip takes over 125 ms. Reads under a lapsed timer share one probe |
 //!
 //! **Grants.** A read grants the keys that it reads. A change grants the keys that it writes, with
-//! their new values, and mkdir grants the new stripes. A participant's grant travels with its vote, and
+//! their new values, and mkdir grants the new directory. A participant's grant travels with its vote, and
 //! the coordinator relays it only on commit. The grant of a stat's remote inode travels with the reply.
 //! A server grants no key that another transaction has locked, and only to a client that is connected
 //! to it. A reply that is repeated for a duplicate grants nothing.
