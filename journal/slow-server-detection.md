@@ -22,7 +22,7 @@ It adds its own log writes, and the time for which its shards' threads had work 
 ## The rule
 
 A slot is 200 ms. The reference is the slowest peer of the faster three quarters, so at most a quarter are outliers (and at most 4). A slot is late from twice the
-reference plus 2 ms on. The server's *low* quantile is compared with the reference's *high* one: 11 of 15 slots against its third slowest, 4 of 4 seconds against its
+reference plus at least 2 ms on. The server's *low* quantile is compared with the reference's *high* one: 11 of 15 slots against its third slowest, 4 of 4 seconds against its
 slowest, or 7 of 16 seconds against its second slowest. So the limit rises with the noise that all servers have.
 
 | Fault | Outlier after (real, 16 servers, 4,000 per second, one run) | p99 healthy → slow → evacuated (simulator, 6 servers, fast hardware) |
@@ -42,6 +42,7 @@ slowest, or 7 of 16 seconds against its second slowest. So the limit rises with 
 | First version | What happened | Now |
 |---|---|---|
 | A fixed margin of 6 ms for stalls once per second | On the starved machine, a server was evacuated without a fault, once in 11,000 server-seconds. The scheduler had stalled it for 15 to 35 ms about once per second, for 17 s: 2.1 to 2.6% of the time | Sparse stalls must take 4% of the time |
+| A rule for the median round trip, a fixed margin of 2 ms, and a lower limit once a server is an outlier | At a load average of 250 to 400, one evacuation without a fault in 8,200 server-seconds: a starved server's median was 9 ms against 1.6 | The fastest tenth instead of the median. The margin grows with the peers' slowest round trip, and only an evacuated server has the lower limit. In a replay of the rules for the tail on those traces, the longest false verdict is 1.8 s of the 6 s needed (3.6 s with the fixed margin), and the injected faults count as before |
 | Ignore the quarter of the observers with the longest round trips to this server | Those are the ones that saw its stalls. With 6 servers, random stalls took 10 s to count, and 10 of 200 never did | |
 | Ignore the observers that have long round trips to most servers | A stalling observer has too few long ones to rank. They raised its peers' tails, and prolonged a verdict to 6 s, so rotating stalls caused an evacuation. One slow link between two servers accused both | An observer discards a sample if its own timer was late meanwhile. A server ignores the peers to which its *own* probes are slow |
 | 100 probes per second | With the first two changes above missing, a 10 ms stall was seen in about half of the slots | 200. Its own gain was not measured |

@@ -58,7 +58,7 @@ pub struct ServerLoad {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DelayKind {
-    MedianRoundTrip,
+    FastestRoundTrip,
     RoundTrip,
     LogWrite,
     ShardThread,
@@ -76,7 +76,7 @@ impl DelayKind {
     /// Returns the value of its label in metrics.
     pub fn get_name(self) -> &'static str {
         match self {
-            Self::MedianRoundTrip => "median_round_trip",
+            Self::FastestRoundTrip => "fastest_round_trip",
             Self::RoundTrip => "round_trip",
             Self::LogWrite => "log_write",
             Self::ShardThread => "shard_thread",
@@ -92,7 +92,7 @@ impl DelayKind {
 impl fmt::Display for Outlier {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let subject = match self.kind {
-            DelayKind::MedianRoundTrip => "its median round trip is",
+            DelayKind::FastestRoundTrip => "its fastest round trips take",
             DelayKind::RoundTrip => "its slowest round trips take",
             DelayKind::LogWrite => "its slowest log writes take",
             DelayKind::ShardThread => "its shards' threads wait for a CPU for up to",
@@ -211,8 +211,7 @@ impl LatencyMonitor {
                 });
             }
             self.reference = reference;
-            report.outlier =
-                delays.find_outlier(&reference, previous.outlier.is_some(), is_evacuated);
+            report.outlier = delays.find_outlier(&reference, is_evacuated);
         }
         Some(report)
     }

@@ -114,7 +114,7 @@ fn server_with_a_slow_link_accuses_none_of_its_peers() {
         let mut load = Load::start_even_load(server_count);
         load.delay_packets(SLOW_SERVER, milliseconds * MILLISECOND);
         assert_eq!(load.collect_outliers(seconds * SECOND), [SLOW_SERVER]);
-        assert_eq!(load.list_outliers(), [(SLOW_SERVER, DelayKind::MedianRoundTrip)]);
+        assert_eq!(load.list_outliers(), [(SLOW_SERVER, DelayKind::FastestRoundTrip)]);
     }
 }
 

@@ -48,10 +48,10 @@ const OCCASIONAL: Rule = Rule {
 };
 
 const RULES: [Rule; 9] = [
-    Rule { kind: DelayKind::MedianRoundTrip, ..FREQUENT },
+    Rule { kind: DelayKind::FastestRoundTrip, ..FREQUENT },
     // A burst of load can cause a queue, and the clients' pacing takes seconds to end it.
     Rule {
-        kind: DelayKind::MedianRoundTrip,
+        kind: DelayKind::FastestRoundTrip,
         late_count: 9,
         min_mean_delay: 0,
         counts_queues: true,
@@ -66,11 +66,15 @@ const RULES: [Rule; 9] = [
     Rule { kind: DelayKind::ShardThread, ..FREQUENT },
     Rule { kind: DelayKind::ShardThread, ..OCCASIONAL },
 ];
+/// Two indexes of `RULES`.
+const FASTEST_INDEX: usize = 0;
+const EVERY_SECOND_INDEX: usize = 3;
 const MAX_SLOT_COUNT: usize = OCCASIONAL.slots_per_block * OCCASIONAL.block_count;
 
-/// A delay is late from twice the reference peer's plus this margin on.
+/// A delay is late from twice the reference peer's plus this margin on. For the slowest round trips, the
+/// margin is at least half of that peer's slowest in 4 s, which shows how noisy all servers are.
 const MARGIN: u32 = 2000;
-/// A slot has a standing queue if all its round trips exceed the reference peer's median by this much.
+/// A slot has a standing queue if all its round trips exceed the reference peer's fastest by this much.
 const MIN_QUEUE_DELAY: u32 = 10_000;
 /// From this load ratio on, a standing queue may be the server's limit of capacity, and no defect.
 const MIN_HOT_LOAD_RATIO: f64 = 1.1;
@@ -134,8 +138,9 @@ impl Slot {
         let samples = self.round_trips.iter().filter(|it| !ignored_observers.contains(it.0));
         let round_trips = samples.map(|(_, round_trip)| *round_trip);
         match kind {
-            DelayKind::MedianRoundTrip => {
-                select_largest(round_trips.clone(), round_trips.count() / 2 + 1)
+            // The median would also count a busy machine's scheduler, which is left to the next kind.
+            DelayKind::FastestRoundTrip => {
+                select_largest(round_trips.clone(), round_trips.count() * 9 / 10 + 1)
             }
             DelayKind::RoundTrip => round_trips.max().unwrap_or(0),
             DelayKind::LogWrite => self.write_time,
@@ -147,7 +152,7 @@ impl Slot {
     fn discount_delay(&self, delay: u32, rule: &Rule, reference: &Summary) -> u32 {
         let base_load = if rule.kind.is_local() { 1 } else { self.base_load + 1 };
         let load_ratio = (self.load + base_load) as f64 / (self.peer_load + base_load) as f64;
-        let queue_round_trip = reference.delays[0].saturating_add(MIN_QUEUE_DELAY);
+        let queue_round_trip = reference.delays[FASTEST_INDEX].saturating_add(MIN_QUEUE_DELAY);
         let has_queue = self.round_trips.iter().all(|it| it.1 >= queue_round_trip);
         if self.is_exempt || has_queue && (!rule.counts_queues || load_ratio >= MIN_HOT_LOAD_RATIO)
         {
@@ -224,18 +229,17 @@ impl Delays<'_> {
         }
     }
 
-    /// A server that `was_outlier` has a lower limit. One that `is_evacuated` has no discount, so that it
-    /// stays an outlier until its delays have ended.
-    pub(super) fn find_outlier(
-        &self,
-        reference: &Summary,
-        was_outlier: bool,
-        is_evacuated: bool,
-    ) -> Option<Outlier> {
+    /// A server that `is_evacuated` has a lower limit and no discount, so that it stays an outlier until
+    /// its delays have ended.
+    pub(super) fn find_outlier(&self, reference: &Summary, is_evacuated: bool) -> Option<Outlier> {
         let rules = RULES.iter().zip(&self.delays).zip(reference.delays);
         // Peers that have not done such work allow no comparison.
         rules.filter(|(_, peer_delay)| *peer_delay > 0).find_map(|((rule, delays), peer_delay)| {
-            let excess = peer_delay.saturating_add(MARGIN) / if was_outlier { 2 } else { 1 };
+            let margin = match rule.kind {
+                DelayKind::RoundTrip => MARGIN.max(reference.delays[EVERY_SECOND_INDEX] / 2),
+                _ => MARGIN,
+            };
+            let excess = peer_delay.saturating_add(margin) / if is_evacuated { 2 } else { 1 };
             let counted_delays =
                 self.slots.iter().zip(delays).map(|(slot, &delay)| match is_evacuated {
                     true => delay,
@@ -270,13 +274,13 @@ mod tests {
         }
         let reference = Summary { delays: [1000; RULES.len()], iteration_cpu_time: 1000 };
         let outlier =
-            history.measure_delays(MetadataServerSet::EMPTY).find_outlier(&reference, false, false);
+            history.measure_delays(MetadataServerSet::EMPTY).find_outlier(&reference, false);
         outlier.map(|outlier| outlier.kind)
     }
 
     #[test]
     fn queue_counts_only_without_more_load_than_the_peers_have() {
-        assert_eq!(find_kind(QUEUE, |_| {}), Some(DelayKind::MedianRoundTrip));
+        assert_eq!(find_kind(QUEUE, |_| {}), Some(DelayKind::FastestRoundTrip));
         assert_eq!(find_kind(QUEUE, |slot| slot.load = PEER_LOAD * 6 / 5), None);
     }
 
@@ -286,6 +290,13 @@ mod tests {
         assert_eq!(find_kind(STALL, |slot| slot.load *= 10), None);
         assert_eq!(find_kind(STALL, |slot| slot.iteration_cpu_time = 20_000), None);
         assert_eq!(find_kind(STALL, |slot| slot.is_exempt = true), None);
+    }
+
+    #[test]
+    fn raised_median_beside_fast_round_trips_counts_only_by_the_tail() {
+        let add_round_trips =
+            |slot: &mut Slot| slot.round_trips.extend([(MetadataServerId(1), 9000); 4]);
+        assert_eq!(find_kind([500; 2], add_round_trips), Some(DelayKind::RoundTrip));
     }
 
     #[test]
