@@ -112,14 +112,9 @@ impl ClientInput {
             ClientMessage::Query { tag, credentials, query, lease } => {
                 release_grants(context, lease.as_ref());
                 let scope = lease.map(|lease| lease.scope);
-                return self.receive_query(
-                    context,
-                    executor,
-                    (connection, tag),
-                    credentials.into_owned(),
-                    query.into_owned(),
-                    (scope, None),
-                );
+                let (request, lease) =
+                    ((credentials.into_owned(), query.into_owned()), (scope, None));
+                return self.receive_query(context, executor, (connection, tag), request, lease);
             }
             ClientMessage::HintedQuery {
                 tag,
@@ -131,14 +126,11 @@ impl ClientInput {
             } => {
                 release_grants(context, Some(&lease));
                 let plan = WalkPlan::new(hint.into_owned(), lease.scope, attached_shards)?;
-                return self.receive_query(
-                    context,
-                    executor,
-                    (connection, tag),
-                    credentials.into_owned(),
-                    query.into_owned(),
+                let (request, lease) = (
+                    (credentials.into_owned(), query.into_owned()),
                     (Some(lease.scope), Some(Box::new(plan))),
                 );
+                return self.receive_query(context, executor, (connection, tag), request, lease);
             }
             ClientMessage::OpenSession { tag } => {
                 let session = executor.coordinator.sessions.open_session(context);
@@ -226,8 +218,7 @@ impl ClientInput {
         context: &mut Context,
         executor: &mut Executor,
         (connection, tag): (ConnectionId, u64),
-        mut caller: Credentials,
-        query: Query,
+        (mut caller, query): (Credentials, Query),
         (lease_scope, walk_plan): (Option<LeaseScope>, Option<Box<WalkPlan>>),
     ) -> Result<Option<StatusRequest>, ProtocolError> {
         self.activity.count_query(&caller, &query);
