@@ -283,11 +283,10 @@ fn walk_visits_no_shard_to_which_the_client_is_not_attached() {
 #[test]
 fn grant_that_its_revocation_has_overtaken_is_void() {
     let mut tree = Tree::create_tree(6, Layout::default());
-    tree.add_latency(get_machine(3), get_machine(1), MILLISECOND * 15);
+    tree.add_latency(get_machine(1), Machine::Client(WALKER), MILLISECOND * 50);
     let task = tree.spawn_lookup(Credentials::default());
     tree.cluster.run_for(MILLISECOND);
     let (parent, name) = (tree.directories[2], tree.names[2].to_string());
-    // The moved directory's owner shard and its parent's take part, but not the lookup's.
     assert!(
         tree.cluster.time_change(build_rename((parent, &name), (parent, "new"))) < MILLISECOND * 10
     );
