@@ -12,7 +12,7 @@ Before the fix, 33 of 500 cases on six servers with 24 shards stalled for over 3
 
 ## Causes and fixes
 
-Each fix but one has a test in `broken_links.rs` that fails if only that fix is removed. None changes a format, so all work before `varve upgrade finalize`.
+The tests are in `broken_links.rs`. Their cases failed with only that fix removed, except that this was not tried for the backoff, and for the padding only with its triggers removed. None changes a format, so all work before `varve upgrade finalize`.
 
 | Cause | Fix | Test |
 |---|---|---|
@@ -36,10 +36,11 @@ The voters are unchanged: a server that the map proposer cannot hear stops being
 ## Result
 
 With slow copies, all shards served within 10 s in 100 of 100 random cases on four servers, 399 of 400 on six, and 120 of 120 on 16. The one exception is links-3. These are samples, not every pair.
+Both of the tester's scripts fail on 0.3.0 and pass now, the first also with a chain of three links.
 
 ## What remains
 
-- **links-3.** A link breaks, and each end removes the other from a shard. If the third member of both shards fails within about a second of that, each end is a sole member. One of them serves with the others only after a full copy.
+- **links-3.** A link breaks, and each end removes the other from a shard. If the third member of both shards fails within about a second of that, each end is a sole member. One of them serves with the others only after a full copy. We saw that only where the third member stopped receiving, not where it died.
 - Four servers survive two broken links, but not a broken link beside a failed server: no three of them reach each other.
 - A last follower that receives nothing, but still sends heartbeats, is removed only after 5 s.
 

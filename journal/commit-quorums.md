@@ -6,6 +6,7 @@ A change waits for all three copies of each of its shards. Moving shards does no
 that wait for a server that stalls for 30 ms of every 100. **It is not met: no rule that we tried keeps both the promises and the peak rate.**
 
 The trial is 3e58c0a2, and its revert 4f822d08. It changes only the commit rule, so it measures gains and costs, and is unsafe. The takeover rules exist only in the model.
+The rows with a silent server had one further condition in `send_tail`, which is not in that commit: the time since the follower's last frame replaces the time of its lag.
 
 ## The share of changes that wait
 
