@@ -21,5 +21,15 @@ and had the default count of copies.
 
 **Test.** `restores_keep_projects_immutable_flags_and_layouts`.
 
-**Cost.** Three more queries for each inode that a backup reads, and a restore about as many. They were not timed. A target without `trusted.` attributes, such as NFS, now fails each run if the tree has such a setting,
-even one striped directory that is not in the root. The import keeps the path of each immutable copy in memory.
+**Cost.** Three more queries for each inode that a backup reads, and a restore about as many. They were not timed. The import keeps the path of each immutable copy in memory.
+
+## Regressions of the first version
+
+A model tester found these within half an hour. The tests are `restore_stays_within_project_quotas` and `backup_succeeds_with_a_copied_fields_attribute_and_without_attributes`.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| After `cp -a` out of a backup, each later backup failed | The copy had `trusted.varve.fields` as a plain attribute, which the backup could never read back | A backup ignores it |
+| A tree from before `project set` was restored with project 0, outside the quota | 0 was applied like any ID | 0 is applied only below a copied parent that has a project |
+| A restored file exceeded its project's limit | It joined the project after its write, and that change ignores limits | It joins before the write, for one more query |
+| Each backup to a target without `trusted.` attributes failed, once a striped directory was below the top level | A refusal by design | Such a target gets no fields, as in 0.3.0. The refusal left a site with NFS no backup that succeeds |

@@ -46,3 +46,8 @@ still names the directory. A run that replays a request file takes the entry fro
 
 Test: `forced_removal_succeeds_only_if_its_directory_is_removed`. It holds for every order, but does not force the failing one:
 a move while a stopped server blocked the walk already gave `ESTALE` before the fix.
+
+## A regression under root squash
+
+A model tester found that tree commands with `--admin` gave `EACCES` in each private directory, if the mount had any other mount inside it: the kernel's lookups ran as squashed root. There the walk now uses the mount table as it is, as 0.3.0 did,
+so it misses a mount that another node has moved below such a directory. Lookups under each owner's ID would still fail for root's own directories. The test is `administrator_changes_private_directories_beside_a_nested_mount`.

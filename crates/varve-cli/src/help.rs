@@ -130,8 +130,9 @@ pub(crate) const RESTORE: &str = "\
 Example: varve restore --snapshot before-purge results results
 
 It keeps modes, times, ACLs, extended attributes, hard links within the tree, layouts, counts of data
-copies, and for root the owners. A directory gets fewer stripes if fewer shards are open. Projects and
-the immutable flag are not copied. After an interruption, remove DESTINATION and start again.";
+copies, and for root the owners, projects and immutable flags. A tree without a project joins that of its
+new parent. A directory gets fewer stripes if fewer shards are open. After an interruption, remove
+DESTINATION and start again.";
 
 pub(crate) const BACKUP: &str = "\
 Example: varve backup /varve/home /mnt/backup/home
@@ -139,7 +140,8 @@ Example: varve backup /varve/home /mnt/backup/home
 It needs root, and --admin under root squash. DIRECTORY gets mode 700, and may be on another cluster.
 
 DIRECTORY/current has the files, with owners, modes, times, ACLs, extended attributes, links and special
-files. Each MiB of zeros is a hole. Layouts, projects and the immutable flag are not kept. Renames and
+files. Each MiB of zeros is a hole. Layouts, projects and the immutable flag are kept, for
+`varve cp -a`, if the file system has `trusted.` attributes, which NFS lacks. Renames and
 new hard links copy nothing, but a modified file is copied whole, even if only its mode has changed.
 DIRECTORY/removed/TIME has the files and trees that the run at that time removed or replaced, under
 their paths, or below .varve-N if that is taken. index, staging and varve-backup.json belong to the

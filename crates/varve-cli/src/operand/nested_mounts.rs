@@ -50,7 +50,13 @@ impl NestedMounts {
             let names = Vec::from_iter(path.iter().skip(operand_depth).map(|it| it.1.as_bytes()));
             let resolver = match mounts.resolver.access {
                 Access::Read => mounts.resolver.clone(),
-                Access::Change => mounts.refresh_table(directory, &names, &subdirectories)?,
+                Access::Change => match mounts.refresh_table(directory, &names, &subdirectories) {
+                    // With `--admin`, the walk enters directories that a squashed root cannot search.
+                    Err(error) if error.raw_os_error() == Some(libc::EACCES) => {
+                        OperandResolver::new(&mounts.resolver.config_path, Access::Change)?
+                    }
+                    result => result?,
+                },
             };
             let suffix = PathBuf::from_iter(names.into_iter().map(OsStr::from_bytes));
             let (local_path, cluster_path) =
@@ -63,7 +69,6 @@ impl NestedMounts {
         let result = tokio::task::spawn_blocking(list_names).await.expect("it does not panic");
         result.map_err(|error| match error.raw_os_error() {
             Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP) => Errno::ENOENT.into(),
-            Some(libc::EACCES) => Errno::EACCES.into(),
             _ => Errno::EIO.into(),
         })
     }

@@ -361,6 +361,39 @@ assert actual == expected, (actual, expected)
 }
 
 #[test]
+fn restore_stays_within_project_quotas() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+os.makedirs("source/run/output"), write_file("source/file", os.urandom(3 << 20))
+run_varve("snapshot", "create", "earlier")
+run_varve("project", "set", "42", "source")
+run_varve("quota", "set", "--project", "42", "--bytes", "4M")
+run_varve("snapshot", "create", "later")
+run_varve("restore", "--snapshot", "earlier", "source/run", "source/restored")
+assert [os.getxattr(path, "system.varve.project") for path in list_tree("source/restored")] == [b"42"] * 2
+assert "EDQUOT" in run_varve("restore", "--snapshot", "later", "source/file", "copy", status=1)
+assert not os.path.exists("copy")
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn backup_succeeds_with_a_copied_fields_attribute_and_without_attributes() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+mount_target("-t", "ramfs", "none")
+write_file("source/file", b"1")
+run_varve("project", "set", "7", "source")
+run_backup()
+os.setxattr("source/file", "trusted.varve.fields", b'{"project":8}')
+write_file("source/file", b"2")
+run_varve("backup", "source", BACKUP)
+assert open(f"{BACKUP}/current/file", "rb").read() == b"2"
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
 fn restores_keep_projects_immutable_flags_and_layouts() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"

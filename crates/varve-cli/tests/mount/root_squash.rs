@@ -147,3 +147,16 @@ print(*(os.access(path, os.R_OK) for path in paths), {capture_errno(os.stat, pat
     let Some(output) = run_as_squashed_root(&script) else { return };
     assert_eq!(output, "False True False False True True {'ok'}\n");
 }
+
+#[test]
+fn administrator_changes_private_directories_beside_a_nested_mount() {
+    let script = r#"
+os.seteuid(1002), os.mkdir("directory-711/run"), os.seteuid(0)
+commands = "mount -t tmpfs none directory-755; $0 chmod -R --admin 700 directory-711; $0 rm -r --admin directory-711"
+subprocess.run(["unshare", "--mount", "sh", "-ec", commands, PROGRAM], check=True)
+print(os.path.exists("directory-711"))
+"#;
+    let script = format!("PROGRAM = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
+    let Some(output) = run_as_squashed_root(&script) else { return };
+    assert_eq!(output.trim(), "False");
+}

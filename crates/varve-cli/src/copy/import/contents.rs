@@ -85,6 +85,11 @@ pub(super) async fn create_copy(
     let mut chunks = Chunks::open(source).await?;
     let (file, _) = client.create_open_file(parent, name, 0o600, OpenOptions::WRITE).await?;
     let handle = *created_file.get_or_init(|| file.get_handle());
+    // A later change of the project would ignore its limit. `copy_attributes` reports a refusal.
+    match source.copy_project(client, Node::File(handle)).await {
+        Err(Error::Errno(_)) => {}
+        result => result?,
+    }
     let mut written_size = 0;
     while let Some((offset, bytes)) = chunks.read_next().await? {
         file.write_at(offset, &bytes).await?;

@@ -132,7 +132,8 @@ impl InodeFields {
         Ok(())
     }
 
-    /// Stores the fields with the local inode `path`, and reads them back. It blocks.
+    /// Stores the fields with the local inode `path`, and reads them back, unless its file system has no
+    /// `trusted.` attributes. It blocks.
     pub(super) fn write_local(&self, path: &Path) -> anyhow::Result<()> {
         let expected_value = (!is_default(self)).then(|| serde_json::to_vec(self)).transpose()?;
         let read_value = || {
@@ -143,10 +144,14 @@ impl InodeFields {
             return Ok(());
         }
         let write_value = || {
-            match &expected_value {
-                Some(value) => lsetxattr(path, FIELDS_XATTR, value, XattrFlags::empty())?,
-                None => lremovexattr(path, FIELDS_XATTR)?,
+            let result = match &expected_value {
+                Some(value) => lsetxattr(path, FIELDS_XATTR, value, XattrFlags::empty()),
+                None => lremovexattr(path, FIELDS_XATTR),
+            };
+            if result == Err(rustix::io::Errno::NOTSUP) {
+                return Ok(());
             }
+            result?;
             ensure!(read_value() == expected_value, "it returns another value");
             Ok(())
         };

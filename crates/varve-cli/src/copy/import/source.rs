@@ -38,6 +38,8 @@ pub(super) struct Source {
     pub xattrs: Xattrs,
     /// `None` if the copy inherits them from its parent.
     pub fields: Option<InodeFields>,
+    /// Its parent is copied too, and has a project.
+    is_parent_in_project: bool,
     /// Describes what no copy can have.
     omissions: Vec<String>,
 }
@@ -93,20 +95,21 @@ fn convert_time(seconds: i64, nanoseconds: i64) -> (Timestamp, bool) {
 impl Source {
     /// Reads the entry `name` of this directory, whose own path is `path`.
     pub(super) async fn read_entry(&self, name: &Name, path: &Path) -> anyhow::Result<Arc<Self>> {
-        match self.origin {
+        let mut entry = match self.origin {
             Origin::Local(identity) => {
-                let mut entry = Self::read_local(path, Some((self.path.clone(), identity))).await?;
-                // A backup omits the defaults, which the parent's fields would otherwise replace.
-                let fields = &mut Arc::get_mut(&mut entry).expect("it is not shared yet").fields;
-                *fields = fields.or(self.fields.map(|it| it.create_entry_defaults()));
-                Ok(entry)
+                Self::read_local(path, Some((self.path.clone(), identity))).await?
             }
             Origin::Snapshot(ref client, Node::Directory(parent)) => {
                 Self::read_in_snapshot(client, path, client.stat_at(parent, name.clone()).await?)
-                    .await
+                    .await?
             }
             Origin::Snapshot(..) => bail!(Errno::ENOTDIR),
-        }
+        };
+        let source = Arc::get_mut(&mut entry).expect("it is not shared yet");
+        // A backup omits the defaults, which the parent's fields would otherwise replace.
+        source.fields = source.fields.or(self.fields.map(|it| it.create_entry_defaults()));
+        source.is_parent_in_project = self.fields.is_some_and(|it| it.project != 0);
+        Ok(entry)
     }
 
     /// `parent` is `None` for an operand.
@@ -170,6 +173,7 @@ impl Source {
             special_file,
             xattrs,
             fields,
+            is_parent_in_project: false,
             omissions,
         }
     }
@@ -216,6 +220,7 @@ impl Source {
             special_file,
             xattrs,
             fields: Some(fields),
+            is_parent_in_project: false,
             omissions: Vec::new(),
         }))
     }
@@ -254,6 +259,15 @@ impl Source {
         stripe_count.map_or(LayoutRequest::Default, LayoutRequest::StripeCount)
     }
 
+    /// Gives `node` the project of the source. A tree without one stays in that of its destination, so
+    /// that it does not escape that quota.
+    pub(super) async fn copy_project(&self, client: &Client, node: Node) -> Result<(), Error> {
+        match self.fields.filter(|it| it.project != 0 || self.is_parent_in_project) {
+            Some(fields) => fields.apply_project(client, node).await,
+            None => Ok(()),
+        }
+    }
+
     /// Gives `node` the data policy and the project of the source, if that has any, instead of its parent's.
     pub(super) async fn copy_fields(
         &self,
@@ -262,10 +276,8 @@ impl Source {
     ) -> Result<Omissions, Error> {
         let mut omissions = Omissions { attributes: Vec::new(), ownership: Vec::new() };
         let Some(fields) = self.fields else { return Ok(omissions) };
-        let results = futures::join!(
-            fields.apply_data_policy(client, node),
-            fields.apply_project(client, node)
-        );
+        let results =
+            futures::join!(fields.apply_data_policy(client, node), self.copy_project(client, node));
         match results.0 {
             Err(Error::Errno(errno)) => {
                 omissions.attributes.push(format!("the data layout: {errno}"))

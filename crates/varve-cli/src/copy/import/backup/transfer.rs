@@ -17,6 +17,7 @@ use super::directory::BackupDirectory;
 use super::is_space_error;
 use super::local_inode::{AttributeResult, copy_attributes, create_copy, verify_copy};
 use crate::client::{find_client_error, report_error};
+use crate::copy::import::fields::FIELDS_XATTR;
 use crate::copy::import::source::Source;
 use crate::tree::create_progress_bar;
 
@@ -138,7 +139,10 @@ impl<'a> Transfer<'a> {
         let attributes = client.get_attributes_of(node).await?;
         let mut source = Source::read_in_snapshot(client, path, attributes).await?;
         let depth = self.source_path.iter().count() - 1 + path.iter().count();
-        let fields = &mut Arc::get_mut(&mut source).expect("it is not shared yet").fields;
+        let Source { fields, xattrs, .. } =
+            Arc::get_mut(&mut source).expect("it is not shared yet");
+        // cp(1) copies this attribute out of a backup, and it then describes another inode.
+        xattrs.retain(|(name, _)| name != FIELDS_XATTR);
         fields.take_if(|fields| fields.are_automatic(depth, client.get_shard_count()));
         Ok(source)
     }
