@@ -48,6 +48,20 @@ while a link's queue is over 190 ms. The relayed renewals keep the timers of a c
 `flood`, `slow-server` and `power-loss` meet their expectations in both versions, and `restarted-server` misses its known limit in both.
 **The three scenarios with lasting slow links fail at this size in both versions,** with calls of 9 s and changes of the map. One packet from each client then takes half a second or more, so the queue exceeds the failure timeout before the first report arrives.
 
+## Mounts at a round trip of 200 ms
+
+15 mounts with 200 processes offer 300 per second to 16 servers, through a relay that delays their packets. The machine was overloaded by other work, and these are debug builds.
+
+| Run | Load average on 32 cores | Per second | Longest call, s |
+|---|---|---|---|
+| Before, on a quieter machine | | 111 | 5.0 |
+| Spacing only after a report, directly after the set-up | 60 | 287 | 3.3 |
+| With path hints and [fewer requests](requests-per-operation.md) | 150, with repeated failovers | 218 | 5.2 |
+| The same | 110 to 130 | 306 | 3.6 while the warm-up's backlog lasted, and 1.7 in the last 10 s |
+
+**The rate is met, and the limit of 2 s is not shown.** The longest calls were `unlink`, `link` and the run's move, which hold a directory's lock. A backlog makes all of a mount's processes call at once.
+Real mounts under loss, stalls and the other round trips were not measured: those runs missed their start on that machine.
+
 ## Other waits of a second without a fault
 
 | Wait | What we saw | State |

@@ -14,10 +14,11 @@ Each is from one run on a loaded machine. Shorter warm-ups overstate lookups, an
 | Other queries | 0.10 | 0.08 | 0.045 |
 | Confirmations of revocations | 0.04 | 0.04 | 0.015 |
 | **All requests** | **2.38** | **2.37** | **1.88** |
-| All requests with `--reads-per-update 0` | | 2.33 | Not measured |
-| All requests with `--file-size 4096` | 4.00 | 4.05 | 3.68 |
+| All requests with `--reads-per-update 0` | | 2.33 | 1.92, with a backlog |
+| All requests with `--file-size 4096` | 4.00 | 4.05 | 3.68, with a backlog |
 
-So the fixes added no request. Each request is one packet, and so is its reply: the clients sent 2.36 packets with data before, and 1.90 after.
+**The target is missed by 0.08.** What stands in the way are the lookups of absent names: about 0.20 for `stat`, and 0.13 for the targets of changes.
+The fixes added no request. Each request is one packet, and so is its reply: the clients sent 2.36 packets with data before, and 1.90 after.
 
 ## The release of an empty file's lease
 
