@@ -71,6 +71,8 @@ pub(crate) struct Scrubber {
     /// With its next key. It suspends the pass, and runs at the rate of a copy.
     verification: Option<(Verification, Bytes)>,
     next_verification_time: MonotonicTime,
+    /// The verifications that were due when the update log was last written again.
+    rewritten_verifications: Vec<Verification>,
     /// The stores that the current pass has not finished, each with its next key.
     queue: VecDeque<(StoreId, Bytes)>,
     pass_start_time: MonotonicTime,
@@ -85,6 +87,7 @@ impl Scrubber {
         Self {
             verification: None,
             next_verification_time: MonotonicTime::default(),
+            rewritten_verifications: Vec::new(),
             queue: VecDeque::new(),
             pass_start_time: first_pass_time,
             next_read_time: first_pass_time,
@@ -116,8 +119,17 @@ impl Scrubber {
         self.verification = (self.verification.take())
             .filter(|(verification, _)| due_verifications.contains(verification))
             .or_else(|| Some((*due_verifications.first()?, Bytes::new())));
-        if let Some((Verification { store, .. }, start_key)) = self.verification.clone() {
+        self.rewritten_verifications.retain(|it| due_verifications.contains(it));
+        if let Some((verification @ Verification { store, .. }, start_key)) =
+            self.verification.clone()
+        {
             if context.now >= self.next_verification_time {
+                // The log's old batches may be damaged too. Once it is written again, no start reads
+                // them. That delays all commits, so it is done once for all due verifications.
+                if !self.rewritten_verifications.contains(&verification) {
+                    self.rewritten_verifications = due_verifications.to_vec();
+                    context.logs.is_rewrite_due = true;
+                }
                 let rate = context.config.settings.copy_bytes_per_second;
                 self.next_verification_time = self.start_read(store, start_key, rate, context);
             }
@@ -155,8 +167,6 @@ impl Scrubber {
             max_bytes: rate.div_ceil(READS_PER_SECOND.into()),
             bypasses_cache: self.verification.is_some(),
         };
-        // The log's old batches may be damaged too. Once it is written again, no start reads them.
-        context.logs.is_rewrite_due |= read.bypasses_cache && read.is_first();
         self.is_reading = true;
         context.jobs.push_back(Job::Scrub { store, read });
         context.now + Duration::from_secs(1) / READS_PER_SECOND

@@ -14,7 +14,7 @@
 //! | Return | After a restart, or after 30 s without being an outlier. That time doubles, up to 16 minutes, if it is evacuated again within 10 minutes. Its shards then return one at a time |
 //!
 //! An evacuation was futile if the server recovers within 12 s, or before it has left its groups.
-//! For 10 minutes, all servers then wait twice as long as that server was an outlier. So slowness that
+//! For 10 minutes, all servers then wait twice as long before a start, up to 5 minutes. So slowness that
 //! moves from server to server does not cause copies without end.
 
 use std::collections::BTreeMap;
@@ -260,7 +260,7 @@ impl Evacuations {
             && (duration < unit * PAYOFF_TIME_FACTOR || is_being_replaced(self.server, map))
         {
             evacuation.report.start_delay =
-                ((self.outlier_duration + duration) * 2).min(unit * MAX_START_DELAY_FACTOR);
+                (self.outlier_duration * 2).min(unit * MAX_START_DELAY_FACTOR);
         }
         self.start_delay.raise_delay(evacuation.report.start_delay, now, settings);
         if now - evacuation.outlier_time >= evacuation.return_delay {

@@ -129,9 +129,9 @@ fn outlier_keeps_its_roles_before_finalize_and_with_one_replica() {
 }
 
 #[test]
-fn rotating_outliers_cause_at_most_one_evacuation() {
+fn rotating_outliers_cause_no_evacuation_once_the_delay_exceeds_their_period() {
     for (server_count, period_seconds, max_evacuation_count) in
-        [(8, 5, 0), (4, 5, 0), (8, 8, 1), (8, 15, 1)]
+        [(8, 5, 0), (4, 5, 0), (8, 8, 1), (8, 15, 2)]
     {
         let mut cluster = start_servers(Cluster::new(server_count, 3, 1));
         let max_copy_count = count_copies(&cluster) + 3 * max_evacuation_count;
