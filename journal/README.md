@@ -14,6 +14,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [placement](placement.md) | When does a member leave, and where do copies and successors go? |
 | | [large-failures](large-failures.md) | How many servers vote, and when is a server slow or flapping? |
 | | [slow-server-detection](slow-server-detection.md) | Which server is slow, and which only seems so? |
+| | [evacuation](evacuation.md) | How do shards leave a slow server without losing a copy, and when do they return? |
 | | [client-caching](client-caching.md) | Which reads can a client answer itself? |
 | | [link-counts](link-counts.md) | How do many links to one file commit at once? |
 | | [purge](purge.md) | What proves that no node has read a file? |

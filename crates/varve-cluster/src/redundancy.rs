@@ -216,14 +216,29 @@ impl Redundancy {
 
     /// Returns whether all shards serve with all copies, and no copy or leader is about to move.
     pub fn is_settled(&self) -> bool {
+        self.is_settled_beside(|_| false)
+    }
+
+    /// Like [`Self::is_settled`], but does not wait for the return of slow servers' roles.
+    pub fn is_settled_beside_slow_servers(&self) -> bool {
+        self.is_settled_beside(|server| self.find_status(server).is_some_and(|it| it.is_disk_slow))
+    }
+
+    fn is_settled_beside(&self, is_slow: impl Fn(MetadataServerId) -> bool) -> bool {
         self.is_serving()
             && !self.statuses.iter().flatten().any(|status| status.is_planning)
             && self.has_all_copies()
             && self.map.groups.iter().all(|entry| {
-                entry.targets.first() == Some(&entry.leader)
+                entry
+                    .targets
+                    .first()
+                    .is_some_and(|&server| server == entry.leader || is_slow(server))
                     && entry.members.iter().all(|member| entry.targets.contains(&member.server))
                     && entry.members.len() == self.map.replica_count
-                    && entry.targets.len() == self.map.replica_count
+                    && entry
+                        .targets
+                        .iter()
+                        .all(|&server| entry.has_member(server) || is_slow(server))
             })
     }
 }

@@ -8,7 +8,7 @@
 //! | Start | After 6 s as an outlier, where a pause cancels half as much time. At most a third of the servers are evacuated |
 //! | Hand over | All its shards at once, each to the planned successor |
 //! | Replace | Each of its groups gets a substitute, which copies from the other members. Without a server that has the space and keeps the spread over failure domains, it stays a member |
-//! | Leave | Once the group has had its full count of other intact members for 1 s |
+//! | Leave | Once the group has had its full count of other intact members for 1 s, in as many failure domains |
 //! | Stand by | It keeps its stores and receives the logs, but no commit waits for it. It rejoins at once where a member fails or is damaged |
 //! | Release | After 10 minutes, it gives up those stores |
 //! | Return | After a restart, or after 30 s without being an outlier. That time doubles, up to 16 minutes, if it is evacuated again within 10 minutes. Its shards then return one at a time |
@@ -17,7 +17,7 @@
 //! For 10 minutes, all servers then wait twice as long before a start, up to 5 minutes. So slowness that
 //! moves from server to server does not cause copies without end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -168,6 +168,22 @@ impl Evacuations {
 
     pub(crate) fn list_evacuated_servers(&self) -> MetadataServerSet {
         self.stages.keys().copied().filter(|&server| self.is_evacuated(server)).collect()
+    }
+
+    /// Returns whether `servers` have the count of copies and the spread over failure domains that a
+    /// group could have with its evacuated `targets`.
+    pub(crate) fn is_full_replacement(
+        &self,
+        servers: &[MetadataServerId],
+        targets: &[MetadataServerId],
+        map: &ClusterMap,
+    ) -> bool {
+        let get_domain = |server: &MetadataServerId| map.get_domain_index(*server);
+        let domains = BTreeSet::from_iter(servers.iter().map(get_domain));
+        let mut evacuated_targets = targets.iter().filter(|server| self.is_evacuated(**server));
+        servers.len() >= map.replica_count
+            && (domains.len() >= map.replica_count
+                || evacuated_targets.all(|server| domains.contains(&get_domain(server))))
     }
 
     pub(crate) fn get_own_report(&self) -> Option<EvacuationReport> {

@@ -233,6 +233,9 @@ impl<'a> Plan<'a> {
         members.retain(|&server| !self.yielding_servers.contains(server));
         let awaits_stage = targets.iter().any(|&it| evacuations.awaits_stage(it, settings));
         if is_verified && !awaits_stage && members.len() >= replica_count {
+            if !evacuations.is_full_replacement(&members, &targets, self.map) {
+                members = targets.iter().copied().filter(|&it| entry.has_member(it)).collect();
+            }
             // The substitutes are last. Without them, the balance is that from before the evacuation.
             let is_returning =
                 (members.iter()).any(|&it| evacuations.get_stage(it) == Some(Stage::Returning));

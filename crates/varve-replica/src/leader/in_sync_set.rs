@@ -191,7 +191,11 @@ impl InSyncSet {
                 && !environment.evacuations.is_evacuated(server)
                 && environment.storage.get_condition(server, self.group) == StoreCondition::Intact
         });
-        replacements.count() >= environment.map.replica_count
+        environment.evacuations.is_full_replacement(
+            &Vec::from_iter(replacements),
+            &entry.targets,
+            &environment.map,
+        )
     }
 
     /// Returns the worst condition in which a follower can become a member.

@@ -350,6 +350,24 @@ fn substitutes_keep_the_spread_over_failure_domains() {
 }
 
 #[test]
+fn substitute_of_a_restarted_server_does_not_displace_the_only_server_of_a_domain() {
+    let mut cluster = Cluster::new(5, 3, 1);
+    cluster.failure_domains = "aacbb".chars().map(|name| Some(name.into())).collect();
+    let mut cluster = start_servers(cluster);
+    set_outlier(&mut cluster, SERVER, true);
+    cluster.run_for(10 * SECOND);
+    for restarted_server in [0, 3].map(MetadataServerId) {
+        cluster.crash_server(restarted_server);
+        cluster.run_for(12 * SECOND);
+        cluster.start_server(restarted_server);
+        cluster.run_for(10 * SECOND);
+        for entry in &cluster.get_map().groups {
+            assert!(entry.members.len() == 3 && entry.has_member(SERVER), "{entry:?}");
+        }
+    }
+}
+
+#[test]
 fn any_server_can_be_drained_during_an_evacuation() {
     for drained_server in (0..6).map(MetadataServerId) {
         let mut cluster = start_servers(Cluster::new(6, 3, 1));
