@@ -61,6 +61,22 @@ A delay is divided by the ratio of the server's load (requests and bytes) to the
 and neither does any delay while the server fetches a copy. In the simulator, `hot-server` (six times the load), `slightly-hot-server` (1.3 times, near the peak),
 `long-overload`, `slow-network`, `rebuilt-server` and `starved-servers` had no outlier at any time.
 
+## The other scenarios, with 16 servers
+
+One seed each, before this work and at a85984a4, which also has the clients' new packet spacing. The ten scenarios without slow links have the same rates within 5%,
+the same map changes and no outlier. The three with slow links miss their expectations at this size in both versions:
+
+| Operations per second | Before | a85984a4 | The same without probes |
+|---|---|---|---|
+| `slow-link`, second half | 22,900 | 26,000 | Not run |
+| `slow-network`, both halves | 7,500; 9,100 | 7,400; 6,800 | 7,200; 7,900 |
+| `very-slow-link`, the 10 s after the repair | 43,000 | 29,000, with an evacuation of that server | 54,000 |
+
+The last two are worse. Both runs are in a collapse, where one seed shows little, but the evacuation in the last row comes too late to help.
+
+The audit with `--slow-servers` (150 s, 35 faults, 5 evacuations) had no violation. On 16 separate machines whose network has a p99 of 20 to 45 ms, the first version
+moved no shard in 9 minutes, and did not count stalls of 30 ms in 100 either.
+
 ## Limits
 
 - If more than a quarter of the servers are slow, or more than four, none is an outlier.
