@@ -12,7 +12,7 @@ The resumed lease only commits the buffers. Its release withdraws the loss, or r
 
 | Place checked | Result |
 |---|---|
-| A lock that was taken from the node, on this or any other file | No resumption. The next holder may be reading under that lock, and L4 promises that late writes are refused. The triage had proposed to resume here too |
+| A lock that was taken from the node, on this or any other file | No resumption. The next holder may be reading under that lock, and L4 promises that late writes are refused. The triage had proposed to resume here too. The first version [missed some losses](bug-late-writes-after-lost-lock.md) |
 | The node's own `stat` before the resumption | It had the committed size, so `lseek` to the end and `write` would have overwritten the node's own bytes. It now waits for the flush |
 | Other mounts, which cache the file again after the eviction | The resumption is published. That runs beside the flush, because a subscriber's invalidation can wait for a READ, and that for the flush |
 | A recall that overtakes the grant | `lease_order` cannot order them, as a truncation holds it while it waits for the flush. The recall waits for any ending lease with buffers instead |

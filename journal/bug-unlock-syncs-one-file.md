@@ -12,7 +12,7 @@ Stores to a writable mapping of another file need `msync`.
 
 **Tests.** `lock_files.rs` in the simulator.
 
-[A later fix](bug-open-unlock-and-eviction.md) covers all users, and no longer waits for data servers.
+[A later fix](bug-open-unlock-and-eviction.md) covers all users.
 
 **Cost.** Nothing while the mount has no buffered byte. Otherwise an unlock scans the mount's open files, and waits for one flush of that user's other files.
 A job that writes a log and changes locks at a high rate therefore syncs the log each time. During an outage, its unlocks wait for those files' servers.

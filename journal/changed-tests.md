@@ -222,10 +222,11 @@ and `dead_appenders.rs` requires success for small appends.
 
 It read the usage directly after a write, which may get the exclusive lease and stay buffered. A new log record changed the random draws, so that it did. The writer now syncs, which must succeed. All assertions remain.
 
-### The file seeds, after an unlock during an outage
+### Unlocks during an outage
 
-Reads and writes now give `EIO` if their file has lost writes for which an unlock has not waited (seed 4090000000041). The seeds accept that error only in a run in which a shard has found such a loss,
-and count the call as cancelled. The last reader syncs first if any unlock has marked a lease. Workloads, seeds and the checks of contents are unchanged.
+An unlock now [waits for all users' writes](bug-open-unlock-and-eviction.md). `unlock_does_not_wait_for_the_writes_of_another_user` asserted the opposite, and is replaced by
+`unlock_waits_through_an_outage_and_then_has_synced_the_writes_of_all_users`. The three `next_holder_*` tests and `snapshot_passes_a_file_that_lacks_required_writes` went with the mark that they tested. None of them was in 0.3.0.
+
 ### A sync's `EIO` in the file seeds
 
 Stricter. A handle may report two losses for each unresponsive period of a node that has opened its file for writing. One would be exact,

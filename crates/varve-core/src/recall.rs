@@ -88,13 +88,6 @@ pub(crate) fn is_holder_alive(context: &Context, holder: ClientId) -> bool {
     context.database.namespace.holds.is_holder_alive(holder)
 }
 
-/// Returns whether a query may pass the unresponsive `holder` of the lease of `inode`. If that has expired
-/// during the query and has required writes, the repetition gets `EIO`.
-fn can_pass_holder(context: &mut Context, inode: InodeId, holder: ClientId, is_stat: bool) -> bool {
-    !is_holder_alive(context, holder)
-        && (is_stat || matches!(context.database.namespace.lacks_required_writes(inode), Ok(false)))
-}
-
 pub(crate) fn compute_report_deadline(context: &Context) -> Duration {
     get_serving_time(context) + add_drift_margin(context.settings.lease_term)
 }
@@ -155,8 +148,7 @@ impl Recalls {
         }
         // A writer waits here even for an unresponsive holder, which limits the rate of its queries.
         let is_unresponsive = !intent.is_write() && self.is_unresponsive(context, holder);
-        let is_expired =
-            is_unresponsive && can_pass_holder(context, inode, holder, recall.is_none());
+        let is_expired = is_unresponsive && !is_holder_alive(context, holder);
         if file_use.can_end_writing
             || is_expired
             || (is_unresponsive && !awaits_unresponsive_holder)
@@ -347,8 +339,8 @@ impl Recalls {
         // After an acknowledgement, the holder is still flushing, and the sender asks again.
         if let Some(file_use) = query.file_use.as_mut().filter(|_| !query.is_acknowledged) {
             file_use.is_holder_unresponsive = true;
-            file_use.is_holder_expired = !query.has_holder_contact
-                && can_pass_holder(context, query.inode, holder, query.recall.is_none());
+            file_use.is_holder_expired =
+                !query.has_holder_contact && !is_holder_alive(context, holder);
             context.record_client_wait(query.inode, holder);
         }
         if !query.has_holder_contact {

@@ -11,7 +11,6 @@ mod mkdir;
 mod preserve_contents;
 mod remove;
 mod rename;
-mod required_writes;
 mod set_acl;
 mod set_attributes;
 mod set_field;

@@ -77,8 +77,6 @@ pub struct InodeExtension {
     pub use_time: Timestamp,
     pub purged_link: Option<crate::PurgedLink>,
     pub write_loss: Option<Box<crate::operation::write_loss::WriteLoss>>,
-    /// That of the exclusive lease, if it has had [`varve_proto::DataChange::RequireWrites`].
-    pub required_generation: Option<varve_proto::FileGeneration>,
 }
 
 /// Optional fields that a file's inode has, or every stripe of a directory. Those with the default

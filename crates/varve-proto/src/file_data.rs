@@ -236,9 +236,6 @@ pub enum DataChange {
     /// and no client has had a lease or truncated the file since. The release withdraws the `WriteLoss`.
     /// A repetition returns `Done` in place of `Leased`.
     ResumeLease { holder: ClientId, generation: FileGeneration },
-    /// From version 6 on. States that an unlock has not waited for the buffered writes under the lease of
-    /// `generation`. If `holder` expires or discards them, reads and writes give `EIO` until `ReportWriteLoss`.
-    RequireWrites { holder: ClientId, generation: FileGeneration },
     /// From version 6 on. Clears the setuid and setgid bits that a write by the caller would clear.
     ClearSetIdBits,
 }

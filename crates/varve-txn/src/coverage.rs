@@ -13,11 +13,6 @@ pub fn record_mark(name: &'static str) {
     MARKS.with_borrow_mut(|marks| *marks.entry(name).or_default() += 1);
 }
 
-/// Returns whether this thread has visited the branch `name` since the last reset.
-pub fn has_mark(name: &str) -> bool {
-    MARKS.with_borrow(|marks| marks.contains_key(name))
-}
-
 /// Returns and resets this thread's counts.
 pub fn take_marks() -> BTreeMap<&'static str, u64> {
     MARKS.take()

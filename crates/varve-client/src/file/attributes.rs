@@ -136,9 +136,7 @@ async fn add_uncommitted_writes(
                 let recall = use_file(owner_shard, FileIntent::Read, false, deadline);
                 let engine = owner_shard.engine;
                 let recall_deadline = engine.get_time() + owner_shard.get_lease_term();
-                let result = engine.run_until(recall_deadline, recall).await;
-                // A file that lacks required writes refuses only the recall.
-                result.filter(|it| !matches!(it, Err(Error::Errno(Errno::EIO)))).transpose()?;
+                engine.run_until(recall_deadline, recall).await.transpose()?;
             }
             let state = stat_file(owner_shard, holder_wait).await?;
             let output = client.query(Query::GetAttributes { node: attributes.node }).await?;

@@ -159,10 +159,23 @@ impl<'a> Batch<'a> {
 
     /// Writes and commits the buffer, and ends the lease if that is due.
     async fn commit_exclusive(&mut self) -> Result<(), Error> {
-        while !self.try_commit_exclusive().await? {
-            self.file.refresh_state(&self.writer).await?;
+        let file = self.file;
+        loop {
+            if self.get_buffer().is_some() {
+                file.ensure_open_lease(&self.writer).await?;
+                file.discard_late_writes().await?;
+            }
+            let is_finished = tokio::select! {
+                biased;
+                // A request that waits for a connection must not be sent after a lock's loss.
+                () = file.wait_for_lapse_under_lock() => continue,
+                result = self.try_commit_exclusive() => result?,
+            };
+            if is_finished {
+                return Ok(());
+            }
+            file.refresh_state(&self.writer).await?;
         }
-        Ok(())
     }
 
     /// Returns false if the epoch has changed since the buffer was written.
@@ -249,7 +262,6 @@ impl<'a> Batch<'a> {
         if self.get_buffer().is_none() {
             return Ok(None);
         }
-        file.ensure_open_lease(&self.writer).await?;
         if self.contents.is_none() && file.get_data().layout.is_empty() {
             file.assign_layout(&self.writer).await?;
         }

@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use varve_proto::{DataState, DataStripe, MonotonicTime, STRIPE_UNIT_BYTES};
 
 use super::flush::flush_batches;
@@ -178,6 +179,21 @@ impl OpenFile {
     ) -> Result<tokio::sync::MutexGuard<'_, ()>, Error> {
         let guard = self.service.engine.run_until(deadline, self.append_order.lock()).await;
         guard.ok_or_else(|| self.describe_timeout(&self.state.lock()))
+    }
+
+    /// Waits until the client's buffered writes to all other files are committed or discarded.
+    /// A refusal such as `ENOSPC` ends the wait for its file, and is left to that file's next sync.
+    pub(super) async fn flush_node_writes(&self, client: &Client) -> Result<(), Error> {
+        if self.service.buffer_usage.get_bytes() == 0 {
+            return Ok(());
+        }
+        let mut files = self.service.list_files();
+        files.retain(|file| {
+            file.inode != self.inode
+                && file.state.lock().get_visible_buffers().any(|it| it.get_memory_bytes() > 0)
+        });
+        let results = join_all(files.iter().map(|file| file.wait_for_flush(client))).await;
+        results.into_iter().find(|it| it.as_ref().is_err_and(is_transient)).unwrap_or(Ok(()))
     }
 
     /// Returns an error that names the file's owner shard.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use varve_proto::{ChangeOutput, DataChange, Errno, FileIntent, LostLease};
+use varve_proto::{ChangeOutput, DataChange, FileIntent, LostLease};
 
 use super::open_file::OpenFile;
 use super::protocol::owner_shard::get_data;
@@ -35,15 +35,8 @@ impl OpenFile {
             && owner_shard.has_foreign_lease(&self.refresh_state(client).await?)
         {
             let start = self.start_query();
-            let deadline = client.compute_deadline();
-            let mut reply = use_file(owner_shard, FileIntent::Read, true, deadline).await;
-            if reply.as_ref().is_err_and(|error| *error == Errno::EIO)
-                && client.get_active_version() >= 6
-            {
-                // The file lacks required writes. The report makes it usable again.
-                self.report_write_loss(client).await?;
-                reply = use_file(owner_shard, FileIntent::Read, true, deadline).await;
-            }
+            let reply =
+                use_file(owner_shard, FileIntent::Read, true, client.compute_deadline()).await;
             let expired_lease =
                 reply.as_ref().ok().filter(|it| it.is_holder_expired).and_then(|reply| {
                     LostLease::from_state(get_data(&reply.state).ok()?, reply.state.size)
@@ -63,17 +56,12 @@ impl OpenFile {
         {
             return Ok(());
         }
-        self.report_write_loss(client).await?;
-        let foreign = &mut self.state.lock().losses.foreign;
-        foreign.checked_generation = foreign.checked_generation.max(aborted_generation);
-        Ok(())
-    }
-
-    async fn report_write_loss(&self, client: &Client) -> Result<(), Error> {
         let output = self.change_data(client, DataChange::ReportWriteLoss).await?;
         if let ChangeOutput::WriteLoss { lease, is_reported } = output {
             self.record_foreign_loss(lease, is_reported);
         }
+        let foreign = &mut self.state.lock().losses.foreign;
+        foreign.checked_generation = foreign.checked_generation.max(aborted_generation);
         Ok(())
     }
 

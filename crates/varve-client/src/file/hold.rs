@@ -36,6 +36,9 @@ impl OpenFile {
             drop(state);
             return Err(self.mark_stale());
         }
+        if self.get_time() >= state.open_lease.get_expiry() {
+            state.get_lease_mut().into_iter().for_each(|it| it.requires_lock_check = true);
+        }
         let expiry = send_time + self.service.get_open_lease_term();
         state.open_lease.record_revalidation(expiry, data.lease.eviction_count);
         Ok(())

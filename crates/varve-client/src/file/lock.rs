@@ -3,7 +3,7 @@
 mod change;
 mod close_hint;
 mod deadlock;
-mod node_writes;
+mod loss;
 mod owners;
 mod shared_flock;
 
@@ -40,7 +40,7 @@ pub(crate) struct FileLocks<'a> {
 
 impl<'a> FileLocks<'a> {
     fn start_unlock(self, request: LockRequest) -> LockChange<'a> {
-        self.shared.start_unlock(request, Some(self.client.credentials.uid))
+        self.shared.start_unlock(request, true)
     }
 
     pub(crate) async fn set_lock(self, request: LockRequest) -> Result<(), Error> {
@@ -66,7 +66,7 @@ impl<'a> FileLocks<'a> {
         if request.mode == Some(LockMode::Shared) && self.shared.lock_owners.lock().has_owner(owner)
         {
             // A downgrade admits readers, as an unlock does.
-            self.shared.flush_node_writes(self.client, self.client.credentials.uid).await?;
+            self.shared.flush_node_writes(self.client).await?;
         }
         self.shared.wait_for_flush(self.client).await?;
         self.shared.start_lock(request, self.number).wait_for_result(self.client).await
@@ -198,8 +198,7 @@ impl<'a> FileLocks<'a> {
     /// returned future is dropped.
     pub(super) fn release_file_locks(self) -> impl Future<Output = Result<(), Error>> {
         let owners = self.shared.lock_owners.lock().close_file(self.number);
-        let uid = self.client.credentials.uid;
-        let start_release = |owner| self.shared.start_file_release(owner, uid, self.number);
+        let start_release = |owner| self.shared.start_file_release(owner, self.number);
         let releases: Vec<_> = owners.into_iter().map(start_release).collect();
         async move {
             try_join_all(releases.into_iter().map(|release| release.wait_for_result(self.client)))

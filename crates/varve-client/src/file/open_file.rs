@@ -413,9 +413,6 @@ impl OpenFile {
     }
 
     pub(super) fn mark_stale(&self) -> Error {
-        if !self.state.lock().open_lease.is_stale() {
-            self.record_lock_loss();
-        }
         self.state.lock().mark_stale();
         self.progress.notify_waiters();
         Errno::ESTALE.into()

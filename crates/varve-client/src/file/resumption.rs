@@ -4,9 +4,7 @@
 //! commit those writes.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
-use futures::future::join_all;
 use varve_proto::{DataChange, Errno, FileGeneration, InodeId, Sharing};
 
 use super::ChangeKind;
@@ -75,7 +73,11 @@ impl OpenFile {
             state.release_lease();
             state.get_buffered_bytes() > 0
         };
-        if !has_writes || client.get_active_version() < 6 || self.has_lost_lock().await? {
+        if !has_writes
+            || client.get_active_version() < 6
+            || !self.service.verify_all_locks().await?
+            || self.state.lock().has_lost_lock_since_write()
+        {
             return Err(Errno::ESTALE.into());
         }
         let holder = self.service.holder;
@@ -84,23 +86,5 @@ impl OpenFile {
         let is_held = lease.sharing == Sharing::Exclusive(holder)
             && lease.aborted_generation == Some(generation);
         if is_held { Ok(lease.generation) } else { Err(Errno::ESTALE.into()) }
-    }
-
-    /// Returns whether this client has lost a lock on any file since the oldest buffered write. That lock
-    /// may have protected this file, which its next holder may be reading.
-    async fn has_lost_lock(&self) -> Result<bool, Error> {
-        let mut files = self.service.list_files();
-        files.retain(|file| file.lock_owners.lock().has_any_lock());
-        let results = join_all(files.iter().map(|file| file.ensure_open_lease(&file.client))).await;
-        results.into_iter().find(|it| it.as_ref().is_err_and(is_transient)).transpose()?;
-        let write_time = self.state.lock().flush_queue.get_first_write_time();
-        Ok(self.service.lock_loss_time.load(SeqCst) >= write_time.0)
-    }
-
-    /// Follows the discovery that the file is stale.
-    pub(super) fn record_lock_loss(&self) {
-        if self.lock_owners.lock().has_any_lock() {
-            self.service.lock_loss_time.fetch_max(self.get_time().0, SeqCst);
-        }
     }
 }

@@ -46,8 +46,8 @@ pub struct DataService {
     pub(super) empty_files: EmptyFilePredictor,
     /// The calls of `end_exemption` for files that were not open, which a running create may return.
     pub(super) unmatched_notice_count: AtomicU64,
-    /// The `MonotonicTime` at which this client last found that it had lost a lock.
-    pub(super) lock_loss_time: AtomicU64,
+    /// See [`State::lock_loss_count`].
+    lock_loss_count: Arc<AtomicU64>,
     pub(crate) subscriptions: Subscriptions,
     /// The shards that a task reconnects to, and whether it has to start another attempt.
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
@@ -83,7 +83,7 @@ impl DataService {
             pending_creates: PendingCreates::default(),
             empty_files: EmptyFilePredictor::new(),
             unmatched_notice_count: AtomicU64::new(0),
-            lock_loss_time: AtomicU64::new(0),
+            lock_loss_count: Arc::default(),
             subscriptions: Subscriptions::new(),
             reconnections: Mutex::default(),
             unreported_loss: Arc::default(),
@@ -217,6 +217,7 @@ impl DataService {
         inode: InodeId,
         mut state: State,
     ) -> Arc<OpenFile> {
+        state.lock_loss_count = self.lock_loss_count.clone();
         state.losses.client_loss = self.unreported_loss.clone();
         Arc::new(OpenFile {
             inode,

@@ -113,10 +113,6 @@ impl Namespace {
         let now = self.holds.get_time();
         let is_foreign =
             data.lease.sharing != Sharing::None && data.lease.sharing != Sharing::Exclusive(client);
-        if is_foreign && intent != FileIntent::Stat && self.lacks_required_writes(id)? {
-            record_mark("required_writes_lost");
-            return Err(Errno::EIO.into());
-        }
         // The recall for a snapshot must not make the file write-shared.
         let is_sealed = data.get_unsealed_epoch().is_none_or(|it| it >= self.get_snapshot_epoch());
         if is_foreign && intent != FileIntent::Stat && (is_sealed || intent == FileIntent::Write) {
@@ -287,7 +283,6 @@ impl Planner<'_> {
         let old_inode = self.namespace.get_inode(file)?;
         if self.context.active_version >= 6 {
             inode.record_write_loss(old_inode);
-            inode.track_required_writes(old_inode);
         }
         let old_reason = old_inode.get_queue_reason();
         let reason = inode.get_queue_reason();
@@ -390,11 +385,6 @@ impl FileUpdate<'_> {
                 }
                 record_mark("lease_resumed");
                 return Ok(self.grant_lease(holder));
-            }
-            DataChange::RequireWrites { holder, generation } => {
-                self.check_lease(holder, generation)?;
-                record_mark("writes_required");
-                self.inode.extension.get_or_insert_default().required_generation = Some(generation);
             }
             DataChange::CommitShared {
                 holder,

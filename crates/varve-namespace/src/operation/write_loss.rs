@@ -85,15 +85,12 @@ impl Planner<'_> {
     /// See [`varve_proto::DataChange::ReportWriteLoss`].
     pub(super) fn plan_loss_report(&mut self, file: FileHandle) -> PlanResult {
         let mut inode = self.namespace.get_inode(file)?.clone();
-        let was_blocked = inode.waive_required_writes(&self.namespace.holds);
         let extension = inode.extension.as_mut().ok_or(Errno::EBADF)?;
-        let output = extension.write_loss.as_mut().map_or(ChangeOutput::Done, |loss| {
-            let is_reported = std::mem::replace(&mut loss.is_reported, true);
-            ChangeOutput::WriteLoss { lease: loss.lease, is_reported }
-        });
-        if was_blocked || matches!(output, ChangeOutput::WriteLoss { is_reported: false, .. }) {
+        let Some(loss) = &mut extension.write_loss else { return Ok(ChangeOutput::Done) };
+        let (lease, is_reported) = (loss.lease, std::mem::replace(&mut loss.is_reported, true));
+        if !is_reported {
             self.replace_inode_without_quota(file, inode)?;
         }
-        Ok(output)
+        Ok(ChangeOutput::WriteLoss { lease, is_reported })
     }
 }

@@ -41,7 +41,6 @@ enum InodeField<'a> {
     UseTime(Timestamp),
     PurgedLink(crate::PurgedLink),
     WriteLoss(crate::operation::write_loss::WriteLoss),
-    RequiredGeneration(varve_proto::FileGeneration),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -157,7 +156,6 @@ fn list_inode_fields(extension: &InodeExtension) -> Vec<InodeField<'_>> {
         use_time,
         purged_link,
         write_loss,
-        required_generation,
     } = extension;
     let mut fields = Vec::new();
     if *device != 0 {
@@ -180,7 +178,6 @@ fn list_inode_fields(extension: &InodeExtension) -> Vec<InodeField<'_>> {
     }
     fields.extend(purged_link.map(InodeField::PurgedLink));
     fields.extend(write_loss.as_deref().copied().map(InodeField::WriteLoss));
-    fields.extend(required_generation.map(InodeField::RequiredGeneration));
     fields
 }
 
@@ -201,7 +198,6 @@ fn build_extension<E: serde::de::Error>(
             InodeField::UseTime(time) => extension.use_time = time,
             InodeField::PurgedLink(link) => extension.purged_link = Some(link),
             InodeField::WriteLoss(loss) => extension.write_loss = Some(loss.into()),
-            InodeField::RequiredGeneration(it) => extension.required_generation = Some(it),
             InodeField::Format2Data(data) => extension.data = Some((*data).into()),
             InodeField::Data(fields) => {
                 let create_error = || serde::de::Error::custom("a stripe has no primary");

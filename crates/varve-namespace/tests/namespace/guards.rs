@@ -51,7 +51,6 @@ fn get_rule(change: &Change) -> Rule {
         | AbortLease { .. }
         | DiscardWrites { .. }
         | ReportWriteLoss
-        | RequireWrites { .. }
         | AddSegment { .. }
         | BeginClone { .. }
         | CancelReservation { .. }

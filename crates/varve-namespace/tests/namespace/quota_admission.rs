@@ -79,7 +79,6 @@ fn get_data_rule(change: &DataChange) -> Rule {
         | DiscardWrites { .. }
         | ReportWriteLoss
         | ClearSetIdBits
-        | RequireWrites { .. }
         | ResumeLease { .. }
         | AbandonTemporaryFile => Rule::NeverGrows,
     }
@@ -192,7 +191,6 @@ impl Fixture {
             DiscardWrites { holder, generation },
             ReportWriteLoss,
             ClearSetIdBits,
-            RequireWrites { holder, generation },
         ]
     }
 

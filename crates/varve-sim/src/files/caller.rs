@@ -10,7 +10,6 @@ use varve_proto::{
     Errno, LockClass, LockMode, LockRequest, MetadataServerId, Node, STRIPE_UNIT_BYTES, ShardId,
     Timestamp,
 };
-use varve_txn::coverage::has_mark;
 
 use super::FINAL_NODE;
 use super::history::{Handle, History};
@@ -21,8 +20,6 @@ use crate::random::RandomExt;
 pub(super) const WINDOW_BYTES: u64 = 12 << 10;
 /// Two such reads start the read-ahead.
 const SEQUENTIAL_READ_BYTES: u64 = 360 << 10;
-const CANCELLATION: Error =
-    Error::OutcomeUnknown { server: MetadataServerId(0), shard: ShardId(0), cause: Cause::Closed };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum CallKind {
@@ -237,7 +234,7 @@ impl Caller {
             !self.random.draw_one_in(4) && (self.node == 0 || !self.workload.has_sole_writer);
         let result =
             limit_polls(self.draw_poll_limit(), self.open_path(&client, &path, is_writable)).await;
-        self.check_name_error(&client, result.err().map(excuse_required_writes));
+        self.check_name_error(&client, result.err());
     }
 
     /// Creates a missing file if `is_writable`.
@@ -264,10 +261,6 @@ impl Caller {
             self.history.record_writable_open(handle);
         }
         self.open_file = Some(OpenFile { file, handle, is_writable, next_read_offset: 0 });
-        if self.node == FINAL_NODE && has_mark("writes_required") {
-            // A file that lacks such writes is readable once that is reported.
-            self.make_call(client, FileOperation::Sync).await;
-        }
         Ok(())
     }
 
@@ -282,11 +275,9 @@ impl Caller {
         // A stat uses `client`, and is judged by the timeout of `handle`.
         let client = &client.with_timeout(client.get_timeout().filter(|_| handle.has_timeout));
         let index = self.history.start_call(*handle, operation.clone());
-        let is_sync = operation == FileOperation::Sync;
         let record_time = |time| self.history.record_modify_time(handle.inode, index, time);
         let result =
             limit_polls(poll_limit, execute_operation(client, file, operation, record_time)).await;
-        let result = if is_sync { result } else { result.map_err(excuse_required_writes) };
         self.history.end_call(*handle, index, result.clone());
         result.ok()
     }
@@ -306,11 +297,6 @@ impl Caller {
     }
 }
 
-/// A call counts as cancelled if it gives `EIO` after the loss of writes that an unlock could not sync.
-fn excuse_required_writes(error: Error) -> Error {
-    if error == Errno::EIO && has_mark("required_writes_lost") { CANCELLATION } else { error }
-}
-
 /// Drops `call` once it has been polled `poll_limit` times.
 async fn limit_polls<T>(
     mut poll_limit: u32,
@@ -319,7 +305,12 @@ async fn limit_polls<T>(
     let mut call = std::pin::pin!(call);
     std::future::poll_fn(|context| {
         if poll_limit == 0 {
-            return Err(CANCELLATION).into();
+            return Err(Error::OutcomeUnknown {
+                server: MetadataServerId(0),
+                shard: ShardId(0),
+                cause: Cause::Closed,
+            })
+            .into();
         }
         poll_limit -= 1;
         call.as_mut().poll(context)

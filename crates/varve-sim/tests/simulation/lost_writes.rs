@@ -3,7 +3,9 @@
 use std::rc::Rc;
 
 use varve_client::{Error, File, OpenOptions};
-use varve_proto::{AttributeChanges, DataServerId, Errno, LockMode, Node, Sharing, TimeChange};
+use varve_proto::{
+    AttributeChanges, DataServerId, Errno, LockMode, MetadataServerId, Node, Sharing, TimeChange,
+};
 use varve_sim::{Cluster, Fault, Machine};
 
 use crate::file_support::{
@@ -173,6 +175,94 @@ fn paused_writer_that_has_lost_a_lock_on_any_file_commits_nothing() {
         cluster.apply_fault(Fault::ResumeClient(0));
         assert_eq!(sync_twice(&mut cluster, 0, &files[0])[0], Err(Errno::ESTALE.into()), "{path}");
         assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+    }
+}
+
+/// Client 0 locks `/lock`, and buffers an overwrite of `/file`.
+fn buffer_write_under_lock() -> (Cluster, [Rc<File>; 2], Rc<File>) {
+    let (mut cluster, files) = open_shared_file();
+    cluster.run_task(0, async |client| client.create("/lock", 0o666).await.unwrap());
+    let lock = Rc::new(lock_file(&mut cluster, 0, "/lock"));
+    let writer = files[0].clone();
+    cluster.run_task(0, async move |_| {
+        writer.write_at(0, b"f").await.and(writer.sync().await).unwrap();
+        assert!(writer.try_write_at(0, b"later").unwrap());
+    });
+    (cluster, files, lock)
+}
+
+/// Checks that client 0, which has returned, discards its write and that both clients report that.
+fn check_late_write_is_refused(cluster: &mut Cluster, files: &[Rc<File>; 2]) {
+    cluster.run_for(5 * SECOND);
+    assert_eq!(read_bytes(cluster, files, 1), b"first");
+    assert_eq!(sync_twice(cluster, 0, &files[0])[0], Err(Errno::ESTALE.into()));
+    assert_eq!(sync_twice(cluster, 1, &files[1]), [EIO, Ok(())]);
+}
+
+#[test]
+fn lease_is_not_resumed_if_the_lost_lock_file_had_buffered_writes() {
+    let (mut cluster, files, lock) = buffer_write_under_lock();
+    let writer = lock.clone();
+    cluster.run_task(0, async move |_| {
+        writer.write_at(0, b"1").await.and(writer.sync().await).unwrap();
+    });
+    let writers = [lock.clone(), files[0].clone()];
+    cluster.run_task(0, async move |_| {
+        writers.iter().for_each(|it| assert!(it.try_write_at(0, b"later").unwrap()));
+    });
+    cluster.apply_fault(Fault::PauseClient(0));
+    let next_lock = Rc::new(lock_file(&mut cluster, 1, "/lock"));
+    let writer = next_lock.clone();
+    cluster.run_task(1, async move |_| writer.write_at(0, b"2").await.unwrap());
+    open_file(&mut cluster, 1, OpenOptions::READ_WRITE);
+    cluster.apply_fault(Fault::ResumeClient(0));
+    check_late_write_is_refused(&mut cluster, &files);
+}
+
+#[test]
+fn late_write_is_refused_if_the_next_lock_holder_only_reads() {
+    let (mut cluster, files, _lock) = buffer_write_under_lock();
+    cluster.apply_fault(Fault::PauseClient(0));
+    let _next_lock = lock_file(&mut cluster, 1, "/lock");
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+    cluster.apply_fault(Fault::ResumeClient(0));
+    check_late_write_is_refused(&mut cluster, &files);
+}
+
+fn set_all_links_blocked(cluster: &mut Cluster, is_blocked: bool) {
+    let servers = [0, 1].map(|index| Machine::Server(MetadataServerId(index)));
+    for server in servers.into_iter().chain([Machine::DataServer(DataServerId(0))]) {
+        for (source, destination) in [(Machine::Client(0), server), (server, Machine::Client(0))] {
+            cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked });
+        }
+    }
+}
+
+#[test]
+fn flush_that_began_in_a_partition_ends_with_the_loss_of_a_lock() {
+    let (mut cluster, files, _lock) = buffer_write_under_lock();
+    set_all_links_blocked(&mut cluster, true);
+    let _next_lock = lock_file(&mut cluster, 1, "/lock");
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+    set_all_links_blocked(&mut cluster, false);
+    check_late_write_is_refused(&mut cluster, &files);
+}
+
+#[test]
+fn writer_that_has_kept_its_lock_commits_after_a_lapse() {
+    for is_paused in [false, true] {
+        let (mut cluster, files, _lock) = buffer_write_under_lock();
+        match is_paused {
+            true => cluster.apply_fault(Fault::PauseClient(0)),
+            false => set_all_links_blocked(&mut cluster, true),
+        }
+        assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+        match is_paused {
+            true => cluster.apply_fault(Fault::ResumeClient(0)),
+            false => set_all_links_blocked(&mut cluster, false),
+        }
+        assert_eq!(sync_twice(&mut cluster, 0, &files[0]), [Ok(()), Ok(())]);
+        assert_eq!(read_bytes(&mut cluster, &files, 1), b"later");
     }
 }
 

@@ -554,20 +554,3 @@ fn snapshot_has_the_repeated_write_that_precedes_a_returned_append() {
     fixture.wait_until(|_| snapshot.is_finished() && write.is_finished());
     assert_eq!(fixture.read_file(Some("a"))[offset..], *b"wwwb");
 }
-
-#[test]
-fn snapshot_passes_a_file_that_lacks_required_writes() {
-    for is_evicted in [false, true] {
-        let mut fixture = Fixture::new();
-        let Fixture { cluster, file, .. } = &mut fixture;
-        let (holder, inode) = (cluster.get_client_id(0), file.get_handle().inode);
-        let generation = read_data_state(cluster, file).lease.generation;
-        change_data(cluster, file, DataChange::RequireWrites { holder, generation });
-        cluster.apply_fault(Fault::PauseClient(0));
-        if is_evicted {
-            assert!(cluster.evict_client(inode.get_owner_shard().to_unreplicated_server(), holder));
-        }
-        fixture.create_snapshot("first");
-        assert!(fixture.read_file(Some("first")) == OLD_BYTES);
-    }
-}

@@ -65,13 +65,13 @@ impl OpenFile {
         LockChange { file: self, receiver: Some(receiver) }
     }
 
-    /// The unlock follows the earlier writes to this file, and with the `uid` of its opener those to any file.
+    /// The unlock follows the earlier writes to this file, and with `syncs_node` those to any file.
     pub(super) fn start_unlock(
         self: &Arc<Self>,
         request: LockRequest,
-        uid: Option<u32>,
+        syncs_node: bool,
     ) -> LockChange<'_> {
-        self.start_conditional_unlock(request, uid, None)
+        self.start_conditional_unlock(request, syncs_node, None)
     }
 
     /// Releases the locks of `owner` for the close of the `File` with `file_number`. If it has locked
@@ -79,20 +79,15 @@ impl OpenFile {
     pub(super) fn start_file_release(
         self: &Arc<Self>,
         owner: LockOwner,
-        uid: u32,
         file_number: u64,
     ) -> LockChange<'_> {
-        self.start_conditional_unlock(
-            LockRequest::create_release(owner),
-            Some(uid),
-            Some(file_number),
-        )
+        self.start_conditional_unlock(LockRequest::create_release(owner), true, Some(file_number))
     }
 
     fn start_conditional_unlock(
         self: &Arc<Self>,
         request: LockRequest,
-        uid: Option<u32>,
+        syncs_node: bool,
         expected_file_number: Option<u64>,
     ) -> LockChange<'_> {
         let owner = request.get_owner(self.service.holder);
@@ -103,9 +98,7 @@ impl OpenFile {
         let file = self.clone();
         self.spawn_request(owner, async move {
             // A lock file protects other files, whose next user must find them written.
-            while let Some(uid) = uid
-                && let Err(error) = file.flush_node_writes(&file.client, uid).await
-            {
+            while syncs_node && let Err(error) = file.flush_node_writes(&file.client).await {
                 file.delay_unlock(error).await;
             }
             let file_number = file.lock_owners.lock().get_file_number(owner);
@@ -133,7 +126,7 @@ impl OpenFile {
         let requests =
             self.lock_owners.lock().list_owners().into_iter().map(LockRequest::create_release);
         try_join_all(
-            requests.map(|request| self.start_unlock(request, None).wait_for_result(client)),
+            requests.map(|request| self.start_unlock(request, false).wait_for_result(client)),
         )
         .await?;
         Ok(())
@@ -224,7 +217,7 @@ impl OpenFile {
                 let mut owners = self.lock_owners.lock();
                 let known_count = self.get_data().lease.eviction_count;
                 if known_count == eviction_count {
-                    owners.record_change(owner, &request);
+                    self.record_lock_change(&mut owners, owner, &request);
                     return Ok(());
                 }
                 eviction_count = known_count;
@@ -256,7 +249,7 @@ impl OpenFile {
         if self.lock_owners.lock().flock_group.members.contains_key(&owner) {
             return group_result;
         }
-        self.lock_owners.lock().record_change(owner, &request);
+        self.record_lock_change(&mut self.lock_owners.lock(), owner, &request);
         // With the last granted range, this also releases those of requests with unknown outcomes.
         let is_last_unlock = !self.lock_owners.lock().has_granted_locks(owner);
         let request = if is_last_unlock { LockRequest::create_release(owner) } else { request };

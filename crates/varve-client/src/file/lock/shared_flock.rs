@@ -49,7 +49,7 @@ impl OpenFile {
             let request = LockRequest { owner: group.number, end: u64::MAX, ..request };
             let lock = self.start_lock(request, GROUP_FILE_NUMBER);
             if let Err(error) = lock.wait_for_result(&self.client).await {
-                self.start_unlock(LockRequest::create_release(group), None);
+                self.start_unlock(LockRequest::create_release(group), false);
                 return Err(error);
             }
         }
@@ -81,7 +81,7 @@ impl OpenFile {
             if !self.lock_owners.lock().flock_group.members.is_empty() {
                 return Ok(());
             }
-            self.start_unlock(LockRequest::create_release(get_group_owner(owner.holder)), None)
+            self.start_unlock(LockRequest::create_release(get_group_owner(owner.holder)), false)
         };
         release.wait_for_result(&self.client).await
     }

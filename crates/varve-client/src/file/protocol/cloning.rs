@@ -33,14 +33,10 @@ pub async fn seal_contents(
     };
     if !try_seal(None).await? {
         // A second recall could hit the holder's next lease, and make the file write-shared.
-        let recall =
-            query_file_use(owner_shard, FileIntent::Read, true, HolderWait::Wait, deadline);
-        let (state, is_unresponsive) = match recall.await {
-            // The holder of required writes has expired or was evicted, and keeps its lease.
-            Err(error) if error == Errno::EIO => (owner_shard.get_state().await?, true),
-            result => result.map(|it| (it.state, it.is_holder_unresponsive))?,
-        };
-        let generation = is_unresponsive.then_some(get_data(&state)?.lease.generation);
+        let file_use =
+            query_file_use(owner_shard, FileIntent::Read, true, HolderWait::Wait, deadline).await?;
+        let generation = get_data(&file_use.state)?.lease.generation;
+        let generation = file_use.is_holder_unresponsive.then_some(generation);
         if !try_seal(generation).await? {
             owner_shard.engine.sleep(RETRY_DELAY).await;
             return Ok(());

@@ -49,12 +49,8 @@ pub(crate) struct FlushQueue {
     abandoned_write: u64,
     /// The time of the oldest write that no flush was requested for.
     dirty_time: MonotonicTime,
-    /// The time of the first write since all writes were last finished.
-    first_write_time: MonotonicTime,
     /// The next commit uses this identity, which decides whether setuid is cleared.
     writer: Option<Arc<Credentials>>,
-    /// The users that have written since all writes were last finished.
-    writer_uids: Vec<u32>,
     shared_commit: Option<SharedCommit>,
     abandonment: Abandonment,
     is_task_running: bool,
@@ -81,10 +77,6 @@ impl FlushQueue {
 
     pub(crate) fn get_dirty_time(&self) -> MonotonicTime {
         self.dirty_time
-    }
-
-    pub(crate) fn get_first_write_time(&self) -> MonotonicTime {
-        self.first_write_time
     }
 
     pub(crate) fn get_last_attempt(&self) -> u64 {
@@ -117,19 +109,12 @@ impl FlushQueue {
         if self.requested_write == self.last_write {
             self.dirty_time = now;
         }
-        if self.finished_write == self.last_write {
-            self.writer_uids.clear();
-            self.first_write_time = now;
-        }
         self.last_write += 1;
         self.record_writer(caller);
     }
 
     /// The commit runs as the least privileged of its writers.
     pub(crate) fn record_writer(&mut self, caller: &Arc<Credentials>) {
-        if !self.writer_uids.contains(&caller.uid) {
-            self.writer_uids.push(caller.uid);
-        }
         if self
             .writer
             .as_ref()
@@ -137,10 +122,6 @@ impl FlushQueue {
         {
             self.writer = Some(caller.clone());
         }
-    }
-
-    pub(crate) fn has_unfinished_write_by(&self, uid: u32) -> bool {
-        self.finished_write < self.last_write && self.writer_uids.contains(&uid)
     }
 
     pub(super) fn has_unprivileged_writer(&self) -> bool {

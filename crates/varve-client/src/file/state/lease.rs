@@ -45,9 +45,12 @@ pub(crate) struct ExclusiveLease {
     /// The abort has discarded writes that had returned.
     #[serde(skip)]
     has_lost_writes: bool,
-    /// An unlock has not waited for the writes up to this number, so the lease ends after their commit.
+    /// The open lease has lapsed during the buffered writes, and the client's locks are not verified since.
     #[serde(skip)]
-    pub(crate) required_write: Option<u64>,
+    pub(crate) requires_lock_check: bool,
+    /// `State::lock_loss_count` at the oldest buffered write.
+    #[serde(skip)]
+    pub(super) lock_loss_count: u64,
     /// The next write gets no reservation.
     requires_write_through: bool,
     /// Neither the grant nor a commit has cleared the setuid and setgid bits that the file may have.
@@ -77,7 +80,8 @@ impl ExclusiveLease {
             earlier_write_time: None,
             is_committing: false,
             has_lost_writes: false,
-            required_write: None,
+            requires_lock_check: false,
+            lock_loss_count: 0,
             requires_write_through: false,
             may_have_set_id_bits: false,
             // Only a create grants the first generation.
