@@ -6,7 +6,7 @@
 ## Result
 
 `scripts/measure-slow-server`: 16 servers with three replicas on one machine of 32 cores, 5 million files, `climate` through the library, and a clean fsck. Three alternating runs
-of fd55b8f8 and of main with this change, which also has the session's earlier changes. The p99 is that of all changes, in ms.
+of fd55b8f8 and of main with this change, which also has the other changes up to then. The p99 is that of all changes, in ms.
 
 | Rate | Window | 0.3.0 | With evacuation |
 |---|---|---|---|
