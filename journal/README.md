@@ -90,6 +90,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [independent-check-0.3.0-core](independent-check-0.3.0-core.md) | Do the library, the socket and mounts keep P1 to P8 under faults, before release 0.3.0? |
 | | [independent-check-0.3.0-fixes](independent-check-0.3.0-fixes.md) | Have the last fixes of 0.3.0 caused bugs, or made tests less strict? |
 | | [independent-check-0.3.0-repeat](independent-check-0.3.0-repeat.md) | Does the final build of 0.3.0 pass those checks? |
+| | [independent-check-slow-servers](independent-check-slow-servers.md) | Do histories stay right while servers stall, are evacuated and fail? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
 | | [intermittent-failures](intermittent-failures.md) | Why did tests with real processes sometimes fail? |
 | | [deterministic-ci](deterministic-ci.md) | Which tests depended on the speed of the machine, and which still do? |
