@@ -21,6 +21,8 @@ use crate::system::{CpuMeter, ThreadGroup, read_clocks, read_monotonic_time};
 
 /// Less input takes less time than the wake-up of a thread.
 const MIN_THREAD_INPUT_BYTES: usize = 1024;
+/// A divided period has more iterations, and their wake-ups would add a tenth to the CPU time.
+const MIN_DIVIDED_THREAD_INPUT_BYTES: usize = 4096;
 /// With fewer cores, the event loop, the log and the store use them all.
 const MIN_THREAD_CORE_COUNT: usize = 3;
 
@@ -181,10 +183,17 @@ impl ShardRunners {
     }
 
     /// Starts an iteration of each idle shard that has input or a due deadline.
-    pub(super) fn start_iterations(&mut self, host: &mut Host, now: MonotonicTime) {
+    pub(super) fn start_iterations(
+        &mut self,
+        host: &mut Host,
+        now: MonotonicTime,
+        is_period_divided: bool,
+    ) {
+        let min_input_bytes =
+            if is_period_divided { MIN_DIVIDED_THREAD_INPUT_BYTES } else { MIN_THREAD_INPUT_BYTES };
         let uses_threads = self.has_spare_cores && self.runners.len() > 1;
         for (&leadership, runner) in self.runners.iter_mut().filter(|_| uses_threads) {
-            let is_large = host.count_input_bytes(leadership) >= MIN_THREAD_INPUT_BYTES;
+            let is_large = host.count_input_bytes(leadership) >= min_input_bytes;
             if let Some(mut work) = runner.work.take_if(|_| is_large) {
                 host.take_shard_input(leadership, &mut work.input);
                 work.send_time = read_monotonic_time();

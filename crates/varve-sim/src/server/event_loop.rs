@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use varve_host::Pacer;
+use varve_proto::MonotonicTime;
 
 use super::process::Process;
 use super::{ExitCause, Host, ServerEvent};
@@ -73,7 +74,9 @@ impl EventLoop {
         environment: &mut Environment,
     ) -> Result<(), ExitCause> {
         self.is_scheduled = false;
-        process.set_time(host.read_clocks(environment).monotonic);
+        let start_time = host.read_clocks(environment).monotonic;
+        process.set_time(start_time);
+        process.server.hold_commit_packets(self.pacer.holds_commit_packets(start_time));
         let scale = environment.network.capacity.as_ref().expect("capacity is limited").scale;
         let client_count =
             self.client_sockets.len().min(MAX_CLIENT_READ_COUNT.div_ceil(scale) as usize);
@@ -85,7 +88,7 @@ impl EventLoop {
             process.handle_event(event, host, environment)?;
         }
         process.finish_iteration(host, environment)?;
-        self.pace_next_iteration(process, host, environment);
+        self.pace_next_iteration(start_time, process, host, environment);
         if !self.client_sockets.is_empty() {
             self.schedule_iteration(host, environment);
         }
@@ -94,6 +97,7 @@ impl EventLoop {
 
     fn pace_next_iteration(
         &mut self,
+        start_time: MonotonicTime,
         process: &mut Process,
         host: &Host,
         environment: &mut Environment,
@@ -111,8 +115,12 @@ impl EventLoop {
         let work = capacity.take_work(index);
         let busy_time = work.get_cpu_time();
         process.server.record_iteration_cpu_time(busy_time);
-        let period =
-            self.pacer.end_iteration(busy_time, work.packet_count, config.server_count - 1);
-        self.next_start_time = now + period.max(busy_time);
+        let interval = self.pacer.end_iteration(
+            start_time,
+            busy_time,
+            work.packet_count,
+            config.server_count - 1,
+        );
+        self.next_start_time = now + interval.max(busy_time);
     }
 }

@@ -45,6 +45,16 @@ fn flooding_client_leaves_the_others_their_rate() {
     check_scenario(Scenario::Flood);
 }
 
+/// Five hops take 15 ms. With one iteration per period, the median is 34 ms.
+#[test]
+fn usual_change_waits_for_less_than_a_period_per_server() {
+    let mut medians = Vec::new();
+    Scenario::Flood.run_scenario(SHAPE, |window| {
+        medians.extend((window.name == "usual load").then_some(window.p50.as_millis()));
+    });
+    assert!(matches!(medians[..], [..=30]), "{medians:?}");
+}
+
 #[test]
 fn slow_link_costs_only_waiting() {
     check_scenario(Scenario::SlowLink);
