@@ -22,7 +22,6 @@ A second run, on servers of 4 cores, asks whether the design that follows from t
 |---|---|
 | A period of over 1 ms is *divided* into iterations 0.5 ms apart. Only one of them writes to the commit connections, so those carry as many packets as before | Median rename: 4% on separate machines, 16% with their round trip raised to 5.4 ms, 36 → 28 ms in the simulator |
 | In a divided period, a shard runs on the event loop for up to 4 KiB of input instead of 1 | A further 7%, and 9% of the CPU time |
-| Only 3 ms of the minimum round trip count for the period. Queueing counts in full | 28 → 25 ms in the simulator, whose minimum is 6 ms. The separate machines' minimum was 2 ms |
 
 A fast network, a congested link and a busy server in a cluster of over 16 keep one iteration per period.
 
@@ -72,7 +71,7 @@ Commit 6357b62f with the switch, servers of 4 cores, from which the hosts took 0
 | 12,000; 3 | Unchanged | 22.5 / 72 | 20 to 26; 54 to 89 | 0.57; 1.76 | 15,600 |
 | | Divided | 19.5 / 88 | 19 to 25; 76 to 109 | 0.60; 1.80 | 16,600 |
 
-The higher p99 in the last two groups is within its error of 8 to 40%, but a loss there is not excluded. The raised round trip came after the servers had measured their minimum, so they took it for queueing, and kept periods of 4 ms.
+The higher p99 in the last two groups is within its error of 8 to 40%, but a loss there is not excluded. With the raised round trip, the period was 4 ms.
 
 | 300,000 offered, four windows | Thousands per second | At equal stolen time |
 |---|---|---|
@@ -82,20 +81,23 @@ The higher p99 in the last two groups is within its error of 8 to 40%, but a los
 
 The event loop is now busy for 73% of the time at 60,000 per second instead of 44%, because it does the shards' work. At saturation their inputs exceed the threshold, and it is busy for 62%.
 
-### In the simulator
+### In the simulator, and a shorter period that was reverted
 
-16 servers, one seed. `slow-link`, `very-slow-link` and `slow-network` miss their expectations at this size with both versions, and their rates vary: before the clients' new spacing, the first had 22,900 and the last 9,100.
+A long round trip is no queue, so the first commit counted only 3 ms of its minimum for the period. That had no effect on the separate machines, whose minimum was 2 ms; the simulator's is 6.
+But a server judges by its median peer, so the healthy ones then sent one with a slow link up to twice as many packets. The commit "Let the whole round trip set the period again" reverts it.
 
-| | Unchanged | New |
-|---|---|---|
-| Usual load: p50 / p99 of changes, ms | 36 / 92 | 25 / 80 |
-| `overload`: per second; p99, ms | 152,500; 358 | 153,600; 360 |
-| `overload-with-lost-server`, afterwards | 142,900 | 143,500 |
-| `killed-server`: longest call, ms | 1,599 | 1,649 |
-| `flood`: p50 / p99, ms | 48 / 107 | 43 / 102 |
-| `slow-link`, both halves | 31,300; 30,800 | 31,500; 25,500 |
-| `very-slow-link` | 26,100; 1,420 | 25,400; 1,440 |
-| `slow-network` | 7,400; 10,000 | 7,400; 8,400 |
+16 servers, one seed unless a cell lists more. `slow-link`, `very-slow-link` and `slow-network` miss their expectations at this size in all versions, and their rates vary much.
+
+| | Unchanged | **Divided** | Divided, and the shorter period |
+|---|---|---|---|
+| Usual load: p50 / p99 of changes, ms | 36 / 92 | 28 / 83 | 25 / 80 |
+| `overload`: per second; p99, ms | 152,500; 358 | 153,200; 360 | 153,600; 360 |
+| `slow-link`, second half, thousands per second | 30.8, 32.0, 10.7 | 27.4, 33.2, 23.8 | 25.5, 26.6, 26.1 |
+| Its refusals | 202, 560, 1,258 | 3,716, 875, 1,058 | 8,132, 5,565, 5,181 |
+| `slow-network`, second half | 10.0, 7.1 | 10.5 | 8.4, 9.3 |
+| `very-slow-link`, both halves | 26.1; 1.4 | Not run | 25.4; 1.4 |
+| `overload-with-lost-server`, afterwards | 142.9 | Not run | 143.5 |
+| `killed-server`: longest call, ms | 1,599 | Not run | 1,649 |
 
 ## Where the time goes
 
@@ -131,7 +133,7 @@ The p99 of changes was 105 to 390 ms per 5 s with it, and 170 to 715 in the 15 s
 
 The fastest tenth of renames take 16 ms, and the median 25. A commit waits for the slowest of four followers and for about ten wake-ups, on virtual CPUs that the host delays; the control's p90 is about four times its median.
 Removing all pacing does not lower that median. The p99 is three times the echo's, whatever the variant. Whether a quiet network with a round trip of 5.4 ms reaches 20 ms is not measured:
-the simulator's hops take 15 ms and its median is 25, and the one-machine test bed was useless at a load average of 200.
+the simulator's hops take 15 ms and its median is 28, and the one-machine test bed was useless at a load average of 200.
 
 ## Mistakes
 

@@ -52,7 +52,7 @@ fn usual_change_waits_for_less_than_a_period_per_server() {
     Scenario::Flood.run_scenario(SHAPE, |window| {
         medians.extend((window.name == "usual load").then_some(window.p50.as_millis()));
     });
-    assert!(matches!(medians[..], [..=30]), "{medians:?}");
+    assert!(matches!(medians[..], [..=31]), "{medians:?}");
 }
 
 #[test]
