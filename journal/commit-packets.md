@@ -83,8 +83,8 @@ The event loop is now busy for 73% of the time at 60,000 per second instead of 4
 
 ### In the simulator, and a shorter period that was reverted
 
-A long round trip is no queue, so the first commit counted only 3 ms of its minimum for the period. That had no effect on the separate machines, whose minimum was 2 ms; the simulator's is 6.
-But a server judges by its median peer, so the healthy ones then sent one with a slow link up to twice as many packets. The commit "Let the whole round trip set the period again" reverts it.
+A long round trip is no queue, so 3fb32e39 counted only 3 ms of its minimum for the period. That had no effect on the separate machines, whose minimum was 2 ms; the simulator's is 6.
+But a server judges by its median peer, so the healthy ones then sent one with a slow link up to twice as many packets. ed3d4f67 reverts it.
 
 16 servers, one seed unless a cell lists more. `slow-link`, `very-slow-link` and `slow-network` miss their expectations at this size in all versions, and their rates vary much.
 
