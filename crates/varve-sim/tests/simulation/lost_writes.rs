@@ -211,6 +211,10 @@ fn lease_is_not_resumed_if_the_lost_lock_file_had_buffered_writes() {
         writers.iter().for_each(|it| assert!(it.try_write_at(0, b"later").unwrap()));
     });
     cluster.apply_fault(Fault::PauseClient(0));
+    // Without a recall, client 0 first learns of the loss from the lock file's state.
+    for server in [0, 1].map(|index| Machine::Server(MetadataServerId(index))) {
+        cluster.apply_fault(Fault::BreakConnections(Machine::Client(0), server));
+    }
     let next_lock = Rc::new(lock_file(&mut cluster, 1, "/lock"));
     let writer = next_lock.clone();
     cluster.run_task(1, async move |_| writer.write_at(0, b"2").await.unwrap());
