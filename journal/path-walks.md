@@ -93,3 +93,8 @@ For a rename's target, the skip would also hide the replaced inode from those mo
 | Sum; measured | 0.46; 0.47 |
 
 So `mkdir` and the move are one lookup and one commit, also below a cold project directory.
+
+## A tester's attempt
+
+About 41,000 path and file calls on root's and a user's mounts matched tmpfs, through kills, pauses, `mount --restart`, finalization and `set-shards`. One lead remains: the hint's read takes `PATH_MAX` bytes, and so faults in the page after the path.
+If that is an untouched mapping of a file whose data servers are down, a thread of the mount waits there. The caller was not delayed on Linux 7.3, but a kernel that holds `mmap_lock` meanwhile might block its `mmap`. Reading page by page would avoid that.

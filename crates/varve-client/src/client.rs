@@ -416,17 +416,8 @@ impl Client {
         change: Change,
         deadline: MonotonicTime,
     ) -> impl Future<Output = Result<Changed, Error>> {
-        let service = self.shared.data_service.get();
-        let unsubscription =
-            service.and_then(|it| it.start_unsubscription(self, change.get_coordinator()));
-        let request =
-            CallRequest::Change { change, id: None, unsubscription: unsubscription.clone() };
-        self.run_call(request, deadline, move |response| {
-            if let Some((service, unsubscription)) = service.zip(unsubscription) {
-                service.finish_unsubscription(&unsubscription);
-            }
-            response.into_changed()
-        })
+        let request = CallRequest::Change { change, id: None };
+        self.run_call(request, deadline, CallResponse::into_changed)
     }
 
     #[inline]

@@ -25,7 +25,6 @@ use crate::quota::{QuotaVerdict, add_initial_allowance, admit_change, wait_for_r
 use crate::rank_update::RankUpdateTask;
 use crate::session::Sessions;
 use crate::snapshot::{find_hold_deadline, wait_for_release};
-use crate::subscription::NewSubscription;
 use crate::target_queue::TargetQueues;
 use crate::task::Task;
 use crate::{AdmissionSettings, ConnectionId, PeerMessage, RequestRecord, TransactionRecord};
@@ -545,7 +544,6 @@ impl Coordinator {
         let output = result.as_mut().ok().filter(|_| participants.len() == 1);
         let allowed_file =
             output.and_then(|it| add_initial_allowance(context, &task.body.change, growth, it));
-        let subscription = NewSubscription::from_create(&task.body.change, &result);
         let mut record = task.create_record(context.now.wall, header, steps, result);
         if let Some(wait) = context.revoke_leases(&record) {
             if context.now.monotonic >= task.deadline {
@@ -564,9 +562,6 @@ impl Coordinator {
                 let deadline = task.deadline;
                 return wait_for_round(context, Task::Change(task), deadline);
             }
-        }
-        if let Some(subscription) = subscription {
-            context.subscription_log.append_new_subscription(&mut context.outbox, subscription);
         }
         if record.is_local() {
             self.commit_local(context, &record, &locks);

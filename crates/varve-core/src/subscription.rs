@@ -7,8 +7,7 @@
 //! client has the shard notify the other subscribers, and waits until each has refreshed its kernel or
 //! has left that undone for the open lease term. The holder of an exclusive lease omits that while the
 //! file has none. A subscription is in the shard's log before the `open` returns. A file's creator
-//! subscribes only when its exclusive lease ends, or for another node's `chown`. If it takes no lease,
-//! the create subscribes it, and its next change on the shard ends that. Any other subscription ends
+//! subscribes only when its exclusive lease ends, or for another node's `chown`. A subscription ends
 //! about 10 ms after the last `close`. If the file was only read, it stays for as long as the file had
 //! been unchanged, for at most half of `hold_term_seconds` and 4,096 files per mount, so that the next
 //! `open` sends nothing. A refresh needs no lease: if a page read delays it, the mount drops the other
@@ -29,10 +28,9 @@ use varve_proto::{
     Change, ClientId, DataChange, FileGeneration, Holdings, InodeId, MinSize, QueryOutput,
     SUBSCRIPTION_TERM, Sharing,
 };
-use varve_txn::coverage::record_mark;
 use varve_txn::{SendPolicy, WaiterId};
 
-pub(crate) use self::log::{NewSubscription, SubscriptionLog};
+pub(crate) use self::log::SubscriptionLog;
 use self::subscriber::Subscriber;
 use crate::context::Context;
 use crate::query::Origin;
@@ -82,20 +80,6 @@ impl Subscriptions {
     ) {
         context.database.namespace.holds.renew_open_leases(holder, &[]);
         self.insert_subscribers(context, holder, sequence, inodes);
-    }
-
-    /// Adds the subscriptions of the creates since the last call. It precedes each client's message,
-    /// because a client can name a new file only after its create.
-    #[inline]
-    pub(crate) fn add_new_subscriptions(&mut self, context: &mut Context) {
-        while let Some(subscription) = context.subscription_log.new_subscriptions.pop() {
-            record_mark("subscription_added_by_create");
-            let NewSubscription { inode, holder, sequence } = subscription;
-            self.subscribers
-                .entry((inode, holder))
-                .or_default()
-                .renew_subscription(context, sequence);
-        }
     }
 
     /// Precedes each attempt of `change`, whose record therefore follows that of its subscription.
@@ -303,7 +287,6 @@ impl Subscriptions {
         context: &mut Context,
         is_selected: impl Fn(&Context, ClientId, &Subscriber) -> bool,
     ) {
-        self.add_new_subscriptions(context);
         let mut selected_inodes = BTreeMap::<_, Vec<_>>::new();
         for (&(inode, holder), subscriber) in &self.subscribers {
             if is_selected(context, holder, subscriber) {

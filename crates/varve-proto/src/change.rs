@@ -51,20 +51,13 @@ pub enum NewFile {
         holder: ClientId,
         is_linkable: bool,
     },
-    /// From version 6 on. Like `OpenRegular`, and subscribes `holder` to the file as
-    /// [`crate::Query::SetSubscriptions`] does.
-    SubscribedRegular {
-        layout: LayoutProposal,
-        holder: ClientId,
-        sequence: u64,
-    },
 }
 
 impl NewFile {
     /// Returns the data state that the file starts with in a directory that has `policy`.
     pub fn create_data_state(&self, policy: DataPolicy, time: Timestamp) -> Option<DataState> {
         match *self {
-            Self::OpenRegular { ref layout } | Self::SubscribedRegular { ref layout, .. } => {
+            Self::OpenRegular { ref layout } => {
                 Some(DataState { layout: DataLayout::new(layout, policy), ..DataState::new(time) })
             }
             Self::LeasedRegular { ref layout, holder }
@@ -86,7 +79,6 @@ impl NewFile {
             Self::Regular
             | Self::OpenRegular { .. }
             | Self::LeasedRegular { .. }
-            | Self::SubscribedRegular { .. }
             | Self::Temporary { .. } => FileKind::Regular,
             Self::Symlink { .. } => FileKind::Symlink,
             Self::Fifo => FileKind::Fifo,

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attachment, Change, ChangeReply, ClientId, ConnectionGeneration, Credentials, Errno, InodeId,
+    Attachment, Change, ChangeReply, ClientId, ConnectionGeneration, Credentials, Errno,
     LeaseRequest, LeaseTarget, LeaseUpdate, ListingId, Notice, PathHint, Query, QueryOutput,
     RequestId, Revocation, SessionId, ShardId, ShardSet,
 };
@@ -91,25 +91,6 @@ pub enum ClientMessage<'a> {
         hint: Cow<'a, PathHint>,
         attached_shards: ShardSet,
     },
-    /// Like `Change`, and first ends subscriptions, whatever its result is. It needs the active version 6.
-    UnsubscribingChange {
-        tag: u64,
-        id: RequestId,
-        #[serde(with = "postcard::fixint::le")]
-        digest: u64,
-        #[serde(with = "serde_bytes")]
-        body: &'a [u8],
-        lease: Option<LeaseRequest>,
-        unsubscription: Cow<'a, Unsubscription>,
-    },
-}
-
-/// The arguments of a [`Query::SetSubscriptions`] that ends subscriptions.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unsubscription {
-    pub holder: ClientId,
-    pub sequence: u64,
-    pub inodes: Vec<InodeId>,
 }
 
 impl ClientMessage<'_> {

@@ -99,8 +99,7 @@ fn describe_messages(source: Machine, destination: Machine, frame: &[u8]) -> Vec
             .collect(),
         (Machine::Client(_), _) => decode_all(frame)
             .map(|message| match message {
-                ClientMessage::Change { tag, id, body, lease, .. }
-                | ClientMessage::UnsubscribingChange { tag, id, body, lease, .. } => {
+                ClientMessage::Change { tag, id, body, lease, .. } => {
                     format!(
                         "Change {}",
                         describe_value((tag, id, decode_value::<ChangeBody>(body), lease))

@@ -162,7 +162,6 @@ impl Model {
             | NewFile::Temporary { .. }
             | NewFile::OpenRegular { .. }
             | NewFile::LeasedRegular { .. }
-            | NewFile::SubscribedRegular { .. }
             | NewFile::Fifo
             | NewFile::Socket => {}
         }

@@ -193,7 +193,6 @@ impl Model {
                 NewFile::Regular
                 | NewFile::OpenRegular { .. }
                 | NewFile::LeasedRegular { .. }
-                | NewFile::SubscribedRegular { .. }
                 | NewFile::Temporary { .. }
                 | NewFile::Fifo
                 | NewFile::Socket => (*link_count, 0, 0, 0),

@@ -228,7 +228,6 @@ impl LinuxDirectory {
                     NewFile::Regular
                     | NewFile::OpenRegular { .. }
                     | NewFile::LeasedRegular { .. }
-                    | NewFile::SubscribedRegular { .. }
                     | NewFile::Temporary { .. } => (FileType::RegularFile, 0),
                     NewFile::Fifo => (FileType::Fifo, 0),
                     NewFile::Socket => (FileType::Socket, 0),

@@ -17,7 +17,6 @@ mod crashes;
 mod data;
 mod direct_io;
 mod durable_writes;
-mod empty_files;
 mod errors;
 mod evictions;
 mod failure;

@@ -176,7 +176,6 @@ impl Client {
                 reported_loss_count: file.reported_loss_count.into(),
                 open_time: MonotonicTime::default(),
                 read_pattern: Default::default(),
-                creation: None,
             })
         };
         Ok(saved.files.into_iter().map(restore_file).collect())

@@ -18,7 +18,6 @@ mod hold;
 mod holes;
 pub mod internal;
 mod lock;
-mod new_files;
 mod open;
 mod open_file;
 mod page_lease;
@@ -87,7 +86,6 @@ pub(crate) struct InProcessFile {
     reported_loss_count: AtomicU64,
     read_pattern: Mutex<ReadPattern>,
     open_time: varve_proto::MonotonicTime,
-    creation: Option<new_files::Creation>,
 }
 
 impl Drop for InProcessFile {
@@ -121,7 +119,6 @@ impl InProcessFile {
             initial_loss_count,
             reported_loss_count,
             read_pattern: Mutex::default(),
-            creation: None,
         }
     }
 
@@ -169,9 +166,6 @@ impl InProcessFile {
     }
 
     fn stop_writing(&mut self) {
-        if let Some(creation) = self.creation.take() {
-            creation.record_close(&self.shared);
-        }
         if std::mem::take(&mut self.is_writer) {
             let mut state = self.shared.state.lock();
             state.remove_writer();

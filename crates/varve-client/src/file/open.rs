@@ -6,11 +6,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, ContentState,
     DataChange, DataPolicy, DirectoryHandle, Errno, FileGeneration, FileHandle, FileKind,
-    FileState, InodeId, LayoutProposal, MonotonicTime, Name, NewFile, Node,
+    FileState, LayoutProposal, MonotonicTime, Name, NewFile, Node,
 };
 
 use super::InProcessFile;
-use super::new_files::Creation;
 use super::open_file::OpenFile;
 use super::protocol::owner_shard::OwnerShard;
 use super::protocol::placement::choose_layout;
@@ -160,14 +159,7 @@ pub(crate) async fn create_file(
     };
     let link_count = matches!(linkage, Linkage::Entry(_)).into();
     let owner_shard = parent.get_entry_shard(&name);
-    let sequence = service.allocate_sequence();
-    let _pending = service.pending_creates.start_create(owner_shard, sequence);
-    let is_writable_entry = options.write && matches!(linkage, Linkage::Entry(_));
-    let is_subscriber = service.subscriptions.listener.get().is_some();
-    // A create in the root has several participants.
-    let omits_lease = is_writable_entry
-        && service.empty_files.expects_empty_file()
-        && (!is_subscriber || client.get_active_version() >= 6 && parent.inode != InodeId::ROOT);
+    let _pending = service.pending_creates.start_create(owner_shard, service.allocate_sequence());
     let notice_count = service.unmatched_notice_count.load(SeqCst);
     let create_with_layout = |layout: LayoutProposal| {
         let new_file = match options.write {
@@ -175,10 +167,6 @@ pub(crate) async fn create_file(
                 service.engine.request_initial_grants(layout.servers.iter().map(|it| it.server));
                 let holder = service.holder;
                 match linkage {
-                    _ if omits_lease && is_subscriber => {
-                        NewFile::SubscribedRegular { layout, holder, sequence }
-                    }
-                    _ if omits_lease => NewFile::OpenRegular { layout },
                     Linkage::Entry(_) => NewFile::LeasedRegular { layout, holder },
                     Linkage::Temporary { is_linkable } => {
                         NewFile::Temporary { layout, holder, is_linkable }
@@ -197,9 +185,6 @@ pub(crate) async fn create_file(
         _ => DataPolicy::default(),
     };
     let has_allowance = matches!(changed.output, ChangeOutput::CreatedWithAllowance { .. });
-    // Another participant's log may have committed the create without the subscription's record.
-    let is_subscribed = changed.participant_count == 1
-        && client.get_engine().get_time() < send_time + service.get_open_lease_term() / 2;
     let created = changed.into_file()?;
     let time = created.time;
     let data = new_file.create_data_state(policy, time).expect("the file is regular");
@@ -208,12 +193,8 @@ pub(crate) async fn create_file(
     let file_state = FileState { size: 0, link_count, modify_time: time, change_time: time, data };
     let inode = created.handle.inode;
     let shared = service.register_file(client, inode, file_state, send_time);
-    let mut file = InProcessFile::new(client.clone(), shared, options);
-    file.creation = is_writable_entry.then(|| Creation {
-        subscription: (omits_lease && is_subscriber)
-            .then(|| service.add_created_subscription(client, inode, sequence, is_subscribed)),
-    });
-    if options.write && !omits_lease {
+    let file = InProcessFile::new(client.clone(), shared, options);
+    if options.write {
         // Another task of this client may already have opened the file and replaced the lease.
         let _order = file.shared.lease_order.write().await;
         let mut state = file.shared.state.lock();

@@ -44,12 +44,8 @@ impl PendingCreates {
         PendingCreate { table: self, key: (owner_shard, sequence) }
     }
 
-    pub(super) fn find_oldest_sequence(&self, owner_shard: ShardId) -> Option<u64> {
-        Some(self.creates.lock().range((owner_shard, 0)..(owner_shard, u64::MAX)).next()?.1)
-    }
-
     fn has_create_before(&self, owner_shard: ShardId, sequence: u64) -> bool {
-        self.find_oldest_sequence(owner_shard).is_some_and(|oldest| oldest < sequence)
+        self.creates.lock().range((owner_shard, 0)..(owner_shard, sequence)).next().is_some()
     }
 
     async fn wait_for_creates_before(&self, owner_shard: ShardId, sequence: u64) {

@@ -17,7 +17,6 @@ use varve_proto::{
 
 use super::crash_record::CrashRecord;
 use super::hold::renew_open_leases;
-use super::new_files::EmptyFilePredictor;
 use super::open_file::OpenFile;
 use super::recall::PendingCreates;
 use super::state::block_cache::{BlockCache, FileBlocks};
@@ -43,7 +42,6 @@ pub struct DataService {
     pub(super) buffer_usage: Arc<BufferUsage>,
     pub(super) read_ahead_units: Arc<Semaphore>,
     pub(super) pending_creates: PendingCreates,
-    pub(super) empty_files: EmptyFilePredictor,
     /// The calls of `end_exemption` for files that were not open, which a running create may return.
     pub(super) unmatched_notice_count: AtomicU64,
     /// See [`State::lock_loss_count`].
@@ -81,7 +79,6 @@ impl DataService {
             buffer_usage: Arc::default(),
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
             pending_creates: PendingCreates::default(),
-            empty_files: EmptyFilePredictor::new(),
             unmatched_notice_count: AtomicU64::new(0),
             lock_loss_count: Arc::default(),
             subscriptions: Subscriptions::new(),

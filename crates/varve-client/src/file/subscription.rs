@@ -2,7 +2,7 @@
 //! without a request, so another client's write returns only after the mount has refreshed them.
 //!
 //! A new subscription waits for the owner shard's log, which two rules avoid. A file's creator subscribes
-//! only when its exclusive lease ends, or else with the create. The subscription of an unchanged file outlasts its close.
+//! only when its exclusive lease ends. The subscription of an unchanged file outlasts its close.
 
 mod notice;
 mod table;
@@ -17,11 +17,11 @@ use tokio::sync::{Notify, Semaphore};
 use varve_proto::limits::{get_renewal_check_period, get_renewal_period};
 use varve_proto::{
     FileGeneration, FileIntent, InodeId, MAX_RENEWAL_INODE_COUNT, MonotonicTime, Query,
-    SUBSCRIPTION_TERM, ShardId, Sharing, Unsubscription,
+    SUBSCRIPTION_TERM, ShardId, Sharing,
 };
 
 pub use self::notice::{ChangeListener, ChangeOutcome, FileChange};
-use self::table::{Entry, REMOVAL_WINDOW, RemovalRequest, ShardEntries, Status};
+use self::table::{Entry, ShardEntries, Status};
 use super::open_file::OpenFile;
 use super::protocol::retry::is_transient;
 use super::service::DataService;
@@ -96,15 +96,8 @@ impl Drop for FileSubscription {
                 let permit = service.subscriptions.retention_permits.clone().try_acquire_owned();
                 Some((service.engine.get_time() + duration, permit.ok()?))
             });
-            shard.remove_reference(*inode, retention, service.engine.get_time());
+            shard.remove_reference(*inode, retention);
         });
-    }
-}
-
-impl FileSubscription {
-    /// Lets the subscription of a new file that has stayed empty end with the next change on its shard.
-    pub(super) fn defer_removal(&self) {
-        self.service.subscriptions.update_entry(self.inode, |it| it.is_unwritten_new_file = true);
     }
 }
 
@@ -155,68 +148,6 @@ impl DataService {
             shard.add_reference(inode, self.engine.get_time()).change_count
         });
         FileSubscription { service: self.clone(), inode, retention: None, change_count }
-    }
-
-    /// Counts a reference to the subscription that the create with `sequence` has added. Without
-    /// `is_confirmed`, the owner shard may lack it.
-    pub(super) fn add_created_subscription(
-        self: &Arc<Self>,
-        client: &Client,
-        inode: InodeId,
-        sequence: u64,
-        is_confirmed: bool,
-    ) -> FileSubscription {
-        let subscription = self.add_subscription(client, inode);
-        self.subscriptions.update_entry(inode, |entry| {
-            entry.record_request(sequence);
-            if is_confirmed {
-                entry.record_reply(sequence);
-            }
-        });
-        subscription
-    }
-
-    /// Returns the subscriptions that `client`'s next change on `shard` has to end. Unless its reply
-    /// leads to [`Self::finish_unsubscription`], a query ends them.
-    #[inline]
-    pub(crate) fn start_unsubscription(
-        &self,
-        client: &Client,
-        shard: ShardId,
-    ) -> Option<Arc<Unsubscription>> {
-        self.subscriptions.listener.get()?;
-        let time = self.engine.get_time() + REMOVAL_WINDOW;
-        if !self.subscriptions.update_shard(shard, |it| it.has_due_entry(time))?
-            || client.get_active_version() < 6
-        {
-            return None;
-        }
-        self.start_removal(shard, time, RemovalRequest::Change).map(Arc::new)
-    }
-
-    /// See [`ShardEntries::start_removal`]. Returns `None` if no subscription is due.
-    fn start_removal(
-        &self,
-        shard: ShardId,
-        time: MonotonicTime,
-        request: RemovalRequest,
-    ) -> Option<Unsubscription> {
-        self.subscriptions.update_shard(shard, |entries| {
-            let create_sequence =
-                self.pending_creates.find_oldest_sequence(shard).unwrap_or(u64::MAX);
-            // The next subscription to one of these files has a higher sequence.
-            let sequence = self.allocate_sequence();
-            let inodes = entries.start_removal(time, (create_sequence, sequence), request);
-            (!inodes.is_empty()).then_some(Unsubscription { holder: self.holder, sequence, inodes })
-        })?
-    }
-
-    pub(crate) fn finish_unsubscription(
-        &self,
-        Unsubscription { inodes, sequence, .. }: &Unsubscription,
-    ) {
-        self.subscriptions
-            .update_shard(inodes[0].get_owner_shard(), |it| it.finish_removal(inodes, *sequence));
     }
 
     /// See [`Client::subscribe_to_file`].
@@ -284,14 +215,18 @@ impl DataService {
 
     /// Ends the subscriptions on `shard` that may end by `time`. After a failure, the next call tries again.
     async fn remove_subscriptions(&self, client: &Client, shard: ShardId, time: MonotonicTime) {
-        let Some(unsubscription) = self.start_removal(shard, time, RemovalRequest::Query) else {
-            return;
-        };
-        let Unsubscription { sequence, inodes, .. } = &unsubscription;
+        // The next subscription to one of these files has a higher sequence.
+        let (sequence, inodes) = self
+            .subscriptions
+            .update_shard(shard, |shard| {
+                let sequence = self.allocate_sequence();
+                (sequence, shard.start_removal(time, sequence))
+            })
+            .unwrap_or_default();
         let client = client.with_timeout(self.lease_term / 2);
-        let result = self.send_subscriptions(&client, *sequence, inodes, false).await;
+        let result = self.send_subscriptions(&client, sequence, &inodes, false).await;
         if !result.is_err_and(|error| is_transient(&error)) {
-            self.finish_unsubscription(&unsubscription);
+            self.subscriptions.update_shard(shard, |shard| shard.finish_removal(&inodes));
         }
     }
 
@@ -352,10 +287,7 @@ impl DataService {
                 }
             }
             // Writers wait only for a subscriber that has an open lease, and it may have no file to renew.
-            if now >= contact_time + get_renewal_period(term)
-                && self.subscriptions.update_shard(shard, |it| it.are_all_due(now + REMOVAL_WINDOW))
-                    == Some(false)
-            {
+            if now >= contact_time + get_renewal_period(term) {
                 let query =
                     Query::RenewOpenLeases { shard, holder: self.holder, inodes: Vec::new() };
                 contact_time = now;

@@ -3,7 +3,7 @@
 use varve_proto::codec::{DecodeError, decode_next, decode_value};
 use varve_proto::{
     ChangeBody, ClientMessage, Credentials, LeaseRequest, LeaseScope, MAX_RENEWAL_INODE_COUNT,
-    MetadataServerId, Query, QueryOutput, ShardMessage, Unsubscription,
+    MetadataServerId, Query, QueryOutput, ShardMessage,
 };
 use varve_txn::SendPolicy;
 
@@ -34,7 +34,7 @@ pub(super) struct StatusRequest(pub(super) Origin);
 
 pub(super) struct ClientRequest<'a> {
     pub(super) message: ClientMessage<'a>,
-    /// Present exactly for a `ClientMessage::Change` or `UnsubscribingChange`.
+    /// Present exactly for a `ClientMessage::Change`.
     pub(super) change_body: Option<ChangeBody>,
 }
 
@@ -43,8 +43,7 @@ impl<'a> ClientRequest<'a> {
     pub(super) fn decode_next(frame: &mut &'a [u8]) -> Result<Self, DecodeError> {
         let message = decode_next(frame)?;
         let change_body = match message {
-            ClientMessage::Change { body, .. }
-            | ClientMessage::UnsubscribingChange { body, .. } => Some(decode_value(body)?),
+            ClientMessage::Change { body, .. } => Some(decode_value(body)?),
             _ => None,
         };
         Ok(Self { message, change_body })
@@ -80,23 +79,8 @@ impl ClientInput {
     ) -> Result<Option<StatusRequest>, ProtocolError> {
         context.counters.client_request_count += 1;
         context.database.namespace.holds.record_contact(|| context.leases.find_client(connection));
-        let subscriptions = &mut executor.reads.subscriptions;
-        subscriptions.add_new_subscriptions(context);
-        if let ClientMessage::UnsubscribingChange { unsubscription, .. } = &message {
-            let Unsubscription { holder, sequence, inodes } = &**unsubscription;
-            check_inode_count(inodes.len())?;
-            subscriptions.remove_subscriptions(context, *holder, *sequence, inodes);
-        }
         match message {
-            ClientMessage::Change { tag, id, digest, body: encoded_body, lease }
-            | ClientMessage::UnsubscribingChange {
-                tag,
-                id,
-                digest,
-                body: encoded_body,
-                lease,
-                ..
-            } => {
+            ClientMessage::Change { tag, id, digest, body: encoded_body, lease } => {
                 executor.reads.recalls.record_change(context, connection);
                 let request = ChangeRequest {
                     connection,
@@ -228,8 +212,13 @@ impl ClientInput {
         }
         if let Query::RenewOpenLeases { inodes, .. } | Query::SetSubscriptions { inodes, .. } =
             &query
+            && inodes.len() > MAX_RENEWAL_INODE_COUNT
         {
-            check_inode_count(inodes.len())?;
+            return Err(ProtocolError::LimitExceeded {
+                name: "the inode count of a renewal",
+                value: inodes.len(),
+                limit: MAX_RENEWAL_INODE_COUNT,
+            });
         }
         context.counters.query_count += 1;
         let now = context.now.monotonic;
@@ -278,17 +267,6 @@ impl ClientInput {
             && unsynced_bytes < MAX_UNSYNCED_BYTES
             && !executor.checkpointer.is_behind(context, CHANGE_BACKLOG_FACTOR)
     }
-}
-
-fn check_inode_count(inode_count: usize) -> Result<(), ProtocolError> {
-    if inode_count > MAX_RENEWAL_INODE_COUNT {
-        return Err(ProtocolError::LimitExceeded {
-            name: "the inode count of a renewal",
-            value: inode_count,
-            limit: MAX_RENEWAL_INODE_COUNT,
-        });
-    }
-    Ok(())
 }
 
 #[inline]

@@ -31,11 +31,7 @@ impl Prefetcher {
     #[inline]
     pub(super) fn add_client_request(&mut self, shard: ShardId, request: &ClientRequest<'_>) {
         let lease = match (&request.message, &request.change_body) {
-            (
-                ClientMessage::Change { id, lease, .. }
-                | ClientMessage::UnsubscribingChange { id, lease, .. },
-                Some(body),
-            ) => {
+            (ClientMessage::Change { id, lease, .. }, Some(body)) => {
                 self.keys.add_change(&body.change);
                 self.requests.push(*id);
                 lease

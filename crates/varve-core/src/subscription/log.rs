@@ -3,44 +3,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use varve_proto::{Change, ChangeOutput, ClientId, Errno, InodeId, NewFile};
+use varve_proto::{ClientId, InodeId};
 
 use crate::LogRecord;
 use crate::outbox::Outbox;
 
-/// The subscription that comes with a `NewFile::SubscribedRegular`.
-#[derive(Clone, Copy)]
-pub(crate) struct NewSubscription {
-    pub(super) inode: InodeId,
-    pub(super) holder: ClientId,
-    pub(super) sequence: u64,
-}
-
-impl NewSubscription {
-    #[inline]
-    pub(crate) fn from_create(
-        change: &Change,
-        result: &Result<ChangeOutput, Errno>,
-    ) -> Option<Self> {
-        let Change::Create { file: NewFile::SubscribedRegular { holder, sequence, .. }, .. } =
-            *change
-        else {
-            return None;
-        };
-        let inode = match (*result).ok()? {
-            ChangeOutput::Created { node, .. } => node.get_inode(),
-            ChangeOutput::CreatedWithPolicy { file, .. } => file.inode,
-            _ => return None,
-        };
-        Some(Self { inode, holder, sequence })
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct SubscriptionLog {
     inodes: BTreeMap<ClientId, BTreeSet<InodeId>>,
-    /// These are logged, and wait for [`super::Subscriptions::add_new_subscriptions`].
-    pub(super) new_subscriptions: Vec<NewSubscription>,
 }
 
 impl SubscriptionLog {
@@ -69,16 +39,6 @@ impl SubscriptionLog {
             self.apply_record(client, &inodes, is_added);
             outbox.append_record(&LogRecord::Subscriptions { client, inodes, is_added });
         }
-    }
-
-    /// Precedes the record of the create, so that no log has the file without its subscription.
-    pub(crate) fn append_new_subscription(
-        &mut self,
-        outbox: &mut Outbox,
-        subscription: NewSubscription,
-    ) {
-        self.append_record(outbox, subscription.holder, vec![subscription.inode], true);
-        self.new_subscriptions.push(subscription);
     }
 
     /// Returns the records that rebuild this, for a checkpoint.

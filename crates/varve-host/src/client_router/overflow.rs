@@ -48,7 +48,6 @@ fn find_refusable_tag(message: &ClientMessage<'_>) -> Option<u64> {
         // The shard would take a holder whose report is refused for an unresponsive one.
         ClientMessage::Query { query, .. } if matches!(**query, Query::ReportWrites { .. }) => None,
         ClientMessage::Change { tag, .. }
-        | ClientMessage::UnsubscribingChange { tag, .. }
         | ClientMessage::Query { tag, .. }
         | ClientMessage::HintedQuery { tag, .. }
         | ClientMessage::Acknowledge { tag, .. } => Some(*tag),

@@ -73,14 +73,12 @@ impl Planner<'_> {
             NewFile::Regular => create_data_extension(),
             NewFile::OpenRegular { layout }
             | NewFile::LeasedRegular { layout, .. }
-            | NewFile::SubscribedRegular { layout, .. }
             | NewFile::Temporary { layout, .. } => {
                 if !layout.is_valid() {
                     return Err(Errno::EINVAL.into());
                 } else if !self.namespace.data_settings.allows_layout(layout) {
                     return Err(Errno::ESTALE.into());
                 } else if let NewFile::LeasedRegular { holder, .. }
-                | NewFile::SubscribedRegular { holder, .. }
                 | NewFile::Temporary { holder, .. } = file
                 {
                     self.namespace.holds.renew_open_leases(*holder, &[]);

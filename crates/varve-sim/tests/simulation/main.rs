@@ -15,7 +15,6 @@ mod direct_ack;
 mod directory_times;
 mod discarded_writes;
 mod disks;
-mod empty_files;
 mod evictions;
 mod exchange;
 mod file_attributes;

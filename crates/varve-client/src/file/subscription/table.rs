@@ -2,14 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::{Notify, OwnedSemaphorePermit};
-use varve_proto::{InodeId, MAX_RENEWAL_INODE_COUNT, MonotonicTime};
-
-/// A change on a shard ends the subscriptions there that are due within this time, which saves their
-/// query. That of a new empty file waits this long for a change.
-pub(super) const REMOVAL_WINDOW: Duration = Duration::from_secs(1);
+use varve_proto::{InodeId, MonotonicTime};
 
 /// What the owner shard knows of a subscription.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -19,15 +14,8 @@ pub(super) enum Status {
     Unsent,
     Sent,
     Confirmed,
-    /// A request is ending the subscription, and the file has not been opened since.
+    /// A query is ending the subscription, and the file has not been opened since.
     Ending,
-}
-
-/// The kind of request that ends subscriptions.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum RemovalRequest {
-    Query,
-    Change,
 }
 
 #[derive(Default)]
@@ -41,14 +29,12 @@ pub(super) struct Entry {
     pub(super) notice_order: Arc<tokio::sync::Mutex<()>>,
     /// Counts the notices.
     pub(super) change_count: u64,
-    /// The create has added the subscription, and the file has stayed empty.
-    pub(super) is_unwritten_new_file: bool,
     /// A reply to a request with a lower sequence proves nothing, because a removal has followed it.
     min_sequence: u64,
     reference_count: usize,
     /// Without a reference: when the subscription may end.
     end_time: MonotonicTime,
-    /// Held while the subscription outlasts the close for the next open.
+    /// Held while `end_time` is later than the close.
     retention_permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -88,12 +74,10 @@ pub(super) struct ShardEntries {
 impl ShardEntries {
     pub(super) fn add_reference(&mut self, inode: InodeId, now: MonotonicTime) -> &Entry {
         let entry = self.entries.entry(inode).or_default();
-        let end_time = std::mem::take(&mut entry.end_time);
-        self.closed_entries.remove(&(end_time, inode));
+        self.closed_entries.remove(&(entry.end_time, inode));
         entry.reference_count += 1;
-        (entry.retention_permit, entry.is_unwritten_new_file) = (None, false);
         // After a pause of this client, the shard may no longer wait for it.
-        let is_overdue = end_time != MonotonicTime::default() && end_time < now;
+        let is_overdue = entry.retention_permit.take().is_some() && entry.end_time < now;
         if is_overdue || entry.status == Status::Ending {
             entry.status = Status::Sent;
         }
@@ -105,7 +89,6 @@ impl ShardEntries {
         &mut self,
         inode: InodeId,
         retention: Option<(MonotonicTime, OwnedSemaphorePermit)>,
-        now: MonotonicTime,
     ) {
         let entry = self.entries.get_mut(&inode).expect("a reference keeps its entry");
         entry.reference_count -= 1;
@@ -114,9 +97,6 @@ impl ShardEntries {
         }
         if entry.status == Status::Unsent {
             self.entries.remove(&inode);
-        } else if entry.is_unwritten_new_file && entry.change_count == 0 {
-            entry.end_time = now + REMOVAL_WINDOW;
-            self.closed_entries.insert((entry.end_time, inode));
         } else if let Some((end_time, permit)) = retention {
             (entry.end_time, entry.retention_permit) = (end_time, Some(permit));
             self.closed_entries.insert((end_time, inode));
@@ -144,55 +124,22 @@ impl ShardEntries {
         }
     }
 
-    /// Returns the closed files' subscriptions that may end by `time`.
-    fn iterate_due_entries(&self, time: MonotonicTime) -> impl Iterator<Item = (InodeId, &Entry)> {
-        let due_entries =
-            self.closed_entries.iter().take_while(move |(end_time, _)| *end_time <= time);
-        due_entries.map(|(_, inode)| (*inode, &self.entries[inode]))
-    }
-
-    /// Returns whether all subscriptions are of closed files, and may end by `time`.
-    pub(super) fn are_all_due(&self, time: MonotonicTime) -> bool {
-        self.closed_entries.len() == self.entries.len()
-            && self.closed_entries.last().is_none_or(|(end_time, _)| *end_time <= time)
-    }
-
-    pub(super) fn has_due_entry(&self, time: MonotonicTime) -> bool {
-        self.iterate_due_entries(time).any(|(_, entry)| entry.status != Status::Ending)
-    }
-
-    /// Marks the closed files' subscriptions that may end by `time` as ending, and returns them. It omits
-    /// those that began after `create_sequence`, because that running create may be adding them too.
-    pub(super) fn start_removal(
-        &mut self,
-        time: MonotonicTime,
-        (create_sequence, sequence): (u64, u64),
-        request: RemovalRequest,
-    ) -> Vec<InodeId> {
-        let is_change = request == RemovalRequest::Change;
-        let entries = self.iterate_due_entries(time).filter(|(_, entry)| {
-            entry.min_sequence < create_sequence && !(is_change && entry.status == Status::Ending)
-        });
-        let max_count = if is_change { MAX_RENEWAL_INODE_COUNT } else { usize::MAX };
-        let inodes = Vec::from_iter(entries.map(|(inode, _)| inode).take(max_count));
-        for &inode in &inodes {
-            let entry = self.entries.get_mut(&inode).expect("it is due");
-            (entry.status, entry.min_sequence) = (Status::Ending, sequence);
-            if is_change {
-                // A query follows if the change has no reply by then.
-                self.closed_entries.remove(&(std::mem::replace(&mut entry.end_time, time), inode));
-                self.closed_entries.insert((time, inode));
-            }
+    /// Marks the closed files' subscriptions that may end by `time` as ending, and returns them.
+    pub(super) fn start_removal(&mut self, time: MonotonicTime, sequence: u64) -> Vec<InodeId> {
+        let due_entries = self.closed_entries.iter().take_while(|(end_time, _)| *end_time <= time);
+        let inodes = Vec::from_iter(due_entries.map(|(_, inode)| *inode));
+        for inode in &inodes {
+            self.entries.entry(*inode).and_modify(|entry| {
+                (entry.status, entry.min_sequence) = (Status::Ending, sequence)
+            });
         }
         inodes
     }
 
-    /// Follows the success of the removal with `sequence`.
-    pub(super) fn finish_removal(&mut self, inodes: &[InodeId], sequence: u64) {
+    pub(super) fn finish_removal(&mut self, inodes: &[InodeId]) {
         for &inode in inodes {
-            let ended_entries = self.entries.extract_if(inode..=inode, |_, it| {
-                (it.status, it.min_sequence) == (Status::Ending, sequence)
-            });
+            let ended_entries =
+                self.entries.extract_if(inode..=inode, |_, it| it.status == Status::Ending);
             for (_, entry) in ended_entries {
                 self.closed_entries.remove(&(entry.end_time, inode));
             }
