@@ -90,6 +90,6 @@ impl Environment {
 
     /// Returns the time since `start` during which this server could have noticed progress.
     pub(crate) fn measure_wait(&self, start: MonotonicTime) -> Duration {
-        self.now - start.max(self.health.get_observation_start())
+        self.health.measure_wait(start, self.now, &self.settings)
     }
 }

@@ -3,6 +3,7 @@
 //! Any server may be suspected at any time, so nothing here affects correctness.
 
 mod latency;
+mod pauses;
 mod stability;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use varve_proto::{MetadataServerId, MonotonicTime};
 pub(crate) use self::latency::LatencyMessage;
 use self::latency::LatencyMonitor;
 pub use self::latency::{DelayKind, Outlier, ServerLoad};
+use self::pauses::PauseHistory;
 use self::stability::Stability;
 use crate::disk_monitor::DiskMonitor;
 use crate::{ClusterMap, Settings};
@@ -80,8 +82,11 @@ pub(crate) struct Health {
     server: MetadataServerId,
     /// Includes this server.
     servers: BTreeMap<MetadataServerId, ServerHealth>,
-    /// When this server was last paused or without a quorum. An earlier unresponsive period proves nothing.
+    /// When this server was last paused or without a quorum. An outage that began earlier may be its own.
     observation_start: MonotonicTime,
+    /// When it last lacked a quorum for another reason than a pause. All timeouts restart from there.
+    isolation_time: MonotonicTime,
+    pauses: PauseHistory,
     slow_deadline: MonotonicTime,
     /// For how long the disk has been an outlier, less `OUTLIER_DECAY_FACTOR` times any pause in that.
     outlier_time: Duration,
@@ -100,6 +105,8 @@ impl Health {
             servers: [(server, ServerHealth { is_reachable: true, ..ServerHealth::default() })]
                 .into(),
             observation_start: now,
+            isolation_time: now,
+            pauses: PauseHistory::new(now),
             slow_deadline: now,
             outlier_time: Duration::ZERO,
             is_disk_suspect: false,
@@ -123,7 +130,8 @@ impl Health {
         self.servers.entry(peer).or_default().report = report;
     }
 
-    pub(crate) fn restart_observation(&mut self, now: MonotonicTime) {
+    pub(crate) fn record_pause(&mut self, start_time: MonotonicTime, now: MonotonicTime) {
+        self.pauses.record_pause(start_time, now);
         self.observation_start = now;
     }
 
@@ -156,7 +164,18 @@ impl Health {
         }
         let has_quorum = map.has_quorum(|voter| self.is_reachable(voter));
         if !has_quorum {
-            self.restart_observation(now);
+            self.observation_start = now;
+            // After a pause, the voters' messages may still be unread.
+            let may_be_reachable = |voter| {
+                let receive_time = self.get_receive_time(voter);
+                self.is_reachable(voter)
+                    || (receive_time > self.isolation_time
+                        && self.measure_wait(receive_time, now, settings)
+                            < settings.failure_timeout)
+            };
+            if !map.has_quorum(may_be_reachable) {
+                self.isolation_time = now;
+            }
         }
         let outlier_latency = self.get_median_peer_latency().saturating_mul(OUTLIER_FACTOR);
         let slow_latency = settings.slow_disk_latency.max(outlier_latency);
@@ -255,8 +274,14 @@ impl Health {
         self.servers[&self.server].report
     }
 
-    pub(crate) fn get_observation_start(&self) -> MonotonicTime {
-        self.observation_start
+    /// Returns the time since `start` during which this server has run and has not been isolated.
+    pub(crate) fn measure_wait(
+        &self,
+        start: MonotonicTime,
+        now: MonotonicTime,
+        settings: &Settings,
+    ) -> Duration {
+        self.pauses.measure_wait(start.max(self.isolation_time), now, settings.failure_timeout / 2)
     }
 
     /// Returns the server that batches proposals and plans placement. Servers may disagree on it.

@@ -160,7 +160,7 @@ impl Replicator {
     pub fn set_time(&mut self, now: MonotonicTime) {
         let environment = &mut self.environment;
         if now - environment.now >= environment.settings.failure_timeout / 2 {
-            environment.health.restart_observation(now);
+            environment.health.record_pause(environment.now, now);
         }
         environment.now = environment.now.max(now);
     }

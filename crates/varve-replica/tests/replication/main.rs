@@ -10,6 +10,7 @@ mod lost_disks;
 mod network;
 mod oracle;
 mod placement;
+mod repeated_pauses;
 mod scenarios;
 mod second_copy;
 mod seeds;
