@@ -51,3 +51,6 @@ profdata=llvm-profdata-$llvm_version
 "$profdata" merge --text "$work_directory/profiles" |
     awk -v RS= -v ORS='\n\n' 'NR == 1 || /# Counter Values:\n([0-9]+\n)*[0-9][0-9][0-9][0-9]/' >"$work_directory/text"
 "$profdata" merge --output packaging/release.profdata "$work_directory/text"
+
+profile_hash=$(sha256sum packaging/release.profdata | cut --characters 1-12)
+sed --in-place "s/--cfg=release_profile_[0-9a-f]*/--cfg=release_profile_$profile_hash/" .cargo/config.toml
