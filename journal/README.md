@@ -124,6 +124,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [late-votes](late-votes.md) | How do the appends of a change overlap without weakening failure isolation? |
 | | [commit-quorums](commit-quorums.md) | Why does a commit still wait for a slow follower? |
 | | [commit-packets](commit-packets.md) | What does a commit gain if only the packets to peers are paced? |
+| | [latency-against-0.3.0](latency-against-0.3.0.md) | What do the latency changes gain together, and what is unmeasured? |
 | | [commit-tail](commit-tail.md) | What sets the p99 of `climate`, and which pacing is best? |
 | | [frames-and-acknowledgements](frames-and-acknowledgements.md) | What do shared frames and delayed TCP acknowledgements save? |
 | | [comparison-with-0.1](comparison-with-0.1.md) | What became faster or slower since 0.1, and what do three replicas cost? |
