@@ -232,3 +232,8 @@ An unlock now [waits for all users' writes](bug-open-unlock-and-eviction.md). `u
 Stricter. A handle may report two losses for each unresponsive period of a node that has opened its file for writing. One would be exact,
 but seed 4080000000007 showed a second report of one lease after a `ChangeCopies`: `LostLease` has the content digest, which such a change alters (from reading). A node with an unfinished create counts for every file,
 because that create may have left it a lease: four of about 1,100 seeds showed such a report.
+
+### `half_of_the_shards_use_half_of_the_remainder_during_a_partition`
+
+It was not in 0.3.0, and asserted the early `EDQUOT` that [broke Q4](bug-quota-partition.md). It went with that rule. Its bound on the sum is now an expected failure,
+`both_sides_of_a_partition_together_stay_within_the_limit`, and `shard_gets_the_whole_remainder_however_many_servers_are_down` asserts Q4.

@@ -51,7 +51,7 @@ One writer with a limit of 1 GiB stores exactly 1 GiB.
 | A removal on another shard | It makes room once that shard has applied it, which is at most one message later than its return. After 64 refusals in a row, that can take 20 ms |
 | A first byte limit, or a lower one | Buffered writes and allowances stay valid |
 | A failover | The limit can be exceeded by the failed shards' allowances and budgets |
-| A shard stays down or is cut off | The others continue after at most 2 s, and use the last usage that they know of it. That is 0 if they have not asked since their start. Each side of a partition could use the whole remainder, until [0.3.1](bug-quota-partition.md) |
+| A shard stays down or is cut off | The others continue after at most 2 s, and use the last usage that they know of it. That is 0 if they have not asked since their start. Each side of a partition [can use the whole remainder](bug-quota-partition.md) |
 
 ## Two bugs of allowances
 

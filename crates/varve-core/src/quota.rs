@@ -8,9 +8,6 @@
 //! quota divided by four times the count of shards. Before it refuses a call, it takes back the others'
 //! budgets and asks again. An idle cluster sends nothing, and neither does an ID without a limit.
 //!
-//! Without replicas, both sides of a partition serve. Half of the shards or fewer then use only their share
-//! of what remained. A majority uses all of it, so that a server that is down causes no early refusal.
-//!
 //! Once any byte limit exists, a client asks the file's shard for an *allowance* before it extends a
 //! file: a size up to which it may write, which counts as used. The create gives the first 64 KiB,
 //! unless the budget is low or the file is in `/`. More takes a round trip for each doubling of the
@@ -61,11 +58,6 @@ pub enum QuotaMessage {
     LevelResponse {
         round_id: u64,
         reports: Vec<LevelReport>,
-    },
-    /// What was left of a limit when the sender first needed it in a minority. From format 6.
-    MinorityRemainder {
-        key: QuotaKey,
-        remainder: u64,
     },
 }
 
@@ -217,9 +209,6 @@ pub(crate) fn handle_reachability(context: &mut Context, peer: ShardId) {
     if context.membership.is_reachable(peer) {
         limits::send_digest(context, peer.into());
         round::repeat_request(context, peer);
-        if round::count_missing_majority(context) == 0 {
-            context.quotas.accounts.values_mut().for_each(|it| it.minority_remainder = None);
-        }
     }
     round::advance_round(context);
 }
@@ -235,13 +224,6 @@ pub(crate) fn handle_message(context: &mut Context, peer: ShardId, message: Quot
         }
         QuotaMessage::LevelResponse { round_id, reports } => {
             round::handle_response(context, peer, round_id, &reports)
-        }
-        QuotaMessage::MinorityRemainder { key, remainder } => {
-            if round::count_missing_majority(context) > 0
-                && let Some(account) = context.quotas.accounts.get_mut(&key)
-            {
-                account.minority_remainder.get_or_insert(remainder);
-            }
         }
     }
 }

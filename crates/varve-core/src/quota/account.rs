@@ -36,10 +36,6 @@ pub(super) struct Account {
     /// The peers' budgets have kept that round from granting the demand.
     pub(super) revokes_budgets: bool,
     refusal_count: u32,
-    /// What was left of the limit when this shard or a peer first needed it in the present minority.
-    pub(super) minority_remainder: Option<u64>,
-    /// The part of `minority_remainder` that the latest round has left to the unreachable shards.
-    pub(super) withheld_amount: i128,
 }
 
 /// What a running round asks for.
@@ -63,9 +59,9 @@ impl Account {
     }
 
     /// Returns the highest level that the peers' levels leave to this shard.
-    pub(super) fn compute_max_level(&self, limit: u64) -> i128 {
+    fn compute_max_level(&self, limit: u64) -> i128 {
         let levels = self.peer_levels.iter().flatten().map(|level| i128::from(*level));
-        i128::from(limit) - levels.sum::<i128>() - self.withheld_amount
+        i128::from(limit) - levels.sum::<i128>()
     }
 
     /// A refusal needs a round that began after `arrival_time`, because a peer's level may have fallen.
@@ -133,6 +129,6 @@ impl Account {
     }
 
     pub(super) fn handle_new_limit(&mut self) {
-        (self.ceiling, self.refusal_count, self.minority_remainder) = (0, 0, None);
+        (self.ceiling, self.refusal_count) = (0, 0);
     }
 }

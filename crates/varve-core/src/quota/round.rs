@@ -110,42 +110,10 @@ fn start_round(context: &mut Context) {
     send_message(context, peers, QuotaMessage::LevelRequest { round_id, keys: requests });
 }
 
-/// Returns the count of unreachable shards, if they are at least half and may serve without this one.
-pub(super) fn count_missing_majority(context: &Context) -> usize {
-    let membership = &context.membership;
-    let all_shards = membership.get_all_shards();
-    let missing_count = (all_shards - membership.get_reachable()).len();
-    let is_minority = !membership.has_replicas() && 2 * missing_count >= all_shards.len();
-    if is_minority { missing_count } else { 0 }
-}
-
-/// Leaves the unreachable shards their share of the remainder, if this one is in a minority.
-fn update_withheld_amount(context: &mut Context, key: QuotaKey) {
-    let missing_count = count_missing_majority(context);
-    let Context { quotas, database, membership, active_version, .. } = context;
-    let Some(limit) = quotas.limits.find_value(key) else { return };
-    let account = quotas.accounts.entry(key).or_default();
-    account.withheld_amount = 0;
-    if missing_count == 0 {
-        return;
-    }
-    let is_first = account.minority_remainder.is_none();
-    let level = database.namespace.usage.get_level(key);
-    let present_remainder = clamp_amount(account.compute_max_level(limit) - level);
-    let remainder = *account.minority_remainder.get_or_insert(present_remainder);
-    account.withheld_amount =
-        i128::from(remainder) * missing_count as i128 / membership.get_all_shards().len() as i128;
-    if is_first && *active_version >= 6 {
-        let peers = membership.get_reachable();
-        send_message(context, peers, QuotaMessage::MinorityRemainder { key, remainder });
-    }
-}
-
 fn finish_round(context: &mut Context, is_conclusive: bool) {
-    let Round { requests, claims, start_time, .. } =
-        context.quotas.round.take().expect("a round is running");
-    requests.iter().for_each(|request| update_withheld_amount(context, request.key));
     let quotas = &mut context.quotas;
+    let Round { requests, claims, start_time, .. } =
+        quotas.round.take().expect("a round is running");
     for (LevelRequest { key, .. }, claim) in requests.into_iter().zip(claims) {
         if let Some(limit) = quotas.limits.find_value(key) {
             quotas.accounts.entry(key).or_default().finish_round(

@@ -7,7 +7,8 @@ use futures::future::join_all;
 use varve_client::{Client, Error, ExtentKind, File, OpenOptions};
 use varve_cluster::testing::expect_failure;
 use varve_proto::{
-    AttributeChanges, Credentials, Errno, LayoutRequest, MetadataServerId, Node, QuotaId, ShardId,
+    AttributeChanges, Credentials, DirectoryHandle, Errno, LayoutRequest, MetadataServerId, Node,
+    QuotaId, ShardId,
 };
 use varve_sim::{
     Cluster, ClusterConfig, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED,
@@ -558,43 +559,53 @@ fn dead_server_stops_no_other_shard_and_learns_the_limits_that_it_missed() {
     }
 }
 
-#[test]
-fn half_of_the_shards_use_half_of_the_remainder_during_a_partition() {
+/// Starts a cluster without replicas whose shards know that 100 inodes remain. Returns a directory on each.
+fn start_with_known_remainder() -> (Cluster, [DirectoryHandle; 4]) {
     let mut cluster = start_with_project(1, 1);
-    set_limits(&mut cluster, PROJECT, None, Some(109));
+    set_limits(&mut cluster, PROJECT, None, Some(5));
     let directories = [0, 1, 2, 3].map(|index| {
-        cluster.create_file(&format!("/project/{index}/first"));
         let path = format!("/project/{index}");
+        assert_eq!(fill_directory(&mut cluster, &format!("{path}/refused")), 0);
         cluster.run_task(0, async move |it| it.resolve_directory(path).await.unwrap())
     });
-    // Each shard learns the others' usage.
-    set_limits(&mut cluster, PROJECT, None, Some(9));
-    (0..4).for_each(|index| _ = fill_directory(&mut cluster, &format!("/project/{index}/none")));
-    set_limits(&mut cluster, PROJECT, None, Some(109));
-    let set_partition = |cluster: &mut Cluster, is_blocked| {
-        for (source, destination) in (0..4).flat_map(|it| (0..4).map(move |other| (it, other))) {
-            if source / 2 != destination / 2 {
-                let [source, destination] =
-                    [source, destination].map(|index| Machine::Server(MetadataServerId(index)));
-                cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked });
-            }
-        }
+    set_limits(&mut cluster, PROJECT, None, Some(105));
+    (cluster, directories)
+}
+
+/// Like [`fill_directory`], without the shards of a path.
+fn fill_resolved_directory(cluster: &mut Cluster, directory: DirectoryHandle) -> u64 {
+    let refusal = (0..).find_map(|count| {
+        let name = create_name(&format!("file-{count}"));
+        Some((cluster.run_change(build_create(directory, name)).err()?, count))
+    });
+    let (error, count) = refusal.unwrap();
+    assert_eq!(error, Errno::EDQUOT);
+    count
+}
+
+#[test]
+fn shard_gets_the_whole_remainder_however_many_servers_are_down() {
+    for dead_count in 1..4 {
+        let (mut cluster, directories) = start_with_known_remainder();
+        (1..=dead_count)
+            .for_each(|it| cluster.apply_fault(Fault::KillServer(MetadataServerId(it))));
         cluster.run_for(5 * SECOND);
-    };
-    let fill_shard = |cluster: &mut Cluster, index: usize, prefix: &str| {
-        let refusal = (0..).find_map(|count| {
-            let name = create_name(&format!("{prefix}-{count}"));
-            Some((cluster.run_change(build_create(directories[index], name)).err()?, count))
-        });
-        let (error, count) = refusal.unwrap();
-        assert_eq!(error, Errno::EDQUOT);
-        count
-    };
-    set_partition(&mut cluster, true);
-    assert_eq!([0, 1, 2, 3].map(|index| fill_shard(&mut cluster, index, "split")), [50, 0, 50, 0]);
-    set_partition(&mut cluster, false);
-    cluster.run_task(0, async |client| client.unlink("/project/2/first").await.unwrap());
-    assert_eq!(fill_shard(&mut cluster, 0, "healed"), 1);
+        assert_eq!(fill_resolved_directory(&mut cluster, directories[0]), 100, "{dead_count} down");
+    }
+}
+
+#[test]
+fn both_sides_of_a_partition_together_stay_within_the_limit() {
+    let (mut cluster, directories) = start_with_known_remainder();
+    for (first, second) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
+        cluster.set_blocked(get_machine(first), get_machine(second), true);
+    }
+    cluster.run_for(5 * SECOND);
+    let counts = [0, 2].map(|index| fill_resolved_directory(&mut cluster, directories[index]));
+    expect_failure("quota-partition", || {
+        anyhow::ensure!(counts[0] + counts[1] <= 100, "the sides create {counts:?} of 100 files");
+        Ok(())
+    });
 }
 
 #[test]
