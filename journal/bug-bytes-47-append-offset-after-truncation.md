@@ -22,7 +22,14 @@ the notice once it has the lock. The truncation then returns, its node gives up 
 A lock range with `SEEK_END` uses the size without the file's lock, and SETLK shows only the resulting range. It was wrong until the truncating node had written back its pages.
 
 **Lock ranges.** The mount cannot delay that call before the kernel has computed the range. But the kernel keeps no copy of a FUSE lock, so the mount may grant another range. It reads `l_whence` from the caller's memory, and
-computes the range again from the file's size. That takes a thread, so it does so only on an open file whose kernel size has ever been too large. Untraceable and 32-bit callers keep the kernel's range.
+computes the range again from the file's size. That takes a thread, so it does so only on an open file whose kernel size has ever been too large. Untraceable callers keep the kernel's range.
 `lock_from_the_end_follows_the_truncation_of_a_file_that_both_mounts_map` got the start 300 for 100.
 
 **Test.** `append_offset_follows_the_truncation_of_a_file_that_both_mounts_map` got the offset 310 for 110 in its first round.
+
+## 32-bit and untraceable callers
+
+The mount now also decodes i386's `flock` and `flock64`. `i386_lock_from_the_end_follows_the_truncation_of_a_file_that_both_mounts_map` got the start 295 for 95.
+
+An untraceable caller stays open. Its request is the same for `SEEK_END` and `SEEK_SET`, and does not say when the kernel has read the size. So the only safe answer is `ENOLCK` for each partial range, and for each partial unlock,
+once the size has been too large. That was not built: on a user's mount under Yama every caller is untraceable, and SQLite and MPI-IO, which use only `SEEK_SET`, would then fail and keep their locks.

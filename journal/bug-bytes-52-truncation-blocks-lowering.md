@@ -18,9 +18,16 @@ The model permitted any failure after a write had raised the size above a runnin
 It is refused only if the kernel's size has been read back above a running lowering, a READ is running, and 250 ms have passed. The mount first queues its own `lseek` at the file's lock, because a repetition
 would otherwise arrive before the second lowering, each time. The model now permits no failed read, and 450,000 seeds of each configuration pass. Without the refusal, seed 6,468 fails.
 
-**Still open: a writer that stays runnable.** Every writer of the model soon slept, sent a request or exited, and each of those ends the wait for its reply. With `has_busy_writers`, 69 of 400,000 runs fail a read, first at seed 11,954.
+**A writer that stays runnable.** Every writer of the model soon slept, sent a request or exited, and each of those ends the wait for its reply. With `has_busy_writers`, 69 of 400,000 runs failed a read, first at seed 11,954.
 In the four that were traced, another node's truncation is below the end of a write whose reply is not yet proven. A short READ waits for that proof, the proof for the file's lock, and the lock's holder, an `lseek`, for the READ.
-The mount answers the READ only if the writer sleeps. It was not reproduced on a mount. The expected failure is `read_succeeds_beside_a_busy_writer_and_a_truncation`.
+The mount answered the READ only if the writer slept. It was not reproduced on a mount.
+
+The mount now waits until that thread sleeps or has used two more clock ticks, as it does for [a preempted reader](bug-bytes-51-preempted-reader.md). The file has no page meanwhile, so the rest of the write takes microseconds.
+The wait costs up to 20 ms of that thread's CPU time, and only in this cycle. `read_succeeds_beside_a_busy_writer_and_a_truncation` passes seeds 0 to 999,999, and `wait_for_progress_ends_although_the_thread_never_sleeps` tests the wait on a real thread.
+The first version of the model let that wait end only while the thread computed. It failed within 10,000 seeds, because the model does not count a thread that waits for a later request as asleep.
+Seed 181,090 then failed through the model's scheduler, which skipped 10 s although a timer of the mount was due.
+
+**Still open:** a read of one page that waits for a node which shrinks and extends the file. It was not attempted again.
 
 ## An old owner (bytes-53)
 

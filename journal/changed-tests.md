@@ -237,3 +237,7 @@ because that create may have left it a lease: four of about 1,100 seeds showed s
 
 It was not in 0.3.0, and asserted the early `EDQUOT` that [broke Q4](bug-quota-partition.md). It went with that rule. Its bound on the sum is now an expected failure,
 `both_sides_of_a_partition_together_stay_within_the_limit`, and `shard_gets_the_whole_remainder_however_many_servers_are_down` asserts Q4.
+
+### A busy writer in the mount's model
+
+`read_succeeds_beside_a_busy_writer_and_a_truncation` was an expected failure, and [now passes](bug-bytes-52-truncation-blocks-lowering.md). The model's `Action::ReadStatus` waits for the writer, as the mount's does.

@@ -186,6 +186,9 @@ impl OpenFiles {
                 open_flags.insert(FopenFlags::FOPEN_DIRECT_IO);
             }
         }
+        if !is_read_only {
+            reference.file.record_writable_open();
+        }
         let handle = self.handles.insert_handle(OpenFile {
             file,
             is_read_only,

@@ -3,6 +3,7 @@
 //! The kernel waits uninterruptibly for a request that the mount has read. If the process is killed,
 //! that wait ends only when `/dev/fuse` is closed, so the waiting thread must not keep it open.
 
+mod call_permit;
 mod pool;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 
+pub(crate) use self::call_permit::CallPermit;
 pub(crate) use self::pool::OwnThreadPool;
 use crate::restart::gate::begin_own_call;
 

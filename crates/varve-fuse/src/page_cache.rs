@@ -58,6 +58,7 @@ pub(crate) use self::truncation::TruncationEffect;
 pub(crate) use self::write_back::{OWN_HANDLE, WriteBackMode};
 pub(crate) use self::write_call::{WriteCall, WriteRequest, WrittenBytes};
 use crate::attributes::ReplyAttributes;
+use crate::own_thread::CallPermit;
 use crate::restart::gate::wait_for_gate;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
@@ -355,7 +356,7 @@ impl PageCache {
                     self.context.inode_directory.release_mount();
                 }
                 (
-                    Vec::from_iter(table.open_files.values().map(|(file, _)| file.clone())),
+                    Vec::from_iter(table.open_files.values().map(|(file, _)| Arc::downgrade(file))),
                     table.closed_files.has_changes(),
                 )
             };
@@ -364,7 +365,12 @@ impl PageCache {
             } else if files.is_empty() && !has_changes {
                 self.work_signal.notified().await;
             }
-            files.into_iter().for_each(CachedFile::start_refresh);
+            for file in files {
+                // The calls that programs wait for must not queue behind those for all files.
+                drop(CallPermit::acquire_permit().await);
+                wait_for_gate(false).await;
+                file.upgrade().into_iter().for_each(CachedFile::start_refresh);
+            }
         }
     }
 }

@@ -13,6 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use bytes::Buf;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 pub(crate) use self::transfer::{AppendFlag, ReadCall};
@@ -162,20 +163,24 @@ impl SystemCall {
         commands.contains(&(self.arguments[1] as i32))
     }
 
-    /// Returns `l_start` and `l_len`, if this is a native `fcntl` whose range is relative to the end of the file.
+    /// Returns `l_start` and `l_len`, if this is an `fcntl` whose range is relative to the end of the file.
     pub(crate) async fn find_range_from_end(self) -> Option<(i64, i64)> {
-        if self.number != libc::SYS_fcntl || self.is_32_bit {
+        if self.number != libc::SYS_fcntl {
             return None;
         }
-        let (memory, address) = (CallerMemory { thread_id: self.thread_id }, self.arguments[2]);
-        // `l_type` and `l_whence` share the first word of a `flock`.
-        let mut words = [[0; 8]; 3];
-        let read_words =
-            move |_| memory.read_bytes(address, words.as_flattened_mut()).map(|()| words);
-        let result = tokio::task::spawn_blocking(move || run_on_own_thread(read_words)).await;
-        let [[_, _, low, high, ..], start, length] = result.ok()?.ok()?.ok()?;
-        (i32::from(i16::from_ne_bytes([low, high])) == libc::SEEK_END)
-            .then(|| (i64::from_ne_bytes(start), i64::from_ne_bytes(length)))
+        let (memory, [_, command, address, ..]) =
+            (CallerMemory { thread_id: self.thread_id }, self.arguments);
+        let (start_offset, field_bytes) =
+            if self.is_32_bit { compat::get_i386_lock_layout(command) } else { (8, 8) };
+        let mut bytes = vec![0; start_offset + 2 * field_bytes];
+        let read_bytes = move |_| memory.read_bytes(address, &mut bytes).map(|()| bytes);
+        let result = tokio::task::spawn_blocking(move || run_on_own_thread(read_bytes)).await;
+        let bytes = result.ok()?.ok()?.ok()?;
+        let mut fields =
+            bytes[start_offset..].chunks(field_bytes).map(|mut it| it.get_int_ne(field_bytes));
+        // `l_whence` follows `l_type`.
+        let whence = i16::from_ne_bytes([bytes[2], bytes[3]]);
+        fields.next().zip(fields.next()).filter(|_| i32::from(whence) == libc::SEEK_END)
     }
 
     /// Returns the last component of the path that this call creates, unless it is an `open` or a rename.

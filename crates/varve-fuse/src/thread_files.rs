@@ -6,9 +6,12 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use rustc_hash::FxHashMap;
+use rustix::process::{Resource, getrlimit};
 
 /// For each thread of the mount.
-const MAX_OPEN_FILE_COUNT: usize = 256;
+const MAX_OPEN_FILE_COUNT: u64 = 256;
+/// Each thread keeps at most `RLIMIT_NOFILE` divided by this.
+const DESCRIPTOR_LIMIT_DIVISOR: u64 = 32;
 
 thread_local! {
     static OPEN_FILES: RefCell<FxHashMap<(u32, ThreadFile), File>> = RefCell::default();
@@ -28,7 +31,11 @@ impl ThreadFile {
             // A file belongs to one thread, not to its ID, so it fails after that thread's exit.
             if let Some(Ok(byte_count)) = files.get(&key).map(|file| file.read_at(buffer, 0)) {
                 return Ok(byte_count);
-            } else if files.len() >= MAX_OPEN_FILE_COUNT {
+            }
+            let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+            if files.len() as u64
+                >= MAX_OPEN_FILE_COUNT.min(descriptor_limit / DESCRIPTOR_LIMIT_DIVISOR)
+            {
                 files.clear();
             }
             let file_name = match self {

@@ -62,3 +62,54 @@ def append_record(descriptor, record):
 "#;
     mounts.run_contents_script(&[function, CONCURRENT_APPEND_SCRIPT].concat());
 }
+
+/// The kernel keeps the earlier size while the truncating mount has a dirty page.
+#[test]
+fn i386_lock_from_the_end_follows_the_truncation_of_a_file_that_both_mounts_map() {
+    let Some(mounts) = MountedCluster::start_for_mappings() else { return };
+    mounts.run_script(
+        r#"
+gcc -m32 -nostdlib -static -x assembler -o "$LOCAL/program" - <<'END'
+EXIT = 1; READ = 3; WRITE = 4; FCNTL = 55; FCNTL64 = 221; F_SETLK = 6; F_SETLK64 = 13
+F_WRLCK = 1; SEEK_END = 2; LOCKED_FILE = 0; CHANNEL = 1
+.macro make_call number, first, second=$0, third=$0
+    mov \first, %ebx; mov \second, %ecx; mov \third, %edx; mov \number, %eax; int $0x80
+.endm
+.macro set_lock number, command, lock
+    make_call $READ, $CHANNEL, $byte, $1
+    make_call \number, $LOCKED_FILE, \command, \lock
+    make_call $WRITE, $CHANNEL, $byte, $1
+.endm
+.data
+short_lock: .short F_WRLCK, SEEK_END; .long -5, 10, 0
+long_lock: .short F_WRLCK, SEEK_END; .quad -50, -20; .long 0
+byte: .byte 0
+.text
+.globl _start
+_start:
+    set_lock $FCNTL, $F_SETLK, $short_lock
+    set_lock $FCNTL64, $F_SETLK64, $long_lock
+    make_call $READ, $CHANNEL, $byte, $1
+    make_call $EXIT, $0
+END
+"#,
+    );
+    mounts.run_contents_script(
+        r#"
+import socket, subprocess
+write_file("file", bytes(300))
+descriptor, locker = os.open("file", os.O_RDWR), os.open(f"{SECOND}/file", os.O_RDWR)
+local, remote = mmap.mmap(descriptor, 0), mmap.mmap(locker, 0)
+channel, program_channel = socket.socketpair()
+with subprocess.Popen([f"{os.environ['LOCAL']}/program"], stdin=locker, stdout=program_channel), channel:
+    for search_start, search_length, expected_range in (0, 0, (95, 10)), (0, 90, (30, 20)):
+        os.ftruncate(descriptor, 300)
+        local[0] = remote[1]
+        os.ftruncate(descriptor, 100)
+        channel.send(b"x"), channel.recv(1)
+        request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, search_start, search_length, 0)
+        actual_range = struct.unpack("hhqqi4x", fcntl.fcntl(descriptor, fcntl.F_GETLK, request))[2:4]
+        assert actual_range == expected_range, actual_range
+"#,
+    );
+}

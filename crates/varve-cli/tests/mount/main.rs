@@ -32,6 +32,7 @@ mod leased_pages;
 mod listings;
 mod local_access;
 mod locks;
+mod many_files;
 mod mapped_buffers;
 mod mappings;
 mod monitoring;

@@ -238,3 +238,40 @@ assert read_file("file") == b"old body"
 "#,
     );
 }
+
+/// The mount does not know the kernel's size at these opens.
+#[test]
+fn first_io_uring_write_after_a_change_and_an_open_is_at_its_offset() {
+    run_ring_script(
+        r#"
+RWF_NOAPPEND = 0x20
+changes = [lambda name: os.truncate(name, 20), lambda name: os.chmod(f"{SECOND}/{name}", 0o600),
+           lambda name: os.truncate(f"{SECOND}/{name}", 20)]
+for index in range(18):
+    write_file(f"{SECOND}/{index}", b"0123456789"), os.stat(str(index))
+    changes[index % 3](str(index))
+    is_append = index % 2
+    descriptor = os.open(str(index), os.O_WRONLY | os.O_APPEND * is_append)
+    result = write_with_ring(descriptor, b"ab", 3, RWF_NOAPPEND * is_append)
+    expected = (-errno.EOPNOTSUPP, b"0123456789") if is_append else (2, b"012ab56789")
+    assert (result, read_file(str(index)).rstrip(b"\0")) == expected, (index, result)
+"#,
+    );
+}
+
+#[test]
+fn sendfile_to_a_direct_descriptor_is_not_refused_beside_another_mounts_appends() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_contents_script(
+        r#"
+write_file("file", b"")
+source = os.memfd_create("source")
+os.write(source, b"x")
+descriptor, appender = os.open("file", os.O_WRONLY | os.O_DIRECT), os.open(f"{SECOND}/file", os.O_WRONLY | os.O_APPEND)
+with repeat_calls(lambda: os.write(appender, b"y")):
+    for _ in range(200):
+        os.lseek(descriptor, 0, os.SEEK_END)
+        assert os.sendfile(descriptor, source, 0, 1) == 1
+"#,
+    );
+}

@@ -13,7 +13,7 @@ use tokio::io::unix::AsyncFd;
 use super::{discard_standard_streams, get_thread_id, unshare_descriptors};
 use crate::restart::gate::begin_own_call;
 
-const MAX_IDLE_THREAD_COUNT: usize = 8;
+const MAX_IDLE_THREAD_COUNT: usize = super::call_permit::PERMIT_COUNT;
 
 type PoolCall = Box<dyn FnOnce() -> io::Result<()> + Send>;
 

@@ -21,7 +21,12 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 impl CachedFile {
     pub(super) fn start_action(self: &Arc<Self>, action: Action) {
-        let mut task = Box::pin(self.clone().perform_action(action));
+        self.start_task(self.clone().perform_action(action));
+    }
+
+    /// Runs `task` on this thread until it waits, and then on the runtime.
+    pub(super) fn start_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let mut task = Box::pin(task);
         let runtime = &self.context.runtime;
         let _runtime_context = runtime.enter();
         // A lease may answer at once.
@@ -66,14 +71,17 @@ impl CachedFile {
             Action::ReadStatus { id, writer } => {
                 let is_sent =
                     |sequence: Sequence| self.sent_write_sequence.load(Acquire) >= sequence;
-                let is_asleep = |thread_id| {
-                    use ThreadState::{Asleep, Exited, Exiting};
-                    matches!(ThreadState::read_state(thread_id), Asleep | Exiting | Exited)
+                // Without pages, the rest of a write takes far less than a clock tick.
+                let has_progressed = match writer.filter(|(_, sequence)| is_sent(*sequence)) {
+                    Some((thread_id, _)) => {
+                        Box::pin(ThreadState::wait_for_progress(thread_id)).await
+                    }
+                    None => false,
                 };
-                let is_asleep =
-                    writer.is_some_and(|(thread_id, it)| is_sent(it) && is_asleep(thread_id));
                 let result = context.inode_directory.read_status(number, None).await;
-                self.end_kernel_action(|state| state.inode.record_status(id, result, is_asleep));
+                self.end_kernel_action(|state| {
+                    state.inode.record_status(id, result, has_progressed)
+                });
             }
             Action::WaitForLock { id } => {
                 while context.notifier.wait_for_inode_lock(number).await.is_err() {

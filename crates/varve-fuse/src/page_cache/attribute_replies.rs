@@ -137,7 +137,7 @@ impl CachedFile {
     pub(super) fn start_refresh(self: Arc<Self>) {
         self.update(|state| state.inode.request_lock_wait());
         if !self.is_refreshing.swap(true, Relaxed) {
-            tokio::spawn(async move {
+            self.clone().start_task(async move {
                 if let Err(error) = self.refresh_pages().await {
                     tracing::debug!(number = self.number.0, %error, "cannot refresh an open file");
                 }
@@ -156,6 +156,11 @@ impl CachedFile {
         self.refresh_state(Purpose::Open, false).await?;
         let inode = &self.state.lock().inode;
         Ok((inode.has_had_read(), inode.has_unknowable_size()))
+    }
+
+    /// Precedes the reply that gives the kernel a writable handle.
+    pub(crate) fn record_writable_open(&self) {
+        self.state.lock().inode.record_writable_open();
     }
 
     /// Precedes the subscription for a CREATE by `thread_id`.

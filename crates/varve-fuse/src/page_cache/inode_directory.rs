@@ -21,7 +21,8 @@ use crate::block_mount::remount_device;
 use crate::durability::LossReporter;
 use crate::mount_point::MountPoint;
 use crate::own_thread::{
-    get_thread_id, is_own_thread, move_to_own_thread, run_on_own_thread, run_with_descriptor,
+    CallPermit, get_thread_id, is_own_thread, move_to_own_thread, run_on_own_thread,
+    run_with_descriptor,
 };
 
 /// `O_NONBLOCK` avoids a wait for a program's `F_SETLEASE`.
@@ -191,6 +192,9 @@ impl InodeDirectory {
         flags: OFlags,
         call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T> + Send + 'static,
     ) -> Result<Option<T>, Errno> {
+        let mut permit = CallPermit::acquire_permit().await;
+        let thread_id = Arc::new(OnceLock::new());
+        let shared_thread_id = thread_id.clone();
         let mount_point = self.get_mount_point().clone();
         let cloned_mount = self.cloned_mount.lock().clone();
         let open_and_call = move |cloned_mount: Option<&OwnedFd>| {
@@ -203,12 +207,19 @@ impl InodeDirectory {
         };
         let task = tokio::task::spawn_blocking(move || {
             let mount = cloned_mount.as_deref();
-            let result =
-                run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |_| open_and_call(mount));
+            let result = run_with_descriptor(mount.map(AsRawFd::as_raw_fd), |thread_id| {
+                shared_thread_id.get_or_init(|| thread_id);
+                open_and_call(mount)
+            });
             Self::close_mount(cloned_mount);
             result
         });
-        match task.await {
+        let result = tokio::select! {
+            biased;
+            result = task => result,
+            never = permit.release_if_blocked(|| thread_id.get().copied()) => match never {},
+        };
+        match result {
             Ok(Ok(Ok(output))) => Ok(Some(output)),
             Ok(Ok(Err(SystemErrno::NOENT | SystemErrno::ACCESS))) => Ok(None),
             _ => Err(Errno::EIO),

@@ -70,8 +70,8 @@ pub(super) enum Action {
     RequestAttributes {
         id: Sequence,
     },
-    /// Reads the state of `writer`, if the reply to that request has been sent, and then the kernel's
-    /// cached attributes: `record_status`.
+    /// Waits until `writer` sleeps or has returned, if the reply to that request has been sent. Then reads
+    /// the kernel's cached attributes: `record_status`.
     ReadStatus {
         id: Sequence,
         writer: Option<(u32, Sequence)>,
@@ -246,6 +246,7 @@ impl InodeState {
     /// `count` is 1 before the reply to an open, and -1 at the release.
     pub(super) fn count_handle(&mut self, kind: HandleKind, count: isize) {
         let was_leased = self.needs_lease();
+        self.lock.awaits_writable_open |= kind.is_writable && self.handles.writable == 0;
         self.handles.all += count;
         self.handles.readable += count * isize::from(kind.is_readable);
         self.handles.writable += count * isize::from(kind.is_writable);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use fuser::{INodeNo, Notifier};
 use varve_proto::Errno;
 
-use crate::own_thread::{OwnThreadPool, is_blocked_in};
+use crate::own_thread::{CallPermit, OwnThreadPool, is_blocked_in};
 
 const FUSE_NOTIFY_STORE: i32 = 4;
 const BLOCKED_RAISE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -66,13 +66,28 @@ impl KernelNotifier {
         self.0.get().expect("`attach_mount` precedes the first request")
     }
 
+    /// Like [`OwnThreadPool::run_call`], with a [`CallPermit`].
+    async fn run_call<F: Future<Output = ()>>(
+        &self,
+        call: impl FnOnce() -> io::Result<()> + Send + 'static,
+        detach: impl FnOnce(u32) -> F,
+    ) -> Result<(), Errno> {
+        let permit = &mut CallPermit::acquire_permit().await;
+        let watch_call = async |thread_id| {
+            tokio::select! {
+                () = detach(thread_id) => {}
+                never = permit.release_if_blocked(move || Some(thread_id)) => match never {},
+            }
+        };
+        self.get_connection().threads.run_call(call, watch_call).await.map_err(|_| Errno::EIO)
+    }
+
     async fn send_notification(
         &self,
         send: impl FnOnce(&Notifier) -> io::Result<()> + Send + 'static,
     ) -> Result<(), Errno> {
-        let Connection { notifier, threads, .. } = self.get_connection();
-        let notifier = notifier.clone();
-        threads.run_call(move || send(&notifier), |_| pending()).await.map_err(|_| Errno::EIO)
+        let notifier = self.get_connection().notifier.clone();
+        self.run_call(move || send(&notifier), |_| pending()).await
     }
 
     /// Makes the kernel discard the attributes in the replies to its pending GETATTR and LOOKUP
@@ -87,8 +102,7 @@ impl KernelNotifier {
     ///
     /// The notification then waits for a running READ of the last page. It sleeps nowhere else.
     pub(super) async fn raise_size(&self, number: INodeNo, size: u64) -> Result<(), Errno> {
-        let Connection { device, threads, .. } = self.get_connection();
-        let device = *device;
+        let device = self.get_connection().device;
         let announce = move || {
             announce_store(device, number, size - 1);
             Ok(())
@@ -99,7 +113,7 @@ impl KernelNotifier {
                 return;
             }
         };
-        threads.run_call(announce, wait_until_blocked).await.map_err(|_| Errno::EIO)
+        self.run_call(announce, wait_until_blocked).await
     }
 
     /// Returns when the call that holds the lock of the file `number` has released it. The kernel takes

@@ -3,8 +3,6 @@
 //! A read finds a page, and then reads the size. It takes no lock, and does not sleep in between. So the size
 //! may rise above the padding of a dropped page only after each such thread has slept or has run.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 
@@ -12,9 +10,6 @@ use super::MappingMode;
 use super::cached_file::CachedFile;
 use crate::thread_state::ThreadState;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// An `execve` blocks the read of a state, and may itself wait for the file.
-const STATE_TIMEOUT: Duration = Duration::from_millis(100);
 /// Threads that have exited are removed at this count, and then at twice the count that has remained.
 const MIN_CLEANUP_COUNT: usize = 1024;
 
@@ -42,20 +37,6 @@ impl CachedFile {
     /// Performs `Action::WaitForReaders`.
     pub(super) async fn wait_for_readers(&self) {
         let thread_ids = self.state.lock().reading_threads.thread_ids.clone();
-        join_all(thread_ids.into_iter().map(wait_for_progress)).await;
-    }
-}
-
-/// Returns once `thread_id` has slept or has run since this call.
-async fn wait_for_progress(thread_id: u32) {
-    let mut start_tick_count = None;
-    while ThreadState::is_runnable(thread_id) {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        let read = tokio::task::spawn_blocking(move || ThreadState::read_state(thread_id));
-        if let Ok(Ok(state)) = tokio::time::timeout(STATE_TIMEOUT, read).await
-            && !state.may_be_preempted(&mut start_tick_count)
-        {
-            return;
-        }
+        join_all(thread_ids.into_iter().map(ThreadState::wait_for_progress)).await;
     }
 }

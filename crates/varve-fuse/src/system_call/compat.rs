@@ -30,6 +30,7 @@ fn convert_i386_number(number: i64) -> i64 {
         38 | 302 => super::FLAGLESS_RENAME_NUMBERS[0],
         #[cfg(target_arch = "x86_64")]
         39 => libc::SYS_mkdir,
+        55 | 221 => libc::SYS_fcntl,
         #[cfg(target_arch = "x86_64")]
         83 => libc::SYS_symlink,
         93 | 194 => libc::SYS_ftruncate,
@@ -61,6 +62,14 @@ fn convert_i386_number(number: i64) -> i64 {
         439 => libc::SYS_faccessat2,
         _ => UNKNOWN_NUMBER,
     }
+}
+
+/// Returns the offset of `l_start` in the `flock` or `flock64` of an i386 `fcntl` with `command`, and the
+/// bytes of that field and of `l_len`.
+pub(super) fn get_i386_lock_layout(command: u64) -> (usize, usize) {
+    let has_short_offsets =
+        [libc::F_GETLK, libc::F_SETLK, libc::F_SETLKW].contains(&(command as i32));
+    (4, if has_short_offsets { 4 } else { 8 })
 }
 
 impl SystemCall {

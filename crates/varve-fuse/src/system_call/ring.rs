@@ -7,7 +7,8 @@ use super::SystemCall;
 use crate::call_stack::has_any_function;
 
 /// One of these is on the stack of a write or truncation that the system call itself makes.
-const CALL_FUNCTIONS: [&str; 3] = ["vfs_write", "aio_write", "notify_change"];
+const CALL_FUNCTIONS: [&str; 4] =
+    ["vfs_write", "aio_write", "iter_file_splice_write", "notify_change"];
 
 /// Returns whether `descriptor` of `thread_id` is known to be open for writing.
 pub(super) fn is_writable(thread_id: u32, descriptor: i32) -> bool {

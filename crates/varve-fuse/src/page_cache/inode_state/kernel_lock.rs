@@ -65,6 +65,9 @@ pub(super) struct KernelLock {
     is_hold_queued: bool,
     pub(super) has_failed_hold: bool,
     is_waiting: bool,
+    /// The kernel has got none of the writable handles yet, so no write has read a size.
+    #[serde(default)]
+    pub(super) awaits_writable_open: bool,
 }
 
 impl KernelLock {
@@ -117,6 +120,11 @@ impl InodeState {
             self.size.settle_reply(self.sequence);
         }
         (self.lock.continuation, self.lock.keeps_lease) = (None, false);
+    }
+
+    /// Precedes the reply that gives the kernel a writable handle.
+    pub(in crate::page_cache) fn record_writable_open(&mut self) {
+        self.lock.awaits_writable_open = false;
     }
 
     /// Follows the release of the last writable handle.
@@ -255,7 +263,8 @@ impl InodeState {
     }
 
     pub(super) fn advance_lock(&mut self) {
-        if self.handles.writable == 0 && self.size.operation.is_none() {
+        let has_writer = self.handles.writable > 0 && !self.lock.awaits_writable_open;
+        if !has_writer && self.size.operation.is_none() {
             self.size.earlier.clear();
         }
         if self.lock.needs_hold && !self.lock.is_holding {

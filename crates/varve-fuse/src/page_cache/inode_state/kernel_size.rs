@@ -263,12 +263,12 @@ impl InodeState {
         &mut self,
         id: Sequence,
         result: Result<Option<KernelStatus>, Errno>,
-        is_writer_asleep: bool,
+        has_writer_progressed: bool,
     ) {
         (self.size.is_reading_status, self.size.poll_time) = (false, self.timer.now);
         let status = self.check_own_call(result).filter(|_| id > self.size.change_sequence);
         status.inspect(|status| self.apply_status(id, *status));
-        self.finish_inspection(id, status.is_some() && is_writer_asleep);
+        self.finish_inspection(id, status.is_some() && has_writer_progressed);
     }
 
     fn check_own_call(

@@ -84,11 +84,15 @@ fn run_seed(seed: u64, options: Options, is_traced: bool) {
     programs::check_final_state();
 }
 
-/// `VARVE_MODEL_SEEDS` has the first seed and the count of seeds, as in `5000+100000`.
 fn run_seeds(options: Options) {
+    run_seed_range(options, DEFAULT_SEED_COUNT);
+}
+
+/// `VARVE_MODEL_SEEDS` has the first seed and the count of seeds, as in `5000+100000`.
+fn run_seed_range(options: Options, default_seed_count: u64) {
     let parse_seeds = |text: String| text.split('+').map(|it| it.parse().unwrap()).collect();
     let seeds: Vec<u64> =
-        std::env::var("VARVE_MODEL_SEEDS").map_or(vec![0, DEFAULT_SEED_COUNT], parse_seeds);
+        std::env::var("VARVE_MODEL_SEEDS").map_or(vec![0, default_seed_count], parse_seeds);
     for seed in seeds[0]..seeds[0] + seeds[1] {
         if std::panic::catch_unwind(|| run_seed(seed, options, false)).is_err() {
             _ = std::panic::catch_unwind(|| run_seed(seed, options, true));
@@ -161,13 +165,9 @@ fn preempted_reader_gets_no_padding_beside_an_overtaken_write() {
     });
 }
 
-/// A known issue, so this is an expected failure.
 #[test]
-#[should_panic(expected = "a call has failed")]
 fn read_succeeds_beside_a_busy_writer_and_a_truncation() {
-    (0..100_000).for_each(|seed| {
-        run_seed(seed, Options { has_busy_writers: true, ..DEFAULT_OPTIONS }, false)
-    });
+    run_seed_range(Options { has_busy_writers: true, ..DEFAULT_OPTIONS }, 100_000);
 }
 
 #[test]

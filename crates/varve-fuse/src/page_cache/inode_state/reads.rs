@@ -328,10 +328,10 @@ impl InodeState {
         false
     }
 
-    pub(super) fn finish_inspection(&mut self, id: Sequence, is_writer_asleep: bool) {
+    pub(super) fn finish_inspection(&mut self, id: Sequence, has_writer_progressed: bool) {
         if self.reads.inspection == Some(Inspection::Running(id)) {
             self.end_inspection();
-            self.reads.inspection = is_writer_asleep.then_some(Inspection::Blocked);
+            self.reads.inspection = has_writer_progressed.then_some(Inspection::Blocked);
         }
     }
 }

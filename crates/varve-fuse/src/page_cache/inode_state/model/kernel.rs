@@ -43,7 +43,7 @@ pub(super) struct Kernel {
     pub(super) is_truncating: bool,
     /// Set until the reply to a truncation has been applied.
     pub(super) blocks_write_back: bool,
-    is_locked: bool,
+    pub(super) lock_holder_id: Option<u32>,
     /// The indexes in `pages` of those in the file, by page number. A reader may still have another.
     mapping: BTreeMap<u64, usize>,
     pub(super) pages: Vec<Page>,
@@ -63,7 +63,7 @@ impl Kernel {
             version: 0,
             is_truncating: false,
             blocks_write_back: false,
-            is_locked: false,
+            lock_holder_id: None,
             mapping: BTreeMap::new(),
             pages: Vec::new(),
             waits: BTreeMap::new(),
@@ -75,7 +75,7 @@ impl Kernel {
     pub(super) fn is_asleep(&self, thread_id: u32) -> bool {
         self.waits.get(&thread_id).is_some_and(|wait| match *wait {
             Wait::Page(index) => self.pages[index].is_locked,
-            Wait::Inode => self.is_locked,
+            Wait::Inode => self.lock_holder_id.is_some(),
             Wait::Exit => true,
         })
     }
@@ -143,11 +143,11 @@ pub(super) fn exit_thread() {
 
 pub(super) async fn lock_inode() {
     sleep_on(Wait::Inode).await;
-    with_world(|world| world.kernel.is_locked = true);
+    with_world(|world| world.kernel.lock_holder_id = Some(world.scheduler.get_task_id()));
 }
 
 pub(super) async fn unlock_inode() {
-    take_step(|world| world.kernel.is_locked = false).await;
+    take_step(|world| world.kernel.lock_holder_id = None).await;
 }
 
 pub(super) async fn invalidate_pages(range: Range<u64>) {

@@ -36,6 +36,7 @@ impl Mount {
             HandleKind { is_readable: true, is_writable: true, is_cached, dirties_pages },
             1,
         );
+        state.record_writable_open();
         // A first READ that arrives while the size is lowered may fail.
         state.lease.is_mapped = options.is_mapped && !options.has_long_stalls;
         state.pages.has_had_read = state.lease.is_mapped;
@@ -148,13 +149,20 @@ async fn perform_action(action: Action) {
             update(|state| state.record_statx(id, Ok(status))).await
         }
         Action::ReadStatus { id, writer } => {
-            let is_asleep = take_step(|world| {
-                writer.is_some_and(|(id, it)| {
-                    world.mount.sent_write_sequence >= it && world.kernel.is_asleep(id)
+            let writer =
+                take_step(|world| writer.filter(|(_, it)| world.mount.sent_write_sequence >= *it))
+                    .await;
+            if let Some((thread_id, sequence)) = writer {
+                // A thread that has returned or has sent a request sleeps or uses CPU time.
+                wait_until(|World { kernel, mount, .. }| {
+                    kernel.is_asleep(thread_id)
+                        || mount.state.lock.request_sequence > sequence
+                        || kernel.lock_holder_id != Some(thread_id)
                 })
-            });
-            let (is_asleep, status) = (is_asleep.await, read_kernel_status().await);
-            update(|state| state.record_status(id, Ok(status), is_asleep)).await
+                .await;
+            }
+            let status = read_kernel_status().await;
+            update(|state| state.record_status(id, Ok(status), writer.is_some())).await
         }
         Action::WaitForLock { id } => {
             kernel::lock_inode().await;

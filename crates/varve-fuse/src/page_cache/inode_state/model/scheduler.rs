@@ -134,8 +134,8 @@ pub(super) fn run_tasks() {
         let is_finished = with_world(|world| {
             let (scheduler, deadline) = (&mut world.scheduler, world.mount.deadline);
             scheduler.nanoseconds += STEP_NANOSECONDS;
-            deadline.inspect(|deadline| _ = scheduler.has_reached(*deadline));
-            let wake_time = scheduler.wake_time.take();
+            let is_due = deadline.is_some_and(|deadline| scheduler.has_reached(deadline));
+            let wake_time = scheduler.wake_time.take().filter(|_| !is_due);
             let max_stall = if world.options.has_long_stalls { 10_000 } else { 10 }
                 * NANOSECONDS_PER_MILLISECOND;
             let is_stalled = |time: &u64| *time < scheduler.nanoseconds + max_stall;
