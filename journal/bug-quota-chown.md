@@ -19,4 +19,4 @@ A truncation that gave `EDQUOT` forgot its lease, whose abort then erased the co
 
 It stays for the open lease term, and not for the 10 s of a running node. The node may be paused and have buffered that many bytes, whose writes have returned.
 Freeing the allowance sooner lets their commit exceed the limit, and refusing the commit loses them. After the term the shard frees it all the same, since a dead node's lease has no other end.
-So a node that returns later can exceed the limit, by the bytes that it had buffered. `varve evict` ends both cases.
+So a node that returns later can exceed the limit, by the bytes that it had buffered. `varve evict` ends both cases. [No rule avoids both](bug-quota-failover.md#files-45-stays-open-three-promises-conflict).

@@ -241,3 +241,6 @@ It was not in 0.3.0, and asserted the early `EDQUOT` that [broke Q4](bug-quota-p
 ### A busy writer in the mount's model
 
 `read_succeeds_beside_a_busy_writer_and_a_truncation` was an expected failure, and [now passes](bug-bytes-52-truncation-blocks-lowering.md). The model's `Action::ReadStatus` waits for the writer, as the mount's does.
+### `failover_during_concurrent_creates_keeps_the_limit`
+
+Stricter. It allowed an excess of a sixteenth of the limit, and now [requires the exact count](bug-quota-failover.md). Its seeds and workload are the same.

@@ -22,6 +22,7 @@ use crate::RootCopy;
 use crate::context::Context;
 use crate::database::Database;
 use crate::incarnation::Incarnations;
+use crate::quota::create_reservation_record;
 use crate::session::{SessionChanges, Sessions};
 use crate::store::Completion;
 use crate::{LogRecord, Replacement, StartError, StoreRequest, StoreResult, migration};
@@ -166,6 +167,12 @@ impl Checkpoint {
             append_encoded(&record, &mut records);
         }
         context.quotas.limits.export_record(&mut records);
+        let (usage, version) = (&namespace.usage, context.active_version);
+        if let Some(record) =
+            create_reservation_record(usage, version, &usage.list_reserved_files())
+        {
+            append_encoded(&record, &mut records);
+        }
         let files = namespace.file_writers.export_files();
         if !files.is_empty() {
             append_encoded(&LogRecord::FileWriters(files), &mut records);

@@ -10,9 +10,9 @@
 //!
 //! Once any byte limit exists, a client asks the file's shard for an *allowance* before it extends a
 //! file: a size up to which it may write, which counts as used. The create gives the first 64 KiB,
-//! unless the budget is low or the file is in `/`. More takes a round trip for each doubling of the
+//! unless the budget is low or the file is in `/`. More takes a round trip for each eightfold
 //! size and each 64 MiB, or for each write while it is write-shared. Such a write therefore needs that
-//! shard.
+//! shard. From format 6, an allowance is durable before its reply, so a successor counts it too.
 
 mod account;
 mod limits;
@@ -26,8 +26,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Growth, UsageTable};
 use varve_proto::{
-    Change, ChangeOutput, DataPolicy, INITIAL_ALLOWANCE_BYTES, InodeId, MonotonicTime, NewFile,
-    Node, QuotaKey, ShardId, ShardSet,
+    Change, ChangeOutput, DataPolicy, Errno, INITIAL_ALLOWANCE_BYTES, InodeId, MonotonicTime,
+    NewFile, Node, QuotaKey, ShardId, ShardSet,
 };
 use varve_txn::WaiterId;
 
@@ -38,6 +38,7 @@ pub(crate) use self::query::{list_limited_quotas, run_quota_query};
 use self::recount::RecountState;
 pub(crate) use self::recount::{UsageScan, handle_scan_step};
 use self::round::{LevelReport, LevelRequest, Round};
+use crate::LogRecord;
 use crate::context::Context;
 use crate::task::Task;
 
@@ -153,8 +154,39 @@ pub(crate) fn admit_change(
     let verdict = context.quotas.admit_growth(&namespace.usage, growth, is_local, arrival_time);
     if let (QuotaVerdict::Admit, Some((inode, size))) = (verdict, growth.reservation) {
         namespace.reserve_size(inode, size);
+        log_reservations(context, &[inode]);
     }
     verdict
+}
+
+/// Returns the record of the reservations of `files`, unless there is no file or `active_version` has no such record.
+pub(crate) fn create_reservation_record(
+    usage: &UsageTable,
+    active_version: u32,
+    files: &[InodeId],
+) -> Option<LogRecord> {
+    (active_version >= 6 && !files.is_empty())
+        .then(|| LogRecord::QuotaReservations(usage.export_reservations(files)))
+}
+
+fn log_reservations(context: &mut Context, files: &[InodeId]) {
+    let usage = &context.database.namespace.usage;
+    if let Some(record) = create_reservation_record(usage, context.active_version, files) {
+        context.outbox.append_record(&record);
+    }
+}
+
+/// Replays the allowance that a create with `result` has granted. It has no record of its own.
+#[inline]
+pub(crate) fn restore_initial_allowance(
+    context: &mut Context,
+    result: &Result<ChangeOutput, Errno>,
+) {
+    if let Ok(ChangeOutput::CreatedWithAllowance { file, .. }) = result
+        && context.active_version >= 6
+    {
+        context.database.namespace.reserve_size(file.inode, INITIAL_ALLOWANCE_BYTES);
+    }
 }
 
 /// Adds an allowance to the `output` of a one-shard `change` with `growth`, if that creates a leased
@@ -199,7 +231,8 @@ pub(crate) fn handle_tick(context: &mut Context) {
 
 /// Called every few seconds.
 pub(crate) fn run_sweep(context: &mut Context) {
-    context.database.namespace.remove_expired_reservations();
+    let files = context.database.namespace.remove_expired_reservations();
+    log_reservations(context, &files);
     context.quotas.recount.allow_retry();
     limits::compare_changed_limits(context);
 }

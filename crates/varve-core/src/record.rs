@@ -157,4 +157,6 @@ pub enum LogRecord {
     RecordingStart(Timestamp),
     /// Since version 6. It replaces the previous one.
     ClockHistory(crate::ClockHistory),
+    /// Since version 6. The quota that writers may use without asking.
+    QuotaReservations(varve_namespace::ReservationRecord),
 }

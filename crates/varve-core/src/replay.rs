@@ -226,6 +226,9 @@ impl Replay {
             LogRecord::ClockHistory(history) => self.context.clock_recorder.history = history,
             LogRecord::Usage(record) => database.namespace.usage.load_record(record),
             LogRecord::QuotaLimits(limits) => _ = self.context.quotas.limits.merge_entries(limits),
+            LogRecord::QuotaReservations(record) => {
+                database.namespace.usage.load_reservations(record)
+            }
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
             LogRecord::FileWriters(files) => {
                 let writers = &mut database.namespace.file_writers;
@@ -260,6 +263,7 @@ impl Replay {
             && let Some((request, reply)) = record.get_reply()
         {
             self.sessions.store_reply(request.id, Some((request.digest, reply)));
+            crate::quota::restore_initial_allowance(&mut self.context, &request.result);
         }
         Ok(())
     }

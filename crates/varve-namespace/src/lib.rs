@@ -70,7 +70,7 @@ pub use serving_clock::ServingState;
 pub use store::{
     ScanVisitor, StoreReader, ValueVisitor, WriteBatch, create_decode_error, scan_files, scan_queue,
 };
-pub use usage::{Growth, UsageRecord, UsageSums, UsageTable};
+pub use usage::{Growth, ReservationRecord, UsageRecord, UsageSums, UsageTable};
 pub use usage_scan::scan_usage;
 pub use validate::{PreconditionFailure, ValidationContext};
 pub use varve_proto::Xattrs;

@@ -14,7 +14,7 @@ use crate::cache::InodeKey;
 use crate::{Inode, Namespace, ReadError, StoreKey, Stripe, decode_stored_value};
 
 /// The IDs that an inode is charged to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Owners {
     uid: u32,
     gid: u32,
@@ -215,7 +215,7 @@ impl Growth {
 }
 
 /// Bytes that a file's writers may add without asking.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Reservation {
     generation: FileGeneration,
     /// `None` for a write-shared file.
@@ -257,12 +257,16 @@ impl Reservation {
     }
 }
 
+/// Replaces or removes the reservations of files. Later changes of a file update its reservation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReservationRecord(Vec<(InodeId, Option<Reservation>)>);
+
 #[derive(Default)]
 pub struct UsageTable {
     /// See [`UsageRecord::revision`].
     pub(crate) revision: u64,
     pub(crate) counters: UsageSums,
-    /// Read by planning only, and lost at a restart.
+    /// Read by planning only. Before format 6, they are lost at a restart.
     reservations: FxHashMap<InodeId, Reservation>,
     reserved_sums: UsageSums,
 }
@@ -350,8 +354,33 @@ impl UsageTable {
             epoch: fencing.epoch,
             fence_epoch,
         };
+        self.add_reservation(id, reservation);
+    }
+
+    /// File `id` must have none.
+    fn add_reservation(&mut self, id: InodeId, reservation: Reservation) {
         self.reservations.insert(id, reservation);
-        self.reserved_sums.add_usage(owners, QuotaUsage { bytes: bytes.into(), inode_count: 0 });
+        let usage = QuotaUsage { bytes: reservation.bytes.into(), inode_count: 0 };
+        self.reserved_sums.add_usage(reservation.owners, usage);
+    }
+
+    /// Returns the files that have a reservation.
+    pub fn list_reserved_files(&self) -> Vec<InodeId> {
+        self.reservations.keys().copied().collect()
+    }
+
+    /// Returns the record that restores the present reservation, or its absence, for each of `files`.
+    pub fn export_reservations(&self, files: &[InodeId]) -> ReservationRecord {
+        ReservationRecord(
+            files.iter().map(|id| (*id, self.reservations.get(id).copied())).collect(),
+        )
+    }
+
+    pub fn load_reservations(&mut self, record: ReservationRecord) {
+        for (id, reservation) in record.0 {
+            self.remove_reservation(id);
+            reservation.into_iter().for_each(|it| self.add_reservation(id, it));
+        }
     }
 
     /// Returns whether the reservation of file `id` is that of an exclusive lease.
@@ -432,7 +461,8 @@ impl Namespace {
 
     /// Drops the reservations of lease holders whose open lease has expired, and those of
     /// write-shared files that add nothing to the counters and were not renewed since the previous call.
-    pub fn remove_expired_reservations(&mut self) {
+    /// Returns their files.
+    pub fn remove_expired_reservations(&mut self) -> Vec<InodeId> {
         let is_expired = |reservation: &mut Reservation| match reservation.holder {
             Some(holder) => !self.holds.is_holder_alive(holder),
             None if reservation.is_charged && reservation.bytes > 0 => false,
@@ -440,8 +470,8 @@ impl Namespace {
         };
         let reservations = self.usage.reservations.iter_mut();
         let expired = reservations.filter_map(|(id, it)| is_expired(it).then_some(*id));
-        for id in Vec::from_iter(expired) {
-            self.usage.remove_reservation(id);
-        }
+        let files = Vec::from_iter(expired);
+        files.iter().for_each(|id| _ = self.usage.remove_reservation(*id));
+        files
     }
 }

@@ -77,6 +77,11 @@ pub const DELAYED_WRITE_SEED_OFFSETS: std::ops::Range<u64> =
 pub const STRICT_QUOTA_SEED_OFFSETS: std::ops::Range<u64> =
     60_000_000_000..DELAYED_WRITE_SEED_OFFSETS.start;
 
+/// This part of [`STRICT_QUOTA_SEED_OFFSETS`] has one metadata server, which restarts, and files with
+/// access control lists. With more, the others would stop counting the usage of one that stays down.
+pub const QUOTA_RESTART_SEED_OFFSETS: std::ops::Range<u64> =
+    65_000_000_000..STRICT_QUOTA_SEED_OFFSETS.end;
+
 const MAX_SHARD_COUNT: usize = 4;
 const OPEN_LEASE_TERM: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -112,7 +117,12 @@ pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
     run.injector.evicts_clients =
         run.has_strict_quota || EVICTION_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED));
     if run.has_strict_quota {
+        let has_restarts = QUOTA_RESTART_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED));
         run.injector.remove_quota_exceptions();
+        if has_restarts {
+            run.injector.add_metadata_server_restarts();
+            run.set_default_acl();
+        }
     }
     run.run_workload();
     run.close_files();
@@ -139,10 +149,12 @@ pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
     }
 }
 
-fn draw_config(random: &mut Rng) -> ClusterConfig {
+fn draw_config(random: &mut Rng, has_one_server: bool) -> ClusterConfig {
     let mut config = ClusterConfig::draw_config(random);
     config.server_count = config.server_count.min(MAX_SHARD_COUNT);
-    if random.draw_one_in(8) {
+    if has_one_server {
+        config.server_count = 1;
+    } else if random.draw_one_in(8) {
         config.draw_replication(random);
     }
     config.data_server_count = random.u16(1..=3);
@@ -160,7 +172,8 @@ fn draw_config(random: &mut Rng) -> ClusterConfig {
 impl FileRun {
     fn start_run(seed: u64, is_tracing: bool) -> Self {
         let mut random = Rng::with_seed(seed);
-        let mut config = ClusterConfig { is_tracing, ..draw_config(&mut random) };
+        let has_one_server = QUOTA_RESTART_SEED_OFFSETS.contains(&(seed % FIRST_REPLICATED_SEED));
+        let mut config = ClusterConfig { is_tracing, ..draw_config(&mut random, has_one_server) };
         config.select_format(seed);
         if seed.is_multiple_of(3) {
             config.min_append_streak = 1;

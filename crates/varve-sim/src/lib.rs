@@ -45,8 +45,8 @@ pub use disk::{Disk, DiskSpace, MemoryStore};
 pub use fault::Fault;
 pub use files::{
     DELAYED_WRITE_SEED_OFFSETS, EVICTION_SEED_OFFSETS, FIRST_FILE_SEED, FIRST_INLINE_SEED,
-    FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED, PUNCH_SEED_OFFSETS, STRICT_QUOTA_SEED_OFFSETS,
-    SimulatedShardAccess,
+    FIRST_MIRROR_SEED, FIRST_SNAPSHOT_SEED, PUNCH_SEED_OFFSETS, QUOTA_RESTART_SEED_OFFSETS,
+    STRICT_QUOTA_SEED_OFFSETS, SimulatedShardAccess,
 };
 pub use overload::{LoadShape, Scenario, Window};
 pub use probe::Probe;

@@ -30,8 +30,8 @@ pub(super) struct Account {
     /// The sum of the waiting requests.
     demand: i128,
     /// The latest that each peer has sent, by shard index.
-    peer_levels: Vec<Option<u64>>,
-    /// The start of the latest finished round that has omitted no peer during its failover.
+    peer_levels: Vec<u64>,
+    /// The start of the latest finished round.
     check_time: Option<MonotonicTime>,
     /// The peers' budgets have kept that round from granting the demand.
     pub(super) revokes_budgets: bool,
@@ -49,18 +49,14 @@ pub(super) struct Claim {
 }
 
 impl Account {
-    pub(super) fn has_peer_level(&self, peer: ShardId) -> bool {
-        self.peer_levels.get(peer.to_index()).is_some_and(Option::is_some)
-    }
-
     pub(super) fn set_peer_level(&mut self, peer: ShardId, level: u64) {
-        self.peer_levels.resize(self.peer_levels.len().max(peer.to_index() + 1), None);
-        self.peer_levels[peer.to_index()] = Some(level);
+        self.peer_levels.resize(self.peer_levels.len().max(peer.to_index() + 1), 0);
+        self.peer_levels[peer.to_index()] = level;
     }
 
     /// Returns the highest level that the peers' levels leave to this shard.
     fn compute_max_level(&self, limit: u64) -> i128 {
-        let levels = self.peer_levels.iter().flatten().map(|level| i128::from(*level));
+        let levels = self.peer_levels.iter().map(|level| i128::from(*level));
         i128::from(limit) - levels.sum::<i128>()
     }
 
@@ -93,11 +89,6 @@ impl Account {
         time.map(|time| time + REFUSAL_ROUND_INTERVAL).unwrap_or_default()
     }
 
-    /// Returns whether the peers' latest levels leave too little for the requests of `claim`.
-    pub(super) fn may_refuse(&self, claim: &Claim, limit: u64) -> bool {
-        claim.min_ceiling > self.compute_max_level(limit)
-    }
-
     /// Admits nothing until the round ends, so that small requests cannot starve a large one.
     pub(super) fn start_round(&mut self, level: i128, limit: u64, shard_count: usize) -> Claim {
         let min_ceiling = level + std::mem::take(&mut self.demand);
@@ -107,18 +98,10 @@ impl Account {
         Claim { min_ceiling, ceiling, peer_claim_sum: 0 }
     }
 
-    /// Without a `check_time`, the round can admit requests but refuse none.
-    pub(super) fn finish_round(
-        &mut self,
-        claim: Claim,
-        limit: u64,
-        check_time: Option<MonotonicTime>,
-    ) {
+    pub(super) fn finish_round(&mut self, claim: Claim, limit: u64, start_time: MonotonicTime) {
         self.ceiling = claim.ceiling.min(self.compute_max_level(limit) - claim.peer_claim_sum);
         self.revokes_budgets = self.ceiling < claim.min_ceiling && claim.peer_claim_sum > 0;
-        if let Some(time) = check_time
-            && self.check_time.replace(time).is_some_and(|it| time - it > REFUSAL_PAUSE)
-        {
+        if self.check_time.replace(start_time).is_some_and(|it| start_time - it > REFUSAL_PAUSE) {
             self.refusal_count = 0;
         }
     }

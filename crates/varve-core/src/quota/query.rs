@@ -8,13 +8,15 @@ use varve_proto::{
 use varve_txn::{LockMode, SendPolicy};
 
 use super::limits::set_limits;
-use super::{QuotaVerdict, wait_for_round};
+use super::{QuotaVerdict, log_reservations, wait_for_round};
 use crate::context::Context;
 use crate::message::ReadFailure;
 use crate::query::QueryTask;
 use crate::task::Task;
 
-/// The allowance of an exclusive lease exceeds the requested size by that size within these bounds, if the budget permits.
+/// The allowance of an exclusive lease exceeds the requested size by this multiple of it, within the
+/// bounds below, if the budget permits. Each request waits for a log write.
+const SPARE_FACTOR: u64 = 7;
 const MIN_SPARE_BYTES: u64 = 64 << 10;
 const MAX_SPARE_BYTES: u64 = 64 << 20;
 
@@ -58,7 +60,7 @@ pub(crate) fn run_quota_query(context: &mut Context, task: QueryTask, query: &Qu
         Err(Obstacle::Round | Obstacle::Recount) => Err(ReadFailure::Unavailable(context.id)),
     };
     let policy = match query {
-        QuotaQuery::ReserveSize { .. } => SendPolicy::Immediate,
+        QuotaQuery::ReserveSize { .. } if context.active_version < 6 => SendPolicy::Immediate,
         _ => SendPolicy::AfterSync,
     };
     task.origin.send_response(context, result, policy);
@@ -90,8 +92,9 @@ fn evaluate_query(
             return Ok(QueryOutput::Quotas(vec![(id, context.quotas.limits.create_quota(id))]));
         }
         QuotaQuery::ReserveSize { inode, generation, size } => {
-            return reserve_size(context, (inode, generation), size, arrival_time)
-                .map(QueryOutput::AllowedSize);
+            let allowed_size = reserve_size(context, (inode, generation), size, arrival_time)?;
+            log_reservations(context, &[inode]);
+            return Ok(QueryOutput::AllowedSize(allowed_size));
         }
     };
     if !context.database.namespace.usage.is_complete() {
@@ -155,7 +158,8 @@ fn reserve_size(
         // No `close` would return spare bytes, and no timeout proves that a write has not used them.
         return Ok(size);
     }
-    let spare_size = size + size.clamp(MIN_SPARE_BYTES, MAX_SPARE_BYTES);
+    let spare_size =
+        size + size.saturating_mul(SPARE_FACTOR).clamp(MIN_SPARE_BYTES, MAX_SPARE_BYTES);
     let growth = namespace.plan_reservation(inode, generation, spare_size)?;
     let allowed_size = spare_size - quotas.compute_shortfall(&namespace.usage, &growth);
     namespace.reserve_size(inode, allowed_size);

@@ -53,30 +53,17 @@ pub(super) fn advance_round(context: &mut Context) {
     }
     let Context { quotas, membership, now, .. } = context;
     let Some(round) = &mut quotas.round else { return };
-    let get_deadline = |peer: ShardId| {
-        // The peer's last level may be far too high, so it can justify no refusal.
-        let needs_level = |(LevelRequest { key, .. }, claim): (&LevelRequest, &Claim)| {
-            let account = quotas.accounts.get(key).zip(quotas.limits.find_value(*key));
-            account
-                .is_none_or(|(it, limit)| !it.has_peer_level(peer) || it.may_refuse(claim, limit))
-        };
-        match membership.is_reachable(peer) {
-            true if !quotas.late_peers.contains(peer) => round.response_deadline,
-            false if round.requests.iter().zip(&round.claims).any(needs_level) => {
-                membership.get_failover_deadline(peer)
-            }
-            _ => MonotonicTime::default(),
-        }
+    let get_deadline = |peer: ShardId| match membership.is_reachable(peer) {
+        true if quotas.late_peers.contains(peer) => MonotonicTime::default(),
+        true => round.response_deadline,
+        // Its last known level may be too high to justify a refusal, and too low to justify a budget.
+        false => membership.get_failover_deadline(peer),
     };
     let missing_peers = membership.get_all_shards() - round.answered_shards;
     round.deadline = missing_peers.iter().map(get_deadline).max().unwrap_or_default();
     if now.monotonic >= round.deadline {
         quotas.late_peers = missing_peers & membership.get_reachable();
-        let is_failing_over = |peer| {
-            !membership.is_reachable(peer) && now.monotonic < membership.get_failover_deadline(peer)
-        };
-        let is_conclusive = !missing_peers.iter().any(is_failing_over);
-        finish_round(context, is_conclusive);
+        finish_round(context);
     }
 }
 
@@ -110,17 +97,13 @@ fn start_round(context: &mut Context) {
     send_message(context, peers, QuotaMessage::LevelRequest { round_id, keys: requests });
 }
 
-fn finish_round(context: &mut Context, is_conclusive: bool) {
+fn finish_round(context: &mut Context) {
     let quotas = &mut context.quotas;
     let Round { requests, claims, start_time, .. } =
         quotas.round.take().expect("a round is running");
     for (LevelRequest { key, .. }, claim) in requests.into_iter().zip(claims) {
         if let Some(limit) = quotas.limits.find_value(key) {
-            quotas.accounts.entry(key).or_default().finish_round(
-                claim,
-                limit,
-                is_conclusive.then_some(start_time),
-            );
+            quotas.accounts.entry(key).or_default().finish_round(claim, limit, start_time);
         }
     }
     for key in std::mem::take(&mut quotas.due_keys) {

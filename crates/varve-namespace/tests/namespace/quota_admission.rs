@@ -283,7 +283,7 @@ fn each_change_adds_only_what_its_plan_asks_the_quotas_for() {
 fn allowance_of_a_shared_write_lasts_until_that_is_fenced_or_truncated() {
     for is_truncated in [false, true] {
         let mut fixture = Fixture::new(Sharing::Shared);
-        (0..3).for_each(|_| fixture.shard.namespace.remove_expired_reservations());
+        (0..3).for_each(|_| _ = fixture.shard.namespace.remove_expired_reservations());
         fixture.change_data(DataChange::RaiseBarrier);
         assert_eq!(fixture.get_level(), ALLOWED_BYTES.into());
         let change = match is_truncated {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use varve_proto::{Errno, QuotaId, STRIPE_UNIT_BYTES};
+use varve_proto::{
+    Acl, AclEntry, AclTag, DEFAULT_ACL_XATTR, Errno, Node, QuotaId, STRIPE_UNIT_BYTES, XattrChange,
+};
 
 use super::FileRun;
 use crate::fault::Fault;
@@ -19,6 +21,20 @@ impl FileRun {
         self.cluster.run_task(0, async move |client| {
             let client = client.with_timeout(None);
             client.set_quota(OWNER, Some(limit), None).await.expect("the cluster is healthy");
+        });
+    }
+
+    /// Makes each new file inherit an access control list.
+    pub(super) fn set_default_acl(&mut self) {
+        use AclTag::*;
+        let tags = [Owner, User(1001), OwningGroup, Mask, Other];
+        let acl =
+            Acl::new(&tags.map(|tag| AclEntry { tag, access: 0o7 })).expect("tags are in order");
+        self.cluster.run_task(0, async move |client| {
+            let (client, root) = (client.with_timeout(None), Node::Directory(client.get_root()));
+            let change = XattrChange::Set(acl.to_xattr());
+            let result = client.change_xattr_of(root, DEFAULT_ACL_XATTR, change).await;
+            result.expect("the cluster is healthy");
         });
     }
 

@@ -143,7 +143,8 @@ impl FileInjector {
         }
     }
 
-    /// Omits the faults that make a shard forget allowances: failovers, and nodes that return after the term.
+    /// Omits the faults after which usage may exceed a limit: shards that stay down, and nodes that return
+    /// after the term.
     pub(super) fn remove_quota_exceptions(&mut self) {
         use FaultKind::*;
         self.kinds.retain(|kind| {
@@ -157,6 +158,12 @@ impl FileInjector {
                     | ClientPause
             )
         });
+    }
+
+    /// Makes at least half of the faults restart a metadata server.
+    pub(super) fn add_metadata_server_restarts(&mut self) {
+        let kinds = [FaultKind::MetadataServerKill, FaultKind::MetadataServerPowerLoss];
+        self.kinds.extend(kinds.repeat(self.kinds.len() / 2 + 1));
     }
 
     /// Makes at least half of the faults delay packets.

@@ -13,7 +13,7 @@ use varve_proto::{
 use varve_sim::{
     Cluster, ClusterConfig, FIRST_FILE_SEED, FIRST_INLINE_SEED, FIRST_MIRROR_SEED,
     FIRST_REPLICATED_SEED, FIRST_SNAPSHOT_SEED, Fault, Machine, QUOTA_AND_ACL_SEED_OFFSETS,
-    QUOTA_SEED_OFFSETS, STRICT_QUOTA_SEED_OFFSETS,
+    QUOTA_RESTART_SEED_OFFSETS, QUOTA_SEED_OFFSETS, STRICT_QUOTA_SEED_OFFSETS,
 };
 
 use crate::file_support::{
@@ -634,12 +634,85 @@ fn failover_during_concurrent_creates_keeps_the_limit() {
         assert!(!task.is_finished());
         cluster.apply_fault(Fault::KillServer(MetadataServerId(seed as u8 % 4)));
         let create_count: u64 = cluster.finish_task(&task).into_iter().sum();
-        // The dead leader's unreported budget is at most a sixteenth of the limit.
-        assert!((2995..3000 + 3000 / 16).contains(&create_count), "{create_count}");
+        assert_eq!(create_count, 2995);
         assert_eq!(read_usage(&mut cluster, PROJECT).1, create_count + 5);
         assert_eq!(try_create(&mut cluster, "/project/last"), Err(Errno::EDQUOT.into()));
         cluster.finish_scenario();
     }
+}
+
+#[test]
+fn shard_that_is_failing_over_keeps_the_budget_that_it_has_used() {
+    let mut cluster = start_with_project(3, 1);
+    set_limits(&mut cluster, PROJECT, Some(160 * MIB), None);
+    let files = ["/project/2/file", "/project/0/file"].map(|path| {
+        cluster.run_task(0, async move |client| {
+            let file = client.create_and_open(path, 0o644).await.unwrap();
+            file.truncate(MIB).await.unwrap();
+            Rc::new(file)
+        })
+    });
+    let mut truncate_file = |index: usize, size, fault: Option<Fault>| {
+        let file = files[index].clone();
+        fault.into_iter().for_each(|fault| cluster.apply_fault(fault));
+        cluster.run_task(0, async move |_| file.truncate(size).await)
+    };
+    // It is within the budget, so no peer learns of it.
+    truncate_file(1, 5 * MIB, None).unwrap();
+    let fault = Some(Fault::KillServer(MetadataServerId(0)));
+    assert_eq!(truncate_file(0, 156 * MIB, fault), Err(Errno::EDQUOT.into()));
+    truncate_file(0, 155 * MIB, None).unwrap();
+}
+
+#[test]
+fn allowance_of_buffered_writes_counts_after_a_failover_or_restart() {
+    // A write of 1,000 bytes uses the allowance of the create.
+    for (replica_count, byte_count, has_checkpoint) in
+        [(1, 1000, false), (1, MIB, false), (1, MIB, true), (3, 1000, true), (3, MIB, false)]
+    {
+        let mut cluster = start_with_project(replica_count, 1);
+        set_limits(&mut cluster, PROJECT, Some(100 * MIB), None);
+        let [other, writer] = ["/project/0/other", "/project/0/file"].map(|path| {
+            cluster.run_task(0, async move |client| {
+                let file = client.create_and_open(path, 0o644).await.unwrap();
+                if path.ends_with("other") {
+                    // This gives the shard its budget.
+                    file.truncate(1).await.unwrap();
+                    file.truncate(0).await.unwrap();
+                }
+                Rc::new(file)
+            })
+        });
+        cluster.run_task(0, async move |_| Rc::into_inner(other).unwrap().close().await.unwrap());
+        let file = writer.clone();
+        cluster.run_task(0, async move |_| file.write_at(byte_count - 1, b"x").await.unwrap());
+        cluster.apply_fault(Fault::PauseClient(0));
+        has_checkpoint.then(|| cluster.write_checkpoint(ShardId(0)));
+        cluster.apply_fault(Fault::CutPower(MetadataServerId(0)));
+        cluster.apply_fault(Fault::StartServer(MetadataServerId(0)));
+        let extend_other = |cluster: &mut Cluster, size| {
+            cluster.run_task(1, async move |client| {
+                let file = client.open("/project/0/other", OpenOptions::WRITE).await.unwrap();
+                file.truncate(size).await
+            })
+        };
+        assert_eq!(extend_other(&mut cluster, 100 * MIB), Err(Errno::EDQUOT.into()));
+        cluster.apply_fault(Fault::ResumeClient(0));
+        cluster.run_task(0, async move |_| Rc::into_inner(writer).unwrap().close().await.unwrap());
+        extend_other(&mut cluster, 100 * MIB - byte_count).unwrap();
+        assert_eq!(read_usage(&mut cluster, PROJECT).0, 100 * MIB);
+    }
+}
+
+#[test]
+fn expired_allowance_does_not_return_at_a_restart() {
+    let (mut cluster, file) = pause_writer(true);
+    cluster.run_for(5 * OPEN_LEASE_TERM);
+    cluster.create_file("/flushes-the-log");
+    let server = file.get_handle().inode.get_owner_shard().to_unreplicated_server();
+    cluster.apply_fault(Fault::KillServer(server));
+    cluster.apply_fault(Fault::StartServer(server));
+    try_create_sparse_file(&mut cluster, 999 * MIB).unwrap();
 }
 
 #[test]
@@ -678,6 +751,13 @@ fn file_seeds_with_a_byte_limit_pass() {
 fn usage_stays_within_the_limit_beside_evictions_punches_and_snapshots() {
     for first_seed in [FIRST_FILE_SEED, FIRST_MIRROR_SEED, FIRST_INLINE_SEED, FIRST_SNAPSHOT_SEED] {
         check_seeds(first_seed + STRICT_QUOTA_SEED_OFFSETS.start, 25, &["write_got_edquot"]);
+    }
+}
+
+#[test]
+fn usage_stays_within_the_limit_beside_restarts_and_access_control_lists() {
+    for first_seed in [FIRST_FILE_SEED, FIRST_MIRROR_SEED, FIRST_INLINE_SEED, FIRST_SNAPSHOT_SEED] {
+        check_seeds(first_seed + QUOTA_RESTART_SEED_OFFSETS.start, 25, &["write_got_edquot"]);
     }
 }
 
