@@ -32,4 +32,30 @@ A model tester found these within half an hour. The tests are `restore_stays_wit
 | After `cp -a` out of a backup, each later backup failed | The copy had `trusted.varve.fields` as a plain attribute, which the backup could never read back | A backup ignores it |
 | A tree from before `project set` was restored with project 0, outside the quota | 0 was applied like any ID | 0 is applied only below a copied parent that has a project |
 | A restored file exceeded its project's limit | It joined the project after its write, and that change ignores limits | It joins before the write, for one more query |
-| Each backup to a target without `trusted.` attributes failed, once a striped directory was below the top level | A refusal by design | Such a target gets no fields, as in 0.3.0. The refusal left a site with NFS no backup that succeeds |
+| Each backup to a target without `trusted.` attributes failed, once a striped directory was below the top level | A refusal by design | The refusal left a site with NFS no backup that succeeds. Such a target then got no fields, and now has a table |
+
+## Targets without `trusted.` attributes
+
+Dropping the fields was a wrong result with status 0. `field_table.rs` keeps each value as a symbolic link that is named after the copy's own inode number.
+That key follows renames, links and the move to `removed` without any code. The expiry deletes a record with its inode, and each new inode replaces the record of its number.
+
+| Rejected option | Why |
+|---|---|
+| A list by path | Each rename must follow it, and a walk skips verified files, so it could not repair the list after an interruption |
+| A file in each directory of `current` | `current` would differ from its snapshot |
+| The source's inode number as the key | A restore would need the whole index in memory, and directories are not in it |
+
+A copy of the backup directory has other inode numbers. The table's name shows that: a restore then copies all else and exits with 1, and the next run rewrites the table for `current`.
+The old versions in that copy's `removed` lose their fields. A file system whose inode numbers change while it is mounted is not supported. Only ramfs was tried, not NFS.
+
+**Test.** `target_without_attributes_keeps_projects_immutable_flags_and_layouts`. **Cost.** One inode for each copy that has fields, on such targets only.
+
+## A repeated import and the immutable flag
+
+Model testers found that it kept a flag that the source had lost, gave `EPERM` for changed contents, and could not complete an immutable directory after a failure.
+
+The importer now clears the flag of an old copy if the source is in a backup or has fields, and sets it again if the source has it. Other sources have no such flag, so it still protects a file from them.
+A replaced file with other names gets its flag back, as does one whose copy has failed. A killed import leaves directories and linked files without it, until its repetition.
+`--delete` still refuses to remove an immutable entry. An old copy keeps its project and layout if neither the source nor a copied ancestor has any, as a tree without a project joins that of its parent.
+
+**Test.** `repeated_import_of_a_backup_follows_its_immutable_flags`. **Cost.** One query for each existing copy of a backup.

@@ -28,4 +28,12 @@ Versions that are younger than `--keep-days` are never deleted for space.
 | `.varve-1` in the source collided with a conflict's directory | The number is random |
 | A mount's socket refuses the search for data, which failed a user's restore | That reader takes holes for data |
 
-Open: the skipped sizes are apparent ones, and a diff trusts parents and link counts that a lossy recovery has left wrong.
+## Nothing expired while a directory lacked space
+
+The first of those fixes could stop a backup for good: whatever users removed to make space for the directory was protected too.
+
+If the target is full and a protected tree is due, the run now walks its snapshot, and lists the copies that lack one of their names in `current`. It deletes all of the due trees but those files.
+Asking whether the inode still exists would be cheaper, but would keep a tree that was moved out of the source. Recording failed names during the transfer would miss those of a killed run.
+Files are also skipped by their estimated data, and not by their length.
+
+**Tests.** `removed_files_expire_while_a_new_directory_lacks_space` and `full_target_takes_a_sparse_file_that_is_longer_than_a_refused_one`. **Cost.** One more walk in such a run, and one `stat` for each expired file.

@@ -5,12 +5,17 @@
 mod acl;
 pub(crate) mod backup;
 mod contents;
+mod entry_set;
+mod field_table;
 mod fields;
+mod immutable_flags;
 mod importer;
+mod listing;
 mod marker;
 mod remover;
 pub(crate) mod restore;
 mod source;
+mod source_backup;
 mod target;
 
 use std::ffi::OsStr;
@@ -220,10 +225,11 @@ async fn copy_operand(
     is_target_operand: bool,
     options: ImportOptions,
 ) -> anyhow::Result<()> {
-    let source = Source::read_local(source_path, None).await?;
+    let source = Source::read_operand(source_path).await?;
     let (is_directory, root) = (source.is_directory, client.get_root());
     ensure!(is_directory || !path.text.0.ends_with(b"/"), Errno::ENOTDIR);
     if is_directory && is_target_operand && path.resolve_directory(client).await == Ok(root) {
+        importer.immutable_flags.clear_flag(client, &source, Node::Directory(root)).await?;
         importer
             .copy_entries(&source, create_top(client, path.clone(), root, mounts).await?, true)
             .await?;
@@ -244,6 +250,7 @@ async fn copy_operand(
         return importer.copy_entry(&source, target).await;
     }
     let has_existed = target.old_node.is_some();
+    importer.immutable_flags.clear_old_flag(client, &source, &target).await?;
     let directory =
         if has_existed || options.no_target_directory || get_source_name(source_path).is_none() {
             target.ensure_directory(client, &source).await?

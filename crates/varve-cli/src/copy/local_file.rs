@@ -54,6 +54,12 @@ pub(super) struct InodeIdentity {
     birth_time: Option<SystemTime>,
 }
 
+impl InodeIdentity {
+    pub(super) fn get_inode(&self) -> u64 {
+        self.inode
+    }
+}
+
 impl From<&Metadata> for InodeIdentity {
     fn from(metadata: &Metadata) -> Self {
         Self {

@@ -40,6 +40,17 @@ def mount_target(*arguments: str) -> None:
 def read_versions(path: str) -> list[bytes]:
     """Returns the contents that `removed` has for `path`, oldest first."""
     return [open(it, "rb").read() for it in sorted(glob.glob(f"{BACKUP}/removed/*/{path}"))]
+def read_fields(top: str) -> list[list]:
+    rows = []
+    for path in list_tree(top):
+        row = [os.getxattr(path, f"system.varve.{name}", follow_symlinks=False) for name in ("project", "immutable")]
+        layout = {} if os.path.islink(path) else json.loads(run_varve("layout", "--json", path))
+        row += [layout.get(key) for key in ("default_stripe_count", "data_replica_count")]
+        rows.append(row + [layout.get(key) for key in ("stripe_count", "data_stripe_count") if os.path.isdir(path)])
+    return rows
+def set_immutable(value: int, *paths: str) -> None:
+    for path in paths:
+        os.setxattr(path, "system.varve.immutable", b"%d" % value)
 def convert_to_previous_release() -> None:
     with open(f"{BACKUP}/varve-backup.json") as file:
         state = {key: value for key, value in json.load(file).items() if key not in ("base_id", "birth_time")}
@@ -397,14 +408,6 @@ assert open(f"{BACKUP}/current/file", "rb").read() == b"2"
 fn restores_keep_projects_immutable_flags_and_layouts() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"
-def read_fields(top: str) -> list[list]:
-    rows = []
-    for path in list_tree(top):
-        row = [os.getxattr(path, f"system.varve.{name}", follow_symlinks=False) for name in ("project", "immutable")]
-        layout = {} if os.path.islink(path) else json.loads(run_varve("layout", "--json", path))
-        row += [layout.get(key) for key in ("default_stripe_count", "data_replica_count")]
-        rows.append(row + [layout.get(key) for key in ("stripe_count", "data_stripe_count") if os.path.isdir(path)])
-    return rows
 def check_restores(name: str) -> None:
     run_varve("snapshot", "create", name)
     run_varve("restore", "--snapshot", name, "source", f"{name}-restored")
@@ -475,6 +478,125 @@ run_backup()
 os.rename("source/run/file", "source/first"), os.rename("source/run", "source/run2")
 os.rename("source/.varve-1/run/secret/file", "source/second")
 run_backup()
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn target_without_attributes_keeps_projects_immutable_flags_and_layouts() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+mount_target("-t", "ramfs", "none")
+def check_restore(path: str, name: str, expected_fields: list[list]) -> None:
+    run_varve("cp", "-a", path, f"varve:{name}")
+    assert read_fields(name) == expected_fields, (name, read_fields(name), expected_fields)
+os.makedirs("source/run/plain"), write_file("source/run/plain/file", b"1"), write_file("source/run/input", b"2")
+run_varve("layout", "source/run", "--set-data-replicas", "1", "--set-default-stripe-count", "-1")
+os.mkdir("source/run/striped"), os.symlink("input", "source/run/link")
+run_varve("project", "set", "7", "source/run"), run_varve("project", "set", "0", "source/run/plain")
+set_immutable(1, "source/run/input")
+run_backup()
+check_restore(f"{BACKUP}/current", "first", read_fields("source"))
+
+os.rename("source/run", "source/moved"), set_immutable(0, "source/moved/input")
+run_varve("project", "set", "8", "source/moved/plain/file")
+assert run_backup().startswith("0 files")
+check_restore(f"{BACKUP}/current/moved", "second", read_fields("source/moved"))
+
+# A copy has other inodes, until a run has described them.
+subprocess.run(["cp", "-a", BACKUP, copy := f"{BACKUP}-2"], check=True)
+assert "has lost" in run_varve("cp", "-a", f"{copy}/current", "varve:incomplete", status=1)
+run_varve("backup", "source", copy)
+check_restore(f"{copy}/current", "third", read_fields("source"))
+
+expected_fields = read_fields("source/moved")
+shutil.rmtree("source/moved"), run_varve("backup", "source", BACKUP)
+check_restore(*glob.glob(f"{BACKUP}/removed/*/moved"), "fourth", expected_fields)
+run_varve("backup", "source", BACKUP, "--keep-days", "0")
+assert not glob.glob(f"{BACKUP}/fields/*/*/*")
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn repeated_import_of_a_backup_follows_its_immutable_flags() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+def check_import() -> None:
+    run_varve("backup", "source", BACKUP)
+    run_varve("cp", "-aT", f"{BACKUP}/current", "varve:restored")
+    assert read_fields("restored") == read_fields("source") and describe_tree("restored") == describe_tree("source")
+os.mkdir("source/directory")
+files = [f"source/{name}" for name in ("equal", "changed", "linked", "directory/file")]
+[write_file(path, b"1") for path in files], os.link("source/linked", "source/second")
+paths = [*files, "source/directory", "source"]
+set_immutable(1, *paths), check_import()
+set_immutable(0, "restored/changed"), os.link("restored/changed", "outside"), set_immutable(1, "outside")
+for value in (1, 0):
+    set_immutable(0, *paths), write_file(f"source/directory/new-{value}", b"")
+    [write_file(path, b"%d" % (value + 2)) for path in files[1:]]
+    set_immutable(value, *paths), check_import()
+assert os.getxattr("outside", "system.varve.immutable") == b"1"
+
+# Only a backup knows the flag.
+write_file(plain := os.environ["LOCAL"] + "/plain", b"other")
+assert "EPERM" in run_varve("cp", "-a", plain, "varve:outside", status=1)
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn removed_files_expire_while_a_new_directory_lacks_space() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+mount_target("-t", "tmpfs", "-o", "size=2m,nr_inodes=200", "tmpfs")
+os.mkdir("source/old"), write_file("source/result", b"earlier")
+for index in range(100):
+    os.mkdir(f"source/old/{index}")
+run_backup()
+os.makedirs(path := "source" + "/d" * 120), os.rename("source/result", f"{path}/result")
+run_varve("backup", "source", BACKUP, "--keep-days", "0", status=1)
+assert read_versions("result") == [b"earlier"]
+shutil.rmtree("source/old")
+assert run_backup("--keep-days", "0").startswith("0 files")
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn full_target_takes_a_sparse_file_that_is_longer_than_a_refused_one() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+mount_target("-t", "tmpfs", "-o", "size=4m", "tmpfs")
+write_file("source/dense", os.urandom(5 << 20)), os.mkdir("source/later")
+write_file("source/later/sparse", b"1"), os.truncate("source/later/sparse", 1 << 30)
+run_varve("backup", "source", BACKUP, status=1)
+assert os.path.getsize(f"{BACKUP}/current/later/sparse") == 1 << 30
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn restores_keep_the_entries_and_links_of_a_directory_of_several_pages() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+for index in range(600):
+    os.mkdir(f"source/{index}") if index % 10 == 0 else write_file(f"source/{index}", b"")
+os.link("source/1", "source/0/link")
+run_backup()
+run_varve("restore", "--snapshot", *os.listdir(".snapshots"), "source", "restored")
+run_varve("cp", "-a", f"{BACKUP}/current", "varve:imported")
+assert describe_tree("restored") == describe_tree("imported") == describe_tree("source")
+inodes = {entry.name: entry.inode() for entry in os.scandir("imported") if entry.name != "2"}
+os.rename("imported/2", "imported/extra")
+run_varve("cp", "-aT", "--delete", f"{BACKUP}/current", "varve:imported")
+assert describe_tree("imported") == describe_tree("source")
+assert all(os.stat(f"imported/{name}").st_ino == inode for name, inode in inodes.items())
+
+# Without the links of the index, two links are two names.
+shutil.copytree(f"{BACKUP}/index", f"{BACKUP}/copy"), shutil.rmtree(f"{BACKUP}/index"), os.rename(f"{BACKUP}/copy", f"{BACKUP}/index")
+run_varve("cp", "-a", f"{BACKUP}/current", "varve:unindexed")
+assert describe_tree("unindexed") == describe_tree("source")
 "#;
     run_backup_script(&mounts, script);
 }

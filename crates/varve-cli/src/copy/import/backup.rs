@@ -3,6 +3,7 @@
 mod changes;
 mod directory;
 mod displaced_tree;
+mod expiry;
 mod index;
 mod local_inode;
 mod short_path;
@@ -11,7 +12,7 @@ mod walk;
 
 use std::cell::OnceCell;
 use std::ffi::OsStr;
-use std::fs::DirBuilder;
+use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
@@ -39,6 +40,7 @@ use crate::repair_marker::Recoveries;
 use crate::snapshot::{create_snapshot, delete_snapshot, extend_timeout};
 use crate::text::{print_diagnostic, write_stdout};
 
+pub(super) const STATE_NAME: &str = "varve-backup.json";
 /// A run whose changes would take more memory compares all names instead.
 const MAX_CHANGE_BYTES: usize = 300 << 20;
 
@@ -97,11 +99,11 @@ fn create_snapshot_prefix() -> String {
 }
 
 /// Returns `None` for the error `kind`.
-fn permit_error<T>(kind: ErrorKind, result: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn permit_error<T>(kind: ErrorKind, result: io::Result<T>) -> io::Result<Option<T>> {
     result.map(Some).or_else(|error| if error.kind() == kind { Ok(None) } else { Err(error) })
 }
 
-fn create_private_directory(path: &Path) -> io::Result<()> {
+pub(super) fn create_private_directory(path: &Path) -> io::Result<()> {
     permit_error(ErrorKind::AlreadyExists, DirBuilder::new().mode(0o700).create(path)).map(drop)
 }
 
@@ -244,6 +246,9 @@ impl BackupRun<'_> {
         }
         let failures = transfer.finish_transfer();
         directory.sync_changes()?;
+        if failures.space_error.is_none() {
+            directory.field_table.list_foreign_tables()?.iter().try_for_each(fs::remove_dir_all)?;
+        }
         if failures.reported_count == 0 && failures.space_error.is_none() {
             self.state.copied_directory = Some(top.inode);
         }
@@ -255,17 +260,45 @@ impl BackupRun<'_> {
         failures.space_error.map_or(Ok(self.state.copied_directory.is_some()), Err)
     }
 
+    /// Returns the sorted local inodes of the copies that the base has, but `current` lacks under one
+    /// of its names. Returns `None` if the base cannot be read.
+    async fn list_unnamed_copies(&self) -> Option<Vec<u64>> {
+        let base = self.clients[0].find_snapshot(self.state.base.as_ref()?).await.ok()?;
+        let cut = base.cut.filter(|_| self.state.base_id.is_none_or(|id| id == base.id))?;
+        let reader = self.clients[0].at_snapshot(cut.epoch).ok()?;
+        let top = resolve_source(&reader, &self.source_path).await.ok()?;
+        let transfer =
+            Transfer::new(vec![reader], &self.source_path, &self.directory, &self.counts);
+        transfer.walk_trees(vec![(PathBuf::new(), top)], WalkMode::FindUnnamed).await.ok()?;
+        let mut inodes = std::mem::take(&mut *transfer.unnamed_inodes.lock());
+        inodes.sort_unstable();
+        let failures = transfer.finish_transfer();
+        (failures.reported_count == 0 && failures.space_error.is_none()).then_some(inodes)
+    }
+
+    /// Deletes what has been in `removed` for `max_age`, except the only names of renamed files. Only if
+    /// `is_target_full` does it search for those. Returns whether it has deleted anything.
+    async fn expire_files(&self, max_age: Duration, is_target_full: bool) -> Result<bool> {
+        let mut trees = self.directory.list_expired_trees(max_age)?;
+        let is_protected =
+            |tree: &(SystemTime, _)| self.state.protected_time.is_some_and(|it| tree.0 >= it);
+        let kept_inodes = match is_target_full && trees.iter().any(is_protected) {
+            true => self.list_unnamed_copies().await,
+            false => None,
+        };
+        trees.retain(|tree| kept_inodes.is_some() || !is_protected(tree));
+        self.directory.delete_expired_trees(&trees, &kept_inodes.unwrap_or_default())
+    }
+
     /// Returns whether `current` is complete.
     async fn update_and_expire(&mut self, keep_days: u16) -> Result<bool> {
         let max_age = Duration::from_hours(24) * u32::from(keep_days);
-        let expire_files =
-            |run: &Self| run.directory.expire_removed_files(max_age, run.state.protected_time);
         // After an incomplete run, `removed` may have the only names of renamed files.
         if self.state.copied_directory.is_some() {
-            expire_files(self)?;
+            self.expire_files(max_age, false).await?;
         }
         let mut result = self.update_backup().await;
-        if result.as_ref().is_err_and(is_space_error) && expire_files(self)? {
+        if result.as_ref().is_err_and(is_space_error) && self.expire_files(max_age, true).await? {
             result = self.update_backup().await;
         }
         let is_complete = result.map_err(|error| match is_space_error(&error) {
@@ -274,7 +307,7 @@ impl BackupRun<'_> {
             )),
             false => error,
         })?;
-        expire_files(self).map(|_| is_complete)
+        self.expire_files(max_age, false).await.map(|_| is_complete)
     }
 }
 
@@ -307,7 +340,9 @@ pub(crate) fn run_backup(args: BackupArgs) -> Result<ExitCode> {
                 ..State::default()
             });
             ensure!(state.source == source, "it is the backup of {}", state.source);
-            if std::mem::replace(&mut state.birth_time, birth_time) != birth_time {
+            if std::mem::replace(&mut state.birth_time, birth_time) != birth_time
+                || !directory.field_table.list_foreign_tables()?.is_empty()
+            {
                 (state.base_id, state.copied_directory) = (None, None);
             }
             if is_new {

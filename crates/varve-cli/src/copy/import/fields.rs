@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use futures::try_join;
 use rustix::fs::{XattrFlags, lgetxattr, lremovexattr, lsetxattr};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use varve_client::{Client, Error};
 use varve_proto::limits::MAX_AUTOMATIC_STRIPE_COUNT;
@@ -13,6 +14,7 @@ use varve_proto::{
     STRIPE_COUNT_XATTR, XattrChange,
 };
 
+use super::field_table::FieldTable;
 use super::target::find_xattr;
 
 /// Has [`InodeFields`] as JSON, unless they are automatic. No ordinary user can forge it.
@@ -132,24 +134,24 @@ impl InodeFields {
         Ok(())
     }
 
-    /// Stores the fields with the local inode `path`, and reads them back, unless its file system has no
-    /// `trusted.` attributes. It blocks.
-    pub(super) fn write_local(&self, path: &Path) -> anyhow::Result<()> {
+    /// Stores the fields with the local inode `path`, and reads them back. If its file system has no
+    /// `trusted.` attributes, `table` gets them. It blocks.
+    pub(super) fn write_local(&self, path: &Path, table: &FieldTable) -> anyhow::Result<()> {
         let expected_value = (!is_default(self)).then(|| serde_json::to_vec(self)).transpose()?;
         let read_value = || {
             let mut buffer = [0; MAX_VALUE_BYTES];
             lgetxattr(path, FIELDS_XATTR, &mut buffer).ok().map(|length| buffer[..length].to_vec())
         };
         if read_value() == expected_value {
-            return Ok(());
+            return Ok(table.write_record(path, None)?);
         }
         let write_value = || {
             let result = match &expected_value {
                 Some(value) => lsetxattr(path, FIELDS_XATTR, value, XattrFlags::empty()),
                 None => lremovexattr(path, FIELDS_XATTR),
             };
-            if result == Err(rustix::io::Errno::NOTSUP) {
-                return Ok(());
+            if expected_value.is_some() && matches!(result, Err(Errno::NOTSUP | Errno::PERM)) {
+                return Ok(table.write_record(path, expected_value.as_deref())?);
             }
             result?;
             ensure!(read_value() == expected_value, "it returns another value");

@@ -16,9 +16,15 @@ use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinSet;
 use varve_client::{Client, Error};
-use varve_proto::{DEFAULT_ACL_XATTR, DirectoryHandle, Errno, FileHandle, InodeId, NewFile, Node};
+use varve_proto::{
+    DEFAULT_ACL_XATTR, DirectoryEntry, DirectoryHandle, Errno, FileHandle, InodeId, Name, NewFile,
+    Node,
+};
 
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
+use super::entry_set::EntrySet;
+use super::immutable_flags::{ImmutableFlags, set_flag};
+use super::listing::{ListingPage, read_cluster_page};
 use super::remover::{CopyRemover, grant_owner_access};
 use super::source::{InodeVersion, Omissions, Source, SourceIdentity};
 use super::target::{TEMPORARY_PREFIX, Target, find_xattr};
@@ -36,6 +42,16 @@ const MAX_DIRECTORY_TASK_COUNT: usize = 512;
 /// The copy that the names of a file share.
 type LinkedCopy = (InodeVersion, Arc<OnceCell<FileHandle>>);
 
+/// How the names of an old copy of a directory relate to those of its source.
+#[derive(Default)]
+struct OldEntries {
+    /// Those that the copy has are marked.
+    source_names: EntrySet,
+    covered_names: Vec<Name>,
+    /// The entries to remove.
+    extra_entries: Vec<DirectoryEntry>,
+}
+
 pub(super) struct Importer {
     clients: Vec<Client>,
     resolver: OperandResolver,
@@ -48,8 +64,7 @@ pub(super) struct Importer {
     claimed_inodes: Mutex<FxHashSet<InodeId>>,
     remover: Arc<TreeWalker<CopyRemover>>,
     changed_ownership_count: AtomicUsize,
-    /// The copies of immutable sources. The flag would refuse their further names and entries.
-    immutable_copies: Mutex<Vec<(Node, PathBuf)>>,
+    pub immutable_flags: ImmutableFlags,
     pub failures: Arc<Failures>,
     progress: ProgressBar,
 }
@@ -77,7 +92,7 @@ impl Importer {
             linked_files: Mutex::default(),
             claimed_inodes: Mutex::default(),
             changed_ownership_count: AtomicUsize::new(0),
-            immutable_copies: Mutex::default(),
+            immutable_flags: ImmutableFlags::default(),
             remover: TreeWalker::with_progress(
                 &workers,
                 Arc::new(CopyRemover),
@@ -91,18 +106,12 @@ impl Importer {
 
     /// Call this after the last copy.
     pub(super) async fn finish_copies(&self) -> anyhow::Result<ExitCode> {
-        let set_flag = async |(node, path): (Node, PathBuf)| {
-            let result = match self.select_client().set_immutable(node, true).await {
-                Err(Error::Errno(errno)) => self.check_omissions(Omissions {
-                    attributes: Vec::new(),
-                    ownership: vec![format!("the immutable flag: {errno}")],
-                }),
-                result => result.map_err(Into::into),
-            };
-            self.check_result(&path, result)
+        let finish_node = async |(node, path): (Node, PathBuf)| {
+            let result = set_flag(self.select_client(), node).await.map_err(Into::into);
+            self.check_result(&path, result.and_then(|it| self.check_omissions(it)))
         };
-        let copies = std::mem::take(&mut *self.immutable_copies.lock());
-        stream::iter(copies).map(Ok).try_for_each_concurrent(MAX_FILE_COUNT, &set_flag).await?;
+        let nodes = self.immutable_flags.take_remaining_nodes(&self.claimed_inodes.lock());
+        stream::iter(nodes).map(Ok).try_for_each_concurrent(MAX_FILE_COUNT, &finish_node).await?;
         if let count @ 1.. = self.changed_ownership_count.load(Ordering::Relaxed) {
             print_diagnostic(format_args!(
                 "varve: {count} copies have another owner or group, or lack a project or an immutable flag, which only root can keep"
@@ -111,10 +120,9 @@ impl Importer {
         Ok(self.failures.get_exit_code())
     }
 
-    fn record_copy(&self, source: &Source, node: Node) {
-        if source.fields.is_some_and(|fields| fields.is_immutable) {
-            self.immutable_copies.lock().push((node, source.path.clone()));
-        }
+    async fn copy_flag(&self, client: &Client, source: &Source, node: Node) -> anyhow::Result<()> {
+        let omissions = self.immutable_flags.copy_flag(client, source, node).await?;
+        omissions.map_or(Ok(()), |omissions| self.check_omissions(omissions))
     }
 
     fn select_client(&self) -> &Client {
@@ -144,12 +152,14 @@ impl Importer {
         mut target: Target,
     ) -> anyhow::Result<()> {
         let client = self.select_client();
-        if target.old_node.is_some() {
-            target.refresh_old_node(client).await?;
-        }
-        let has_old_directory = target.old_node.is_some_and(|node| node.is_directory());
+        let old_node = target.old_node;
+        let has_old_directory = old_node.is_some_and(|node| node.is_directory());
+        self.immutable_flags.clear_old_flag(client, source, &target).await?;
         if source.is_directory {
             let directory = target.ensure_directory(client, source).await?;
+            if !has_old_directory {
+                self.immutable_flags.record_replacement(old_node, Node::Directory(directory));
+            }
             let client =
                 &if has_old_directory { target.require_old_node(client) } else { client.clone() };
             self.copy_entries(
@@ -188,12 +198,14 @@ impl Importer {
             anyhow::Ok(file)
         };
         let file = *first_copy.get_or_try_init(|| ensure_contents).await?;
-        if let Some(omissions) = new_omissions {
-            self.record_copy(source, Node::File(file));
-            self.check_omissions(omissions)?;
-            check_unchanged(source).await?;
-        } else if target.old_node != Some(Node::File(file)) {
+        if new_omissions.is_none() && target.old_node != Some(Node::File(file)) {
             client.change(target.create_link(file)).await?;
+        }
+        self.immutable_flags.record_replacement(old_node, Node::File(file));
+        if let Some(omissions) = new_omissions {
+            let flag_result = self.copy_flag(client, source, Node::File(file)).await;
+            flag_result.and(self.check_omissions(omissions))?;
+            check_unchanged(source).await?;
         }
         ensure!(!is_version_new, "the source changed after another of its names was copied");
         Ok(())
@@ -223,7 +235,8 @@ impl Importer {
         may_inherit_acl: bool,
     ) -> anyhow::Result<()> {
         let node = Node::Directory(directory);
-        self.record_copy(source, node);
+        self.immutable_flags.record_replacement(None, node);
+        self.copy_flag(client, source, node).await?;
         let attributes =
             if has_existed { Some(client.get_attributes_of(node).await?) } else { None };
         self.check_omissions(
@@ -298,6 +311,43 @@ impl Importer {
         }
     }
 
+    /// Compares the old copy `parent` with `source`. `page` is the first of `source`, before and after.
+    async fn read_old_entries(
+        &self,
+        client: &Client,
+        (source, page): (&Source, &mut ListingPage),
+        parent: &Directory,
+    ) -> anyhow::Result<OldEntries> {
+        let (mut result, has_one_page) = (OldEntries::default(), page.is_last());
+        loop {
+            page.entries.iter().for_each(|(name, _)| result.source_names.insert_key(name));
+            if !page.advance_page().await? {
+                break;
+            }
+        }
+        check_location(client, parent).await?;
+        let mut reader = client.read_directory_of(parent.handle).await?;
+        while let entries = read_cluster_page(&mut reader).await?
+            && !entries.is_empty()
+        {
+            let covered_names = parent.list_covered_names(&entries).await?;
+            result.extra_entries.extend(entries.into_iter().filter(
+                |DirectoryEntry { name, node }| {
+                    let is_temporary = !node.is_directory()
+                        && name.as_bytes().starts_with(TEMPORARY_PREFIX.as_bytes());
+                    !result.source_names.mark_key(name)
+                        && (self.options.delete || is_temporary)
+                        && !covered_names.contains(name)
+                },
+            ));
+            result.covered_names.extend(covered_names);
+        }
+        if !has_one_page {
+            *page = ListingPage::read_first_page(source).await?;
+        }
+        Ok(result)
+    }
+
     pub(super) fn copy_entries(
         self: &Arc<Self>,
         source: &Arc<Source>,
@@ -306,51 +356,53 @@ impl Importer {
     ) -> BoxFuture<'static, anyhow::Result<()>> {
         let (importer, source) = (self.clone(), source.clone());
         Box::pin(async move {
-            let (client, mut entries) = (importer.select_client(), source.list_entries().await?);
-            let mut old_nodes = FxHashMap::default();
-            if has_existed {
-                check_location(client, &parent).await?;
-                let reader = client.read_directory_of(parent.handle).await?;
-                let old_entries = reader.collect_entries().await?;
-                let covered_names = parent.list_covered_names(&old_entries).await?;
-                old_nodes.extend(old_entries.into_iter().map(|entry| (entry.name, entry.node)));
-                for name in covered_names {
-                    old_nodes.remove(&name);
-                    entries.retain(|entry| entry.0 != name);
-                    let path = source.path.join(std::ffi::OsStr::from_bytes(name.as_bytes()));
-                    importer.check_result(&path, Err(anyhow!(COVERED_COPY_MESSAGE)))?;
-                }
+            let client = importer.select_client();
+            let mut page = ListingPage::read_first_page(&source).await?;
+            let OldEntries { source_names, covered_names, extra_entries } = match has_existed {
+                true => importer.read_old_entries(client, (&source, &mut page), &parent).await?,
+                false => OldEntries::default(),
+            };
+            for name in &covered_names {
+                let path = source.path.join(std::ffi::OsStr::from_bytes(name.as_bytes()));
+                importer.check_result(&path, Err(anyhow!(COVERED_COPY_MESSAGE)))?;
             }
             let directory = Node::Directory(parent.handle);
             // The entries inherit them. `finish_directory` reports a refusal.
             _ = source.copy_fields(client, directory).await?;
             let may_inherit_acl = find_xattr(client, directory, DEFAULT_ACL_XATTR).await?.is_some();
-            let mut tasks = JoinSet::new();
-            for (name, is_directory) in entries {
-                let target = Target {
-                    parent: parent.clone(),
-                    old_node: old_nodes.remove(&name),
-                    name,
-                    may_inherit_acl,
-                    is_parent_private: !has_existed,
-                };
-                importer
-                    .start_task(&mut tasks, &source, target, Task::Copy { is_directory })
-                    .await?;
-            }
-            for (name, node) in old_nodes {
-                let is_temporary = !node.is_directory()
-                    && name.as_bytes().starts_with(TEMPORARY_PREFIX.as_bytes());
-                if importer.options.delete || is_temporary {
-                    let target = Target {
-                        parent: parent.clone(),
-                        name,
-                        old_node: Some(node),
-                        may_inherit_acl,
-                        is_parent_private: false,
-                    };
-                    importer.start_task(&mut tasks, &source, target, Task::Remove).await?;
+            let create_target = |name, old_node| Target {
+                parent: parent.clone(),
+                name,
+                old_node,
+                may_inherit_acl,
+                is_parent_private: !has_existed,
+            };
+            let (mut tasks, mut entries) = (JoinSet::new(), Vec::new());
+            loop {
+                let deferred_count = entries.len();
+                entries.append(&mut page.entries);
+                // Subdirectories wait for the last page, so that no ancestor holds a descriptor.
+                let start_index = if page.is_last() { 0 } else { deferred_count };
+                for (name, is_directory) in entries.split_off(start_index) {
+                    if is_directory && !page.is_last() {
+                        entries.push((name, is_directory));
+                    } else if !covered_names.contains(&name) {
+                        let task = Task::Copy {
+                            is_directory,
+                            has_old_node: source_names.is_marked(&name),
+                        };
+                        importer
+                            .start_task(&mut tasks, &source, create_target(name, None), task)
+                            .await?;
+                    }
                 }
+                if !page.advance_page().await? {
+                    break;
+                }
+            }
+            for DirectoryEntry { name, node } in extra_entries {
+                let target = create_target(name, Some(node));
+                importer.start_task(&mut tasks, &source, target, Task::Remove).await?;
             }
             while let Some(result) = tasks.join_next().await {
                 result??;
@@ -364,12 +416,12 @@ impl Importer {
         self: &Arc<Self>,
         tasks: &mut JoinSet<anyhow::Result<()>>,
         source_directory: &Arc<Source>,
-        target: Target,
+        mut target: Target,
         task: Task,
     ) -> anyhow::Result<()> {
         let permit = match task {
             // A directory never waits for a permit, because its ancestors hold some.
-            Task::Copy { is_directory: true } => {
+            Task::Copy { is_directory: true, .. } => {
                 self.directory_permits.clone().try_acquire_owned().ok()
             }
             _ => Some(self.file_permits.clone().acquire_owned().await?),
@@ -381,8 +433,11 @@ impl Importer {
             let _permit = permit;
             let run_task = async {
                 match task {
-                    Task::Copy { .. } => {
+                    Task::Copy { has_old_node, .. } => {
                         let source = source_directory.read_entry(&target.name, &path).await?;
+                        if has_old_node {
+                            target.refresh_old_node(importer.select_client()).await?;
+                        }
                         importer.copy_entry(&source, target).await
                     }
                     Task::Remove => {
@@ -406,7 +461,7 @@ impl Importer {
 
 #[derive(Clone, Copy)]
 enum Task {
-    Copy { is_directory: bool },
+    Copy { is_directory: bool, has_old_node: bool },
     Remove,
 }
 

@@ -1,7 +1,6 @@
 //! The attributes of one inode, which is local or in a snapshot, and their transfer to its copy.
 
-use std::fs::{self, Metadata};
-use std::os::unix::ffi::OsStrExt;
+use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,18 +15,22 @@ use varve_proto::{
 };
 
 use super::acl;
+use super::field_table::FieldTable;
 use super::fields::{FIELDS_XATTR, InodeFields};
+use super::source_backup::SourceBackup;
 use crate::copy::local_file::{
-    InodeIdentity, Xattrs, get_descriptor_path, is_placement_xattr, open_entry, open_known_path,
-    read_special_file, read_xattrs,
+    InodeIdentity, Xattrs, is_placement_xattr, open_entry, read_special_file, read_xattrs,
 };
 
 pub(super) struct Source {
     pub path: PathBuf,
     pub origin: Origin,
     pub is_directory: bool,
+    /// Omits the link in the index of a backup.
     pub link_count: u64,
     pub size: u64,
+    /// An estimate. It is 0 for a local file.
+    pub hole_bytes: u64,
     pub access_time: Timestamp,
     pub modify_time: Timestamp,
     pub change_time: Timestamp,
@@ -38,6 +41,8 @@ pub(super) struct Source {
     pub xattrs: Xattrs,
     /// `None` if the copy inherits them from its parent.
     pub fields: Option<InodeFields>,
+    /// The backup that contains it.
+    backup: Option<Arc<SourceBackup>>,
     /// Its parent is copied too, and has a project.
     is_parent_in_project: bool,
     /// Describes what no copy can have.
@@ -97,7 +102,12 @@ impl Source {
     pub(super) async fn read_entry(&self, name: &Name, path: &Path) -> anyhow::Result<Arc<Self>> {
         let mut entry = match self.origin {
             Origin::Local(identity) => {
-                Self::read_local(path, Some((self.path.clone(), identity))).await?
+                let (path, parent) = (path.to_owned(), Some((self.path.clone(), identity)));
+                let backup = self.backup.clone();
+                spawn_blocking(|| {
+                    Self::add_backup(Self::read_local_blocking(path, parent)?, backup)
+                })
+                .await??
             }
             Origin::Snapshot(ref client, Node::Directory(parent)) => {
                 Self::read_in_snapshot(client, path, client.stat_at(parent, name.clone()).await?)
@@ -105,22 +115,61 @@ impl Source {
             }
             Origin::Snapshot(..) => bail!(Errno::ENOTDIR),
         };
-        let source = Arc::get_mut(&mut entry).expect("it is not shared yet");
+        let source = Self::get_unshared(&mut entry);
         // A backup omits the defaults, which the parent's fields would otherwise replace.
         source.fields = source.fields.or(self.fields.map(|it| it.create_entry_defaults()));
         source.is_parent_in_project = self.fields.is_some_and(|it| it.project != 0);
         Ok(entry)
     }
 
-    /// `parent` is `None` for an operand.
-    pub(super) async fn read_local(
-        path: &Path,
-        parent: Option<(PathBuf, InodeIdentity)>,
-    ) -> anyhow::Result<Arc<Self>> {
+    pub(super) async fn read_operand(path: &Path) -> anyhow::Result<Arc<Self>> {
         let path = path.to_owned();
-        spawn_blocking(move || Self::read_local_blocking(path, parent)).await?
+        let read_source = move || {
+            let mut source = Self::read_local_blocking(path.clone(), None)?;
+            let backup = SourceBackup::find_backup(&path, path.symlink_metadata()?.dev())?;
+            if let Some(backup) = &backup
+                && !backup.field_table.list_foreign_tables()?.is_empty()
+            {
+                let omission = "the projects, immutable flags and layouts, which a copy of a backup without `trusted.` attributes has lost";
+                Self::get_unshared(&mut source).omissions.push(omission.into());
+            }
+            Self::add_backup(source, backup.map(Arc::new))
+        };
+        spawn_blocking(read_source).await?
     }
 
+    pub(super) fn get_unshared(source: &mut Arc<Self>) -> &mut Self {
+        Arc::get_mut(source).expect("it is not shared yet")
+    }
+
+    /// It blocks.
+    fn add_backup(
+        mut source: Arc<Self>,
+        backup: Option<Arc<SourceBackup>>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let Some(backup) = backup else { return Ok(source) };
+        let inode = Self::get_unshared(&mut source);
+        inode.read_field_record(&backup.field_table)?;
+        inode.link_count -= u64::from(backup.has_index_links && inode.link_count > 1);
+        inode.backup = Some(backup);
+        Ok(source)
+    }
+
+    /// Gives a local inode the fields that `table` has for it. It blocks.
+    pub(super) fn read_field_record(&mut self, table: &FieldTable) -> anyhow::Result<()> {
+        if let (Origin::Local(identity), None) = (&self.origin, self.fields) {
+            let value = table.read_record(identity.get_inode())?;
+            self.fields = value.map(|value| serde_json::from_slice(&value)).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the source cannot have that flag.
+    pub(super) fn get_immutable_flag(&self) -> Option<bool> {
+        self.fields.map(|fields| fields.is_immutable).or(self.backup.as_ref().map(|_| false))
+    }
+
+    /// `parent` is `None` for an operand.
     pub(super) fn read_local_blocking(
         path: PathBuf,
         parent: Option<(PathBuf, InodeIdentity)>,
@@ -166,6 +215,7 @@ impl Source {
             is_directory: metadata.is_dir(),
             link_count: metadata.nlink(),
             size: metadata.len(),
+            hole_bytes: 0,
             access_time: convert_time(metadata.atime(), metadata.atime_nsec()).0,
             modify_time,
             change_time: get_local_version(&metadata).2,
@@ -173,6 +223,7 @@ impl Source {
             special_file,
             xattrs,
             fields,
+            backup: None,
             is_parent_in_project: false,
             omissions,
         }
@@ -213,6 +264,7 @@ impl Source {
             is_directory: node.is_directory(),
             link_count: attributes.link_count.into(),
             size: attributes.size,
+            hole_bytes: attributes.hole_bytes,
             access_time: attributes.access_time,
             modify_time: attributes.modify_time,
             change_time: attributes.change_time,
@@ -220,6 +272,7 @@ impl Source {
             special_file,
             xattrs,
             fields: Some(fields),
+            backup: None,
             is_parent_in_project: false,
             omissions: Vec::new(),
         }))
@@ -291,31 +344,6 @@ impl Source {
             result => result?,
         }
         Ok(omissions)
-    }
-
-    /// Returns each name in this directory, and whether it is a directory.
-    pub(super) async fn list_entries(&self) -> anyhow::Result<Vec<(Name, bool)>> {
-        let (path, identity) = match self.origin {
-            Origin::Local(identity) => (self.path.clone(), identity),
-            Origin::Snapshot(ref client, Node::Directory(directory)) => {
-                let entries = client.read_directory_of(directory).await?.collect_entries().await?;
-                return Ok(entries
-                    .into_iter()
-                    .map(|it| (it.name, it.node.is_directory()))
-                    .collect());
-            }
-            Origin::Snapshot(..) => bail!(Errno::ENOTDIR),
-        };
-        let describe_entry = |entry: fs::DirEntry| {
-            Ok((Name::new(entry.file_name().as_bytes())?, entry.file_type()?.is_dir()))
-        };
-        let list_entries = move || {
-            let directory = open_known_path(&path, identity)?;
-            fs::read_dir(get_descriptor_path(&directory))?
-                .map(|entry| describe_entry(entry?))
-                .collect()
-        };
-        spawn_blocking(list_entries).await?
     }
 
     /// Gives `node` every attribute that it can have. No step grants an access that neither its old

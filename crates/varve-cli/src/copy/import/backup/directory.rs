@@ -5,6 +5,7 @@
 //! | `current` | The copy |
 //! | `removed/TIME` | What the run at that time took out of `current` |
 //! | `index` | See [`Index`] |
+//! | `fields` | See [`FieldTable`] |
 //! | `staging` | Unfinished files, and the reserve |
 //! | `staging/renamed` | Renamed entries between their two names, under their old paths |
 //!
@@ -15,6 +16,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -24,9 +26,9 @@ use varve_proto::InodeId;
 use super::displaced_tree::DisplacedTree;
 use super::index::Index;
 use super::short_path::ShortPath;
-use super::{State, create_private_directory, is_space_error, permit_error};
+use super::{STATE_NAME, State, create_private_directory, is_space_error, permit_error};
+use crate::copy::import::field_table::FieldTable;
 
-const STATE_NAME: &str = "varve-backup.json";
 const RENAMED_PATH: &str = "staging/renamed";
 /// The reserve has several files, because a target can also lack inodes.
 const RESERVE_FILE_COUNT: u64 = 16;
@@ -35,12 +37,13 @@ const MAX_RESERVE_BYTES: u64 = 1 << 20;
 const RESERVE_DIVISOR: u64 = 64;
 
 pub(super) struct BackupDirectory {
-    path: PathBuf,
+    pub path: PathBuf,
     /// Holds the lock that excludes other runs.
     file: File,
     /// Precedes the times of this run's directories in `removed`.
     pub start_time: SystemTime,
     pub index: Index,
+    pub field_table: Arc<FieldTable>,
     removed: DisplacedTree,
     pub renamed: DisplacedTree,
 }
@@ -76,13 +79,16 @@ impl BackupDirectory {
         // NFS locks only files that are open for writing.
         let file = File::create(path.join(format!("{STATE_NAME}.lock")))?;
         file.try_lock().context("another run may be using it")?;
+        let field_table = Arc::new(FieldTable::open(path)?);
+        let create_tree = |top| DisplacedTree::new(top, path.join("current"), field_table.clone());
         Ok(Self {
             path: path.into(),
             file,
             start_time: SystemTime::now() - Duration::from_millis(1),
             index: Index { path: path.join("index") },
-            removed: DisplacedTree::new(create_removed_path(path), path.join("current")),
-            renamed: DisplacedTree::new(path.join(RENAMED_PATH), path.join("current")),
+            removed: create_tree(create_removed_path(path)),
+            renamed: create_tree(path.join(RENAMED_PATH)),
+            field_table,
         })
     }
 
@@ -103,7 +109,7 @@ impl BackupDirectory {
             let entry = entry?;
             match entry.file_type()?.is_dir() {
                 true => directories.push(entry),
-                false => fs::remove_file(entry.path())?,
+                false => self.field_table.remove_file(&entry.path())?,
             }
         }
         for entry in directories {
@@ -120,8 +126,12 @@ impl BackupDirectory {
 
     /// Requires that all renamed entries have their new names.
     pub(super) fn finish_renames(&self) -> io::Result<()> {
-        permit_error(ErrorKind::NotFound, fs::remove_dir_all(self.path.join(RENAMED_PATH)))
-            .map(drop)
+        let path = self.path.join(RENAMED_PATH);
+        if path.try_exists()? {
+            self.clear_directory(&path, &[])?;
+            self.remove_empty_directory(&path)?;
+        }
+        Ok(())
     }
 
     /// Occupies some space until [`Self::clear_staging`]. After a transfer has filled the target, that
@@ -215,40 +225,17 @@ impl BackupDirectory {
         self.removed.move_entry(path).map(drop)
     }
 
-    /// Deletes what has been in `removed` for `max_age`, and then the files that only the index has.
-    /// It spares what was removed from `protected_time` on. Returns whether it has deleted anything.
-    pub(super) fn expire_removed_files(
-        &self,
-        max_age: Duration,
-        protected_time: Option<SystemTime>,
-    ) -> Result<bool> {
-        let mut expired_paths = Vec::new();
-        for entry in fs::read_dir(self.path.join("removed"))? {
-            let entry = entry?;
-            let time = entry.file_name().to_str().and_then(|it| humantime::parse_rfc3339(it).ok());
-            let time = time.filter(|time| protected_time.is_none_or(|it| *time < it));
-            if time.is_some_and(|time| time + max_age <= SystemTime::now()) {
-                expired_paths.push(entry.path());
+    /// Returns the local inode of the copy of `inode`, if there is one and `path` does not lead to it.
+    pub(super) fn find_unnamed_copy(&self, inode: InodeId, path: &Path) -> io::Result<Option<u64>> {
+        let read_inode = |path: &Path| path.symlink_metadata().map(|metadata| metadata.ino());
+        for copy_path in
+            [self.index.get_verified_path(inode), self.index.get_unverified_path(inode)]
+        {
+            if let Some(copy_inode) = permit_error(ErrorKind::NotFound, read_inode(&copy_path))? {
+                let named_inode = self.open_current_path(path).and_then(|path| read_inode(&path));
+                return Ok((named_inode.ok() != Some(copy_inode)).then_some(copy_inode));
             }
         }
-        for path in &expired_paths {
-            clear_directory(path).with_context(|| format!("cannot remove {path:?}"))?;
-        }
-        if !expired_paths.is_empty() {
-            self.index.remove_unnamed_copies()?;
-        }
-        // After an interruption, these directories make the next run search the index.
-        expired_paths.iter().try_for_each(fs::remove_dir)?;
-        Ok(!expired_paths.is_empty())
+        Ok(None)
     }
-}
-
-fn clear_directory(path: &Path) -> io::Result<()> {
-    fs::read_dir(path)?.try_for_each(|entry| {
-        let entry = entry?;
-        match entry.file_type()?.is_dir() {
-            true => fs::remove_dir_all(entry.path()),
-            false => fs::remove_file(entry.path()),
-        }
-    })
 }

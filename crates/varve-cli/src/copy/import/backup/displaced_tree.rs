@@ -3,25 +3,28 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 use super::local_inode::copy_attributes;
 use super::short_path::ShortPath;
 use super::{create_private_directory, permit_error};
+use crate::copy::import::field_table::FieldTable;
 use crate::copy::import::source::Source;
 
 pub(super) struct DisplacedTree {
     /// It is created for the first entry.
     path: PathBuf,
     current_path: PathBuf,
+    field_table: Arc<FieldTable>,
     /// Keeps other calls from moving an ancestor.
     lock: Mutex<()>,
 }
 
 impl DisplacedTree {
-    pub(super) fn new(path: PathBuf, current_path: PathBuf) -> Self {
-        Self { path, current_path, lock: Mutex::new(()) }
+    pub(super) fn new(path: PathBuf, current_path: PathBuf, field_table: Arc<FieldTable>) -> Self {
+        Self { path, current_path, field_table, lock: Mutex::new(()) }
     }
 
     /// Moves the entry `path` of `current` to that path in this tree, or in its subdirectory
@@ -61,7 +64,10 @@ impl DisplacedTree {
                     create_private_directory(&new_path)?;
                     let source = Source::read_local_blocking(old_path.to_owned(), None);
                     // The directory stays private if the target refuses them.
-                    _ = source.and_then(|source| copy_attributes(&source, &new_path));
+                    _ = source.and_then(|mut source| {
+                        Source::get_unshared(&mut source).read_field_record(&self.field_table)?;
+                        copy_attributes(&source, &new_path, &self.field_table)
+                    });
                 }
             }
             new_path.push_name(name)?;

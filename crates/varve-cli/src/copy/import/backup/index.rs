@@ -70,15 +70,7 @@ impl Index {
         fs::rename(unverified_path, &verified_path).map(|()| verified_path)
     }
 
-    /// Deletes the copies that have no other name.
-    pub(super) fn remove_unnamed_copies(&self) -> io::Result<()> {
-        self.visit_copies(|path| match path.symlink_metadata()?.nlink() {
-            1 => fs::remove_file(path),
-            _ => Ok(()),
-        })
-    }
-
-    fn visit_copies(&self, visit: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+    pub(super) fn visit_copies(&self, visit: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
         for directory in fs::read_dir(&self.path)? {
             for entry in fs::read_dir(directory?.path())? {
                 visit(&entry?.path())?;

@@ -16,6 +16,7 @@ use varve_proto::{NewFile, Permissions, Timestamp, is_acl_xattr};
 use super::transfer::spawn_blocking;
 use crate::client::find_client_error;
 use crate::copy::import::contents::{Chunks, has_equal_bytes};
+use crate::copy::import::field_table::FieldTable;
 use crate::copy::import::source::Source;
 use crate::text::format_time;
 
@@ -103,14 +104,14 @@ fn set_permissions_and_xattrs(source: &Source, path: &Path) -> AttributeResult {
     results.into_iter().collect()
 }
 
-fn write_fields(source: &Source, path: &Path) -> AttributeResult {
-    source.fields.unwrap_or_default().write_local(path)
+fn write_fields(source: &Source, path: &Path, table: &FieldTable) -> AttributeResult {
+    source.fields.unwrap_or_default().write_local(path, table)
 }
 
 /// Gives `path` the attributes of `source`, and reads them back, because a file system may round a time
 /// or ignore an owner without an error. It blocks.
-pub(super) fn copy_attributes(source: &Source, path: &Path) -> AttributeResult {
-    let result = set_permissions_and_xattrs(source, path).and(write_fields(source, path));
+pub(super) fn copy_attributes(source: &Source, path: &Path, table: &FieldTable) -> AttributeResult {
+    let result = set_permissions_and_xattrs(source, path).and(write_fields(source, path, table));
     set_times(source, path).context("cannot set the times")?;
     result?;
     compare_attributes(source, &*Source::read_local_blocking(path.into(), None)?)?;
@@ -142,11 +143,15 @@ fn create_inode(source: &Source, path: &Path) -> io::Result<Option<File>> {
 }
 
 /// Creates `path` as a durable copy of `source`.
-pub(super) async fn create_copy(source: Arc<Source>, path: PathBuf) -> Result<AttributeResult> {
+pub(super) async fn create_copy(
+    source: Arc<Source>,
+    path: PathBuf,
+    table: Arc<FieldTable>,
+) -> Result<AttributeResult> {
     let (new_source, new_path) = (source.clone(), path.clone());
     let Some(mut file) = spawn_blocking(move || create_inode(&new_source, &new_path)).await??
     else {
-        return Ok(spawn_blocking(move || copy_attributes(&source, &path)).await?);
+        return Ok(spawn_blocking(move || copy_attributes(&source, &path, &table)).await?);
     };
     let mut chunks = Chunks::open(&source).await?;
     while let Some((offset, bytes)) = chunks.read_next().await? {
@@ -156,7 +161,7 @@ pub(super) async fn create_copy(source: Arc<Source>, path: PathBuf) -> Result<At
         if fs::metadata(&path)?.len() < source.size {
             file.set_len(source.size)?;
         }
-        let result = copy_attributes(&source, &path);
+        let result = copy_attributes(&source, &path, &table);
         file.sync_all()?;
         Ok(result)
     };
@@ -169,6 +174,7 @@ pub(super) async fn verify_copy(
     source: &Arc<Source>,
     path: PathBuf,
     trial_path: PathBuf,
+    table: Arc<FieldTable>,
 ) -> Result<Option<AttributeResult>> {
     let copy_path = path.clone();
     let Ok(copy) = spawn_blocking(|| Source::read_local_blocking(copy_path, None)).await? else {
@@ -182,12 +188,12 @@ pub(super) async fn verify_copy(
     let mut result = compare_attributes(source, &copy);
     if result.is_err() {
         // The target may be unable to store an attribute.
-        let (source, copy) = (source.clone(), copy.clone());
+        let (source, copy, table) = (source.clone(), copy.clone(), table.clone());
         let try_attributes = move || {
             create_inode(&source, &trial_path)?;
-            let result = copy_attributes(&source, &trial_path);
+            let result = copy_attributes(&source, &trial_path, &table);
             let trial = Source::read_local_blocking(trial_path.clone(), None);
-            fs::remove_file(trial_path)?;
+            table.remove_file(&trial_path)?;
             anyhow::Ok(compare_attributes(&*trial?, &copy).is_ok().then_some(result))
         };
         let Some(trial_result) = spawn_blocking(try_attributes).await?? else { return Ok(None) };
@@ -205,6 +211,7 @@ pub(super) async fn verify_copy(
     }
     // The comparison has changed the access time.
     let source = source.clone();
-    let finish_copy = move || set_times(&source, &path).map(|()| write_fields(&source, &path));
+    let finish_copy =
+        move || set_times(&source, &path).map(|()| write_fields(&source, &path, &table));
     Ok(Some(result.and(spawn_blocking(finish_copy).await??)))
 }

@@ -37,6 +37,10 @@ pub(super) fn spawn_blocking<T: Send + 'static>(
     POOL.spawn_blocking(call)
 }
 
+fn count_data_bytes(source: &Source) -> u64 {
+    source.size.saturating_sub(source.hole_bytes)
+}
+
 /// What all transfers of a run have copied.
 #[derive(Default)]
 pub(super) struct CopiedCounts {
@@ -63,9 +67,11 @@ pub(super) struct Transfer<'a> {
     file_permits: Semaphore,
     /// Only one name of an inode copies it.
     inode_locks: Vec<Mutex<()>>,
-    /// A file of this size has not fitted on the target, with no other copy in progress.
+    /// A file with this much data has not fitted on the target, with no other copy in progress.
     min_refused_size: AtomicU64,
     failures: parking_lot::Mutex<TransferFailures>,
+    /// What [`WalkMode::FindUnnamed`](super::WalkMode::FindUnnamed) has found.
+    pub unnamed_inodes: parking_lot::Mutex<Vec<u64>>,
     progress: ProgressBar,
 }
 
@@ -85,6 +91,7 @@ impl<'a> Transfer<'a> {
             inode_locks: (0..INODE_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
             min_refused_size: AtomicU64::new(u64::MAX),
             failures: Default::default(),
+            unnamed_inodes: Default::default(),
             progress: create_progress_bar(false),
         }
     }
@@ -139,8 +146,7 @@ impl<'a> Transfer<'a> {
         let attributes = client.get_attributes_of(node).await?;
         let mut source = Source::read_in_snapshot(client, path, attributes).await?;
         let depth = self.source_path.iter().count() - 1 + path.iter().count();
-        let Source { fields, xattrs, .. } =
-            Arc::get_mut(&mut source).expect("it is not shared yet");
+        let Source { fields, xattrs, .. } = Source::get_unshared(&mut source);
         // cp(1) copies this attribute out of a backup, and it then describes another inode.
         xattrs.retain(|(name, _)| name != FIELDS_XATTR);
         fields.take_if(|fields| fields.are_automatic(depth, client.get_shard_count()));
@@ -184,7 +190,14 @@ impl<'a> Transfer<'a> {
         let source = self.read_source(path, node).await?;
         let mut copy_path = self.directory.index.get_unverified_path(inode);
         let staging_path = self.directory.get_staging_path(inode);
-        let result = match verify_copy(&source, copy_path.clone(), staging_path.clone()).await? {
+        let result = match verify_copy(
+            &source,
+            copy_path.clone(),
+            staging_path.clone(),
+            self.directory.field_table.clone(),
+        )
+        .await?
+        {
             Some(result) => result,
             None => {
                 copy_path = staging_path;
@@ -195,7 +208,8 @@ impl<'a> Transfer<'a> {
                     let _permits = self.file_permits.acquire_many(CONCURRENCY as u32).await?;
                     result = self.create_staged_copy(&source, &copy_path).await;
                     if result.as_ref().is_err_and(is_space_error) {
-                        self.min_refused_size.fetch_min(source.size, Ordering::Relaxed);
+                        self.min_refused_size
+                            .fetch_min(count_data_bytes(&source), Ordering::Relaxed);
                     }
                 }
                 result?
@@ -204,14 +218,14 @@ impl<'a> Transfer<'a> {
         let is_verified = result.is_ok();
         let insert_copy = move |directory: &BackupDirectory, path: &Path| {
             directory.index.insert_copy(inode, path, is_verified).inspect_err(|_| {
-                _ = std::fs::remove_file(directory.get_staging_path(inode));
+                _ = directory.field_table.remove_file(&directory.get_staging_path(inode));
             })
         };
         Ok((self.run_blocking(&copy_path, insert_copy).await?, result))
     }
 
     fn may_fit(&self, source: &Source) -> bool {
-        source.size < self.min_refused_size.load(Ordering::Relaxed)
+        count_data_bytes(source) < self.min_refused_size.load(Ordering::Relaxed)
     }
 
     /// A failure leaves no file.
@@ -223,8 +237,9 @@ impl<'a> Transfer<'a> {
         if !self.may_fit(source) {
             return Err(io::Error::from(rustix::io::Errno::NOSPC).into());
         }
-        let result = create_copy(source.clone(), path.into()).await;
-        let result = result.inspect_err(|_| _ = std::fs::remove_file(path))?;
+        let result =
+            create_copy(source.clone(), path.into(), self.directory.field_table.clone()).await;
+        let result = result.inspect_err(|_| _ = self.directory.field_table.remove_file(path))?;
         self.counts.file_count.fetch_add(1, Ordering::Relaxed);
         self.counts.byte_count.fetch_add(source.size, Ordering::Relaxed);
         Ok(result)
@@ -233,7 +248,7 @@ impl<'a> Transfer<'a> {
     pub(super) async fn copy_directory_attributes(&self, path: &Path, node: Node) -> Result<()> {
         let source = self.read_source(path, node).await?;
         self.run_blocking(path, move |it, path| {
-            copy_attributes(&source, &it.open_current_path(path)?)
+            copy_attributes(&source, &it.open_current_path(path)?, &it.field_table)
         })
         .await
     }

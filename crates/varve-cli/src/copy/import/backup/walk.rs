@@ -2,7 +2,6 @@
 
 use std::ffi::OsStr;
 use std::fs;
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -15,6 +14,7 @@ use varve_proto::{DirectoryEntry, DirectoryHandle, Node};
 
 use super::directory::BackupDirectory;
 use super::transfer::{CONCURRENCY, Transfer};
+use crate::copy::import::entry_set::EntrySet;
 
 pub(super) type Tree = (PathBuf, DirectoryHandle);
 
@@ -23,48 +23,29 @@ pub(super) enum WalkMode {
     Copy,
     /// It only moves the entries that the snapshot lacks to `removed`.
     Discard,
+    /// It changes nothing, and records the copies that lack one of their names in `current`.
+    FindUnnamed,
 }
 
-/// The entries of a directory in the snapshot, in 17 bytes each.
-#[derive(Default)]
-struct EntrySet {
-    hasher: RandomState,
-    /// Sorted.
-    hashes: Vec<u128>,
-    /// For each of `hashes`, whether `current` has that name with that type.
-    is_copied: Vec<bool>,
+fn get_entry_key(entry: &DirectoryEntry) -> (&[u8], bool) {
+    (entry.name.as_bytes(), entry.node.is_directory())
 }
 
-impl EntrySet {
-    fn compute_hash(&self, name: &[u8], is_directory: bool) -> u128 {
-        let [high, low] = [0, 1].map(|seed: u8| self.hasher.hash_one((seed, name, is_directory)));
-        u128::from(high) << 64 | u128::from(low)
-    }
-
-    fn find_index(&self, name: &[u8], is_directory: bool) -> Option<usize> {
-        self.hashes.binary_search(&self.compute_hash(name, is_directory)).ok()
-    }
-
-    fn has_copy(&self, entry: &DirectoryEntry) -> bool {
-        let index = self.find_index(entry.name.as_bytes(), entry.node.is_directory());
-        index.is_some_and(|index| self.is_copied[index])
-    }
-
-    /// Marks the entries that the directory `path` has, and discards its others.
-    fn compare_copy(mut self, directory: &BackupDirectory, path: &Path) -> io::Result<Self> {
-        self.hashes.sort_unstable();
-        self.is_copied = vec![false; self.hashes.len()];
-        let current_path = directory.open_current_path(path)?;
-        for entry in fs::read_dir(&current_path)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            match self.find_index(name.as_bytes(), entry.file_type()?.is_dir()) {
-                Some(index) => self.is_copied[index] = true,
-                None => directory.discard_entry(&path.join(name))?,
-            }
+/// Marks the `entries` that the directory `path` has with their type, and discards its others.
+fn compare_copy(
+    mut entries: EntrySet,
+    directory: &BackupDirectory,
+    path: &Path,
+) -> io::Result<EntrySet> {
+    let current_path = directory.open_current_path(path)?;
+    for entry in fs::read_dir(&current_path)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if !entries.mark_key((name.as_bytes(), entry.file_type()?.is_dir())) {
+            directory.discard_entry(&path.join(name))?;
         }
-        Ok(self)
     }
+    Ok(entries)
 }
 
 impl Transfer<'_> {
@@ -86,12 +67,12 @@ impl Transfer<'_> {
         if self.run_blocking(path, is_empty).await? {
             return Ok(entries);
         }
-        let add_entry = |DirectoryEntry { name, node }| {
-            entries.hashes.push(entries.compute_hash(name.as_bytes(), node.is_directory()));
+        let add_entry = |entry| {
+            entries.insert_key(get_entry_key(&entry));
             std::future::ready(Ok(()))
         };
         self.read_entries(*handle).await?.try_for_each(add_entry).await?;
-        self.run_blocking(path, |directory, path| entries.compare_copy(directory, path)).await
+        self.run_blocking(path, |directory, path| compare_copy(entries, directory, path)).await
     }
 
     /// Returns the subdirectories that `current` then has.
@@ -100,10 +81,18 @@ impl Transfer<'_> {
         let visit_entry = async |entry: DirectoryEntry, has_copy: bool| {
             let path = tree.0.join(OsStr::from_bytes(entry.name.as_bytes()));
             match (entry.node, mode) {
-                (Node::Directory(handle), _) if has_copy => {
+                (Node::Directory(handle), _) if has_copy || mode == WalkMode::FindUnnamed => {
                     subdirectories.lock().push((path, handle))
                 }
                 (_, WalkMode::Discard) => {}
+                (node, WalkMode::FindUnnamed) => {
+                    let inode = self
+                        .run_blocking(&path, move |it, path| {
+                            it.find_unnamed_copy(node.get_inode(), path)
+                        })
+                        .await?;
+                    self.unnamed_inodes.lock().extend(inode);
+                }
                 (Node::Directory(handle), WalkMode::Copy) => {
                     let result =
                         self.run_blocking(&path, |it, path| it.create_directory(path)).await;
@@ -116,11 +105,14 @@ impl Transfer<'_> {
             Ok(())
         };
         let visit_entries = async {
-            let entries = self.discard_extra_entries(&tree).await?;
+            let entries = match mode {
+                WalkMode::FindUnnamed => EntrySet::default(),
+                _ => self.discard_extra_entries(&tree).await?,
+            };
             let stream = self.read_entries(tree.1).await?;
             stream
                 .try_for_each_concurrent(CONCURRENCY, |entry| {
-                    let has_copy = entries.has_copy(&entry);
+                    let has_copy = entries.is_marked(get_entry_key(&entry));
                     visit_entry(entry, has_copy)
                 })
                 .await?;
@@ -128,7 +120,7 @@ impl Transfer<'_> {
                 WalkMode::Copy => {
                     self.copy_directory_attributes(&tree.0, Node::Directory(tree.1)).await
                 }
-                WalkMode::Discard => Ok(()),
+                WalkMode::Discard | WalkMode::FindUnnamed => Ok(()),
             }
         };
         self.check_result(&tree.0, visit_entries.await)?;

@@ -1,0 +1,83 @@
+//! What `varve cp -a` knows about a source that is in the directory of a backup.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use super::backup::STATE_NAME;
+use super::field_table::FieldTable;
+
+/// The entries of the index that are checked for a second link.
+const SAMPLED_COPY_COUNT: usize = 64;
+
+pub(super) struct SourceBackup {
+    pub field_table: FieldTable,
+    /// One link of each file is in the index, and so is not copied.
+    pub has_index_links: bool,
+}
+
+/// The index may have been deleted, or copied without its hard links.
+fn is_index_linked(index_path: &Path) -> bool {
+    let list_paths = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
+    let copies = list_paths(index_path).flat_map(|directory| list_paths(&directory.path()));
+    copies.take(SAMPLED_COPY_COUNT).any(|copy| copy.metadata().is_ok_and(|it| it.nlink() > 1))
+}
+
+impl SourceBackup {
+    /// Returns the backup that contains the inode at `path`, on `device`. No ordinary user can forge one.
+    /// It blocks.
+    pub(super) fn find_backup(path: &Path, device: u64) -> io::Result<Option<Self>> {
+        let real_path = match (path.is_symlink(), path.parent()) {
+            (true, Some(parent)) => {
+                Path::new(".").join(parent).canonicalize().map(|it| it.join("link"))
+            }
+            _ => path.canonicalize(),
+        };
+        let Ok(real_path) = real_path else { return Ok(None) };
+        let is_backup = |directory: &&Path| {
+            let is_private =
+                |it: fs::Metadata| (it.uid(), it.mode() & 0o022, it.dev()) == (0, 0, device);
+            ["current", "removed"].iter().any(|name| real_path.starts_with(directory.join(name)))
+                && directory.symlink_metadata().is_ok_and(is_private)
+                && directory.join(STATE_NAME).is_file()
+        };
+        // A backed-up tree may contain a backup, so the outermost one counts.
+        let Some(backup_path) = real_path.ancestors().skip(1).filter(is_backup).last() else {
+            return Ok(None);
+        };
+        Ok(Some(Self {
+            field_table: FieldTable::open(backup_path)?,
+            has_index_links: real_path.starts_with(backup_path.join("current"))
+                && is_index_linked(&backup_path.join("index")),
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use varve_cluster::testing::require_root;
+
+    use super::super::source::Source;
+    use super::*;
+
+    /// An import keeps each file with several links in memory.
+    #[tokio::test]
+    async fn link_in_the_index_of_a_backup_is_not_counted() {
+        if !require_root() {
+            return;
+        }
+        let backup = tempfile::tempdir().unwrap();
+        let get_path = |name| backup.path().join(name);
+        for name in ["current", "index/00"] {
+            fs::create_dir_all(get_path(name)).unwrap();
+        }
+        fs::write(get_path("current/file"), "").unwrap();
+        fs::hard_link(get_path("current/file"), get_path("index/00/1")).unwrap();
+        let count_links =
+            async || Source::read_operand(&get_path("current/file")).await.unwrap().link_count;
+        assert_eq!(count_links().await, 2);
+        fs::write(get_path(STATE_NAME), "").unwrap();
+        assert_eq!(count_links().await, 1);
+    }
+}
