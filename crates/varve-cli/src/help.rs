@@ -140,8 +140,8 @@ Example: varve backup /varve/home /mnt/backup/home
 It needs root, and --admin under root squash. DIRECTORY gets mode 700, and may be on another cluster.
 
 DIRECTORY/current has the files, with owners, modes, times, ACLs, extended attributes, links and special
-files. Each MiB of zeros is a hole. Layouts, projects and the immutable flag are kept, for
-`varve cp -a`, if the file system has `trusted.` attributes, which NFS lacks. Renames and
+files. Each MiB of zeros is a hole. Layouts, projects and the immutable flag are kept for
+`varve cp -a`, in an attribute, or in DIRECTORY/fields if the file system lacks those. Renames and
 new hard links copy nothing, but a modified file is copied whole, even if only its mode has changed.
 DIRECTORY/removed/TIME has the files and trees that the run at that time removed or replaced, under
 their paths, or below .varve-N if that is taken. index, staging and varve-backup.json belong to the
@@ -162,8 +162,11 @@ stays pending, and it then shows the instant of its completion. A full metadata 
 If a shard loses its last replica, or is recovered from one that is older than a snapshot, its part of
 that snapshot gives EIO, and fsck reports damaged_snapshot until the snapshot is deleted.";
 
-pub(crate) const SNAPSHOT_ROTATE: &str =
-    "It fails, and deletes nothing, while a snapshot of the series is pending.";
+pub(crate) const SNAPSHOT_ROTATE: &str = "\
+It fails, and deletes nothing, while a snapshot of the series is pending.
+
+On a full metadata server, or at 1,024 snapshots, it first deletes those that the new one would displace,
+except the newest. It then waits up to 30 s for the space.";
 
 pub(crate) const SNAPSHOT_DIFF: &str = "\
 It needs root, and prints one line per change, with tabs. M covers contents, modification time, owner,
@@ -173,7 +176,7 @@ is listed in full.
 
 Its time depends on the changes and on the size of their directories, not on the namespace. But naming
 a modified file that has ever had over 16 links, or that a version before 0.3.0 created, scans all
-entries, unless you pass --inodes.";
+entries, unless you pass --inodes. Over about 400,000 changes are sorted in temporary files in $TMPDIR.";
 
 pub(crate) const QUOTA: &str = "\
 Each file, directory and symbolic link counts for its user, its group and its project until its last

@@ -1,17 +1,27 @@
 //! `varve snapshot`.
 
+use std::io;
 use std::num::NonZeroUsize;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use itertools::Itertools;
 use serde_json::{Value, json};
-use varve_client::{Client, DiffPaths, Error, SnapshotChange, SnapshotChangeKind};
+use varve_client::{Client, DiffError, DiffPaths, Error, SnapshotChange, SnapshotChangeKind};
 use varve_proto::{Errno, MAX_SNAPSHOT_COUNT, Snapshot, SnapshotName};
 
 use crate::client::ClientArgs;
 use crate::text::{
     align_columns, describe_type, escape_bytes, format_time, write_json, write_stdout,
 };
+
+/// The memory of each of the two sorts of a comparison.
+const SORT_BYTES: usize = 48 << 20;
+/// Changes that are printed with one write.
+const PRINTED_CHANGE_COUNT: usize = 4096;
+/// How long a rotation waits for the space of the snapshots that it has deleted.
+const SPACE_TIMEOUT: Duration = Duration::from_secs(30);
+const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum SnapshotCommand {
@@ -97,7 +107,11 @@ pub(crate) fn explain_error(error: Error) -> anyhow::Error {
 }
 
 pub(crate) async fn create_snapshot(client: &Client, name: &SnapshotName) -> Result<Snapshot> {
-    client.create_snapshot(name).await.map_err(|error| {
+    explain_creation(client.create_snapshot(name).await, name)
+}
+
+fn explain_creation(result: Result<Snapshot, Error>, name: &SnapshotName) -> Result<Snapshot> {
+    result.map_err(|error| {
         let context = match error.is_retryable() {
             true => format!(
                 "snapshot \"{name}\" is not complete; if `varve snapshot list` shows it as pending, it completes once all servers are up, and each node with buffered writes has flushed them or expired"
@@ -131,13 +145,32 @@ async fn rotate_series(client: &Client, series: &SnapshotName, kept_count: usize
     }
     let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let name = format!("{series}-{}", time.replace(['-', ':'], ""));
-    create_snapshot(client, &name.parse().with_context(|| format!("\"{name}\""))?).await?;
+    let name = name.parse().with_context(|| format!("\"{name}\""))?;
+    let mut result = client.create_snapshot(&name).await;
+    // The new snapshot would displace these, and may need their space. The newest one always stays.
+    if matches!(result, Err(Error::Errno(Errno::ENOSPC | Errno::EMLINK)))
+        && trim_series(client, series, (kept_count - 1).max(1)).await?
+    {
+        let deadline = Instant::now() + SPACE_TIMEOUT;
+        result = client.create_snapshot(&name).await;
+        while matches!(result, Err(Error::Errno(Errno::ENOSPC))) && Instant::now() < deadline {
+            tokio::time::sleep(SPACE_POLL_INTERVAL).await;
+            result = client.create_snapshot(&name).await;
+        }
+    }
+    explain_creation(result, &name)?;
+    trim_series(client, series, kept_count).await.map(drop)
+}
+
+/// Deletes all but the newest `kept_count` complete snapshots of `series`. Returns whether there were any.
+async fn trim_series(client: &Client, series: &SnapshotName, kept_count: usize) -> Result<bool> {
     let mut snapshots = list_series(client, series).await?;
     snapshots.retain(|snapshot| snapshot.cut.is_some());
-    for snapshot in &snapshots[..snapshots.len().saturating_sub(kept_count)] {
+    snapshots.truncate(snapshots.len().saturating_sub(kept_count));
+    for snapshot in &snapshots {
         delete_snapshot(client, &snapshot.name).await?;
     }
-    Ok(())
+    Ok(!snapshots.is_empty())
 }
 
 fn print_snapshots(snapshots: &[Snapshot]) -> Result<()> {
@@ -152,7 +185,7 @@ async fn diff_snapshots(
     old: &SnapshotName,
     new: &SnapshotName,
     paths: DiffPaths,
-) -> Result<Vec<SnapshotChange>> {
+) -> Result<impl Iterator<Item = io::Result<SnapshotChange>> + use<>> {
     let find_cut = async |name| {
         let result =
             client.find_snapshot(name).await.and_then(|it| Ok(it.cut.ok_or(Errno::EBUSY)?));
@@ -163,7 +196,13 @@ async fn diff_snapshots(
         old_cut.epoch <= new_cut.epoch,
         "snapshot \"{old}\" is later than \"{new}\": name the earlier one first"
     );
-    let result = client.diff_snapshots(old_cut, new_cut, paths).await.map_err(explain_error);
+    let result = client
+        .iterate_snapshot_changes((old_cut, new_cut), paths, SORT_BYTES)
+        .await
+        .map_err(|error| match error {
+            DiffError::Client(error) => explain_error(error),
+            error => error.into(),
+        });
     result.with_context(|| format!("cannot compare snapshot \"{old}\" with \"{new}\""))
 }
 
@@ -195,6 +234,26 @@ fn encode_change(change: &SnapshotChange) -> Value {
     })
 }
 
+fn print_changes(
+    changes: impl Iterator<Item = io::Result<SnapshotChange>>,
+    is_json: bool,
+) -> Result<()> {
+    let [start, end] = if is_json { ["{\"changes\":[", "]}\n"] } else { [""; 2] };
+    write_stdout(start)?;
+    let texts = changes.enumerate().map(|(index, change)| {
+        match (change.map_err(DiffError::from)?, is_json) {
+            (change, true) => {
+                Ok(format!("{}{}", if index > 0 { "," } else { "" }, encode_change(&change)))
+            }
+            (change, false) => Ok(format_change(&change)),
+        }
+    });
+    for chunk in &texts.chunks(PRINTED_CHANGE_COUNT) {
+        write_stdout(chunk.collect::<Result<String>>()?)?;
+    }
+    write_stdout(end)
+}
+
 pub(crate) fn run_snapshot(command: SnapshotCommand) -> Result<()> {
     match command {
         SnapshotCommand::Create { name, output: OutputArgs { json, client } } => {
@@ -214,12 +273,7 @@ pub(crate) fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             let paths = if inodes { DiffPaths::WithoutScan } else { DiffPaths::All };
             let changes =
                 client.run_with_client(async |it| diff_snapshots(it, &old, &new, paths).await)?;
-            if json {
-                return write_json(
-                    &json!({"changes": Vec::from_iter(changes.iter().map(encode_change))}),
-                );
-            }
-            write_stdout(String::from_iter(changes.iter().map(format_change)))
+            print_changes(changes, json)
         }
         SnapshotCommand::Delete { name, client } => {
             client.run_with_client(async |client| delete_snapshot(client, &name).await)

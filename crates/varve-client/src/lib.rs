@@ -79,7 +79,7 @@ pub use proxy::connector::MountConnector;
 pub use purge::UseClock;
 pub use relative_path::RelativePath;
 pub use request::Request;
-pub use snapshot::{DiffPaths, SnapshotChange, SnapshotChangeKind};
+pub use snapshot::{DiffError, DiffPaths, SnapshotChange, SnapshotChangeKind};
 pub use status::FileSystemStatistics;
 pub use transport::{BootClock, Connector};
 pub use varve_proto as proto;

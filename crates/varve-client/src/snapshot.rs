@@ -15,7 +15,7 @@ use varve_proto::{
 };
 
 pub(crate) use self::backend::create_snapshot_client;
-pub use self::diff::{DiffPaths, SnapshotChange, SnapshotChangeKind};
+pub use self::diff::{DiffError, DiffPaths, SnapshotChange, SnapshotChangeKind};
 use crate::{Client, Error};
 
 const CONTACT_INTERVAL: Duration = Duration::from_millis(500);

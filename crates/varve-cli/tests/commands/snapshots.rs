@@ -2,7 +2,8 @@
 
 use serde_json::Value;
 use varve_cluster::testing::{TestCluster, wait_until};
-use varve_proto::MetadataServerId;
+use varve_net::Faults;
+use varve_proto::{MAX_SNAPSHOT_COUNT, MetadataServerId};
 
 use crate::support::*;
 
@@ -62,6 +63,48 @@ fn rotation_deletes_only_the_oldest_of_its_series_and_nothing_in_an_outage() {
         let new_states = list_states(&cluster);
         assert_eq!((&new_states[..5], new_states.len()), (&states[..], 6));
     }
+}
+
+#[test]
+fn rotation_at_the_limit_of_snapshots_deletes_first() {
+    let cluster = TestCluster::start(PROGRAM, 1, 1);
+    let old_names =
+        ["hourly-20200101T000000Z", "hourly-20200102T000000Z", "daily-20200101T000000Z"];
+    let other_names = (old_names.len()..MAX_SNAPSHOT_COUNT).map(|index| index.to_string());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = varve_client::Client::from_cluster_file(cluster.get_config_path()).unwrap();
+        for name in old_names.map(String::from).into_iter().chain(other_names) {
+            client.create_snapshot(&name.parse().unwrap()).await.unwrap();
+        }
+    });
+    run_line(&cluster, "snapshot rotate daily --keep 1").expect_failure(1, &["the limit"]);
+    run_lines(&cluster, &["snapshot rotate hourly --keep 2"]);
+    let states = list_states(&cluster);
+    assert_eq!(states[..2], old_names.map(|name| format!("{name} complete"))[1..]);
+    assert!(states[MAX_SNAPSHOT_COUNT - 1].starts_with("hourly-2"), "{:?}", states.last());
+}
+
+#[test]
+fn rotation_on_a_full_server_deletes_first_and_waits_for_the_space() {
+    let cluster = start_faulty_cluster(1, 1);
+    for day in 1..=3 {
+        run_lines(&cluster, &[&format!("snapshot create hourly-2020010{day}T000000Z")]);
+    }
+    let set_free_bytes = |free_bytes| {
+        cluster.set_faults(MetadataServerId(0), Faults { free_bytes, ..Faults::default() }).unwrap()
+    };
+    set_free_bytes(Some(1 << 20));
+    let mut indexes = 0..;
+    wait_until("the server is full", || {
+        run_line(&cluster, &format!("touch /{}", indexes.next().unwrap())).stderr.contains("ENOSPC")
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_lines(&cluster, &["snapshot rotate hourly --keep 2"]));
+        wait_until("two snapshots are deleted", || list_states(&cluster).len() == 1);
+        set_free_bytes(None);
+    });
+    let states = list_states(&cluster);
+    assert!(states.len() == 2 && states[0] == "hourly-20200103T000000Z complete", "{states:?}");
 }
 
 #[test]

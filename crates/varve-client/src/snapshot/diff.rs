@@ -1,22 +1,35 @@
 //! Compares two snapshots. Shards name the changed stripes and inodes, and this finds their paths.
+//!
+//! Their records are sorted by node, so that one batch has all records of a node. The changes of all
+//! batches are then sorted by path.
 
+mod paths;
+mod sorter;
 mod subtree;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use varve_proto::{
-    ChangedEntry, DiffPage, DiffRequest, DiffTask, DirectoryHandle, EntryPosition, Errno, InodeId,
-    ModifiedNode, Name, Node, Query, QueryOutput, ShardId, ShardSet, SnapshotCut,
+    ChangedEntry, DiffPage, DiffRequest, DiffTask, DirectoryHandle, EntryPosition, EntryPositions,
+    Errno, InodeId, ModifiedNode, Name, Node, Query, QueryOutput, ShardId, ShardSet, SnapshotCut,
 };
 
+use self::paths::ChangeList;
+use self::sorter::Sorter;
 use crate::{Client, Error};
 
 /// Requests in progress.
 const CONCURRENCY: usize = 128;
 /// Files whose names one scan looks for. Each of its requests lists them.
-const MAX_SCANNED_FILE_COUNT: usize = 1 << 19;
+const MAX_SCANNED_FILE_COUNT: usize = 1 << 18;
+/// Nodes that get their paths together.
+const MAX_BATCH_NODE_COUNT: usize = 1 << 16;
 
 /// Whether a comparison names a modified file whose inode lacks the positions of its entries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,7 +40,7 @@ pub enum DiffPaths {
     WithoutScan,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SnapshotChangeKind {
     Removed,
     Added,
@@ -39,7 +52,7 @@ pub enum SnapshotChangeKind {
 
 /// One difference between two snapshots. What is below a renamed directory is listed only if it has
 /// changed itself.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotChange {
     pub kind: SnapshotChangeKind,
     pub node: Node,
@@ -47,6 +60,14 @@ pub struct SnapshotChange {
     pub old_path: Option<Vec<u8>>,
     /// In the later snapshot. `None` for `Removed`, and see [`DiffPaths::WithoutScan`].
     pub new_path: Option<Vec<u8>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DiffError {
+    #[error(transparent)]
+    Client(#[from] Error),
+    #[error("cannot use a temporary file in {:?}", std::env::temp_dir())]
+    TemporaryFile(#[from] io::Error),
 }
 
 /// The directory and the name of an entry.
@@ -59,6 +80,61 @@ struct Links {
     added: Vec<Location>,
     /// It is a directory of the earlier snapshot, whose entry there was not compared.
     has_unknown_origin: bool,
+}
+
+/// What has happened to a node.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Record {
+    Removed(Location),
+    Added(Location),
+    /// See [`Links::has_unknown_origin`].
+    UnknownOrigin,
+    Modified {
+        name_count: u32,
+        positions: EntryPositions,
+    },
+}
+
+/// Directories come first, because their records give the paths of their entries.
+fn compare_records(left: &(Node, Record), right: &(Node, Record)) -> std::cmp::Ordering {
+    right.0.is_directory().cmp(&left.0.is_directory()).then_with(|| left.cmp(right))
+}
+
+/// All records of some nodes.
+#[derive(Default)]
+struct Batch {
+    links: BTreeMap<Node, Links>,
+    modified_nodes: Vec<ModifiedNode>,
+}
+
+impl Batch {
+    fn add_record(&mut self, node: Node, record: Record) {
+        match record {
+            Record::Removed(location) => self.links.entry(node).or_default().removed.push(location),
+            Record::Added(location) => {
+                let added = &mut self.links.entry(node).or_default().added;
+                // Two rounds may list the stripes that the earlier snapshot has without a name.
+                if added.last() != Some(&location) {
+                    added.push(location);
+                }
+            }
+            Record::UnknownOrigin => self.links.entry(node).or_default().has_unknown_origin = true,
+            Record::Modified { name_count, positions } => {
+                self.modified_nodes.push(ModifiedNode { node, name_count, positions })
+            }
+        }
+    }
+}
+
+/// What the changed entries show about directories.
+#[derive(Default)]
+struct DirectoryChanges {
+    /// Those with a changed stripe, but no changed entry so far.
+    unexplained: FxHashSet<InodeId>,
+    removed: FxHashSet<InodeId>,
+    added: FxHashSet<InodeId>,
+    /// Those of `added` that the present round has found.
+    newly_added: Vec<DirectoryHandle>,
 }
 
 /// Bounds the memory of a comparison.
@@ -82,66 +158,6 @@ async fn run_concurrently<T, F: Future<Output = Result<T, Error>>>(
     stream::iter(futures).buffer_unordered(CONCURRENCY).try_collect().await
 }
 
-/// The paths of directories in one snapshot.
-struct DirectoryPaths<'a> {
-    client: &'a Client,
-    budget: &'a Budget,
-    locations: BTreeMap<InodeId, Location>,
-}
-
-impl DirectoryPaths<'_> {
-    /// Finds the locations of `directories` and of their ancestors, one level at a time.
-    async fn locate_directories(
-        &mut self,
-        mut directories: BTreeSet<InodeId>,
-    ) -> Result<(), Error> {
-        let client = self.client;
-        loop {
-            directories.retain(|it| *it != InodeId::ROOT && !self.locations.contains_key(it));
-            if directories.is_empty() {
-                return Ok(());
-            }
-            let locations =
-                run_concurrently(directories.iter().map(|it| client.locate_directory(*it)));
-            let parents =
-                BTreeSet::from_iter(locations.await?.into_iter().map(|(_, parent)| parent));
-            let listings =
-                parents.iter().map(|parent| list_subdirectories(client, *parent, &directories));
-            self.locations.extend(run_concurrently(listings).await?.into_iter().flatten());
-            if !directories.iter().all(|it| self.locations.contains_key(it)) {
-                return Err(Errno::EIO.into());
-            }
-            directories = parents;
-        }
-    }
-
-    fn build_path(&self, (directory, name): &Location) -> Result<Vec<u8>, Errno> {
-        let ancestors =
-            std::iter::successors(self.locations.get(directory), |it| self.locations.get(&it.0));
-        // Only damage makes a cycle.
-        let names = ancestors.take(self.locations.len()).map(|(_, name)| name);
-        let names = Vec::from_iter([name].into_iter().chain(names));
-        let parts = Vec::from_iter(names.iter().rev().flat_map(|name| [b"/", name.as_bytes()]));
-        self.budget.reserve_bytes(parts.iter().map(|part| part.len()).sum())?;
-        Ok(parts.concat())
-    }
-}
-
-async fn list_subdirectories(
-    client: &Client,
-    parent: InodeId,
-    directories: &BTreeSet<InodeId>,
-) -> Result<Vec<(InodeId, Location)>, Error> {
-    let mut reader = client.read_directory_of(client.locate_directory(parent).await?.0).await?;
-    let mut locations = Vec::new();
-    while let Some(entry) = reader.read_entry().await? {
-        if directories.contains(&entry.node.get_inode()) {
-            locations.push((entry.node.get_inode(), (parent, entry.name)));
-        }
-    }
-    Ok(locations)
-}
-
 async fn find_parent(client: &Client, directory: InodeId) -> Result<Option<InodeId>, Error> {
     match client.locate_directory(directory).await {
         Err(error) if error == Errno::ENOENT => Ok(None),
@@ -157,6 +173,9 @@ struct Comparison {
     /// Some changed stripes are not compared.
     is_partial: bool,
     budget: Budget,
+    /// The memory of each sort.
+    sort_bytes: usize,
+    records: Mutex<Sorter<(Node, Record)>>,
 }
 
 impl Comparison {
@@ -166,6 +185,7 @@ impl Comparison {
         old: SnapshotCut,
         new: SnapshotCut,
         max_bytes: Option<usize>,
+        sort_bytes: usize,
     ) -> Result<Self, Error> {
         if old.epoch > new.epoch {
             return Err(Errno::EINVAL.into());
@@ -177,6 +197,8 @@ impl Comparison {
             shards: ShardSet::from_count(new.shard_count),
             is_partial: max_bytes.is_some(),
             budget: Budget(max_bytes.unwrap_or(usize::MAX).into()),
+            sort_bytes,
+            records: Mutex::new(Sorter::new(sort_bytes, compare_records)),
         })
     }
 
@@ -216,59 +238,81 @@ impl Comparison {
         }
     }
 
-    async fn read_all_pages(
+    async fn visit_pages(
         &self,
         old: Option<SnapshotCut>,
-        shard: ShardId,
-        task: DiffTask,
-    ) -> Result<(ShardId, DiffPage), Error> {
-        let mut result = DiffPage { next_cursor: Some(Vec::new()), ..DiffPage::default() };
-        while let Some(cursor) = result.next_cursor {
-            let page = self.read_page_since(old, shard, task.clone(), cursor).await?;
+        (shard, task): (ShardId, DiffTask),
+        visit_page: impl Fn(DiffPage),
+    ) -> Result<(), Error> {
+        let mut next_cursor = Some(Vec::new());
+        while let Some(cursor) = next_cursor {
+            let mut page = self.read_page_since(old, shard, task.clone(), cursor).await?;
             self.budget.reserve_bytes(page.entries.len() * Budget::CHANGE_BYTES)?;
-            result.changed_directories.extend(page.changed_directories);
-            result.modified_nodes.extend(page.modified_nodes);
-            result.entries.extend(page.entries);
-            result.next_cursor = page.next_cursor;
+            next_cursor = page.next_cursor.take();
+            visit_page(page);
         }
-        Ok((shard, result))
+        Ok(())
     }
 
-    /// Compares `stripes`, and then all directories that the later snapshot has added.
+    fn record_modified_nodes(&self, nodes: Vec<ModifiedNode>) {
+        let mut records = self.records.lock();
+        for ModifiedNode { node, name_count, positions } in nodes {
+            let heap_bytes = size_of_val(&positions[..]);
+            records.push_value((node, Record::Modified { name_count, positions }), heap_bytes);
+        }
+    }
+
+    fn record_entries(&self, entries: Vec<ChangedEntry>, directories: &mut DirectoryChanges) {
+        let mut records = self.records.lock();
+        for ChangedEntry { directory, name, old, new } in entries {
+            directories.unexplained.remove(&directory);
+            let heap_bytes = name.as_bytes().len();
+            if let Some(node) = old {
+                directories.removed.extend(node.is_directory().then_some(node.get_inode()));
+                records.push_value((node, Record::Removed((directory, name.clone()))), heap_bytes);
+            }
+            let Some(node) = new else { continue };
+            if let Node::Directory(handle) = node
+                && directories.added.insert(handle.inode)
+            {
+                directories.newly_added.push(handle);
+            }
+            records.push_value((node, Record::Added((directory, name))), heap_bytes);
+        }
+    }
+
+    /// Compares `stripes`, and then all directories that the later snapshot has added. Returns the
+    /// directories of `stripes` that both snapshots have with the same entries.
     async fn compare_stripes(
         &self,
         mut stripes: Vec<(ShardId, InodeId)>,
-    ) -> Result<BTreeMap<Node, Links>, Error> {
-        let (mut links, mut old_cut) = (BTreeMap::<Node, Links>::new(), Some(self.old));
+    ) -> Result<BTreeSet<InodeId>, Error> {
+        let unexplained = stripes.iter().map(|(_, directory)| *directory).collect();
+        let directories = Mutex::new(DirectoryChanges { unexplained, ..Default::default() });
+        let record_page =
+            |page: DiffPage| self.record_entries(page.entries, &mut directories.lock());
+        let mut old_cut = Some(self.old);
         while !stripes.is_empty() {
             let tasks = stripes.iter().map(|&(shard, it)| {
-                self.read_all_pages(old_cut, shard, DiffTask::CompareStripe(it))
+                self.visit_pages(old_cut, (shard, DiffTask::CompareStripe(it)), &record_page)
             });
-            let mut added_directories = Vec::<DirectoryHandle>::new();
-            for (_, page) in run_concurrently(tasks).await? {
-                for ChangedEntry { directory, name, old, new } in page.entries {
-                    if let Some(node) = old {
-                        links.entry(node).or_default().removed.push((directory, name.clone()));
-                    }
-                    let Some(node) = new else { continue };
-                    let added = &mut links.entry(node).or_default().added;
-                    if let (Node::Directory(directory), true) = (node, added.is_empty()) {
-                        added_directories.push(directory);
-                    }
-                    added.push((directory, name));
-                }
-            }
+            run_concurrently(tasks).await?;
             // The first round has found all removed entries, and so all directories that have moved.
-            added_directories.retain(|it| links[&Node::Directory(*it)].removed.is_empty());
+            let mut added_directories = std::mem::take(&mut directories.lock().newly_added);
+            added_directories.retain(|it| !directories.lock().removed.contains(&it.inode));
             if self.is_partial {
                 let is_old = async |it: DirectoryHandle| {
                     Ok((it, self.find_old_parent(it.inode).await?.is_some()))
                 };
                 let searches = Vec::from_iter(added_directories.drain(..).map(&is_old));
                 for (directory, is_old) in run_concurrently(searches).await? {
-                    links.entry(Node::Directory(directory)).or_default().has_unknown_origin =
-                        is_old;
-                    added_directories.extend((!is_old).then_some(directory));
+                    match is_old {
+                        true => self
+                            .records
+                            .lock()
+                            .push_value((Node::Directory(directory), Record::UnknownOrigin), 0),
+                        false => added_directories.push(directory),
+                    }
                 }
             }
             let list_stripes =
@@ -277,26 +321,18 @@ impl Comparison {
             // After a lossy recovery, the earlier snapshot may have their stripes without a name.
             old_cut = None;
         }
-        // The first round may have listed entries of such stripes too.
-        for Links { added, .. } in links.values_mut() {
-            added.sort_unstable();
-            added.dedup();
-        }
-        Ok(links)
+        let DirectoryChanges { unexplained, removed, added, .. } = directories.into_inner();
+        Ok(unexplained
+            .into_iter()
+            .filter(|it| added.contains(it) || !removed.contains(it))
+            .collect())
     }
 
-    /// Returns those of the changed `directories` that have the same entries, but another modification time.
+    /// Returns those of `directories` that have another modification time.
     async fn find_touched_directories(
         &self,
-        mut directories: BTreeSet<InodeId>,
-        links: &BTreeMap<Node, Links>,
+        directories: BTreeSet<InodeId>,
     ) -> Result<Vec<ModifiedNode>, Error> {
-        for (node, Links { removed, added, .. }) in links {
-            removed.iter().chain(added).for_each(|(parent, _)| _ = directories.remove(parent));
-            if added.is_empty() {
-                directories.remove(&node.get_inode());
-            }
-        }
         let compare_times = async |inode| {
             let directory = self.new_client.locate_directory(inode).await?.0;
             let node = Node::Directory(directory);
@@ -360,12 +396,14 @@ impl Comparison {
         Ok(locations.into_iter().collect())
     }
 
-    /// Returns the known entries of each of the modified `nodes`.
+    /// Returns the known entries of each of the modified `nodes`. Those that need a scan are added to
+    /// `unnamed_files` instead, with their counts of names.
     async fn locate_nodes(
         &self,
         nodes: Vec<ModifiedNode>,
         links: &BTreeMap<Node, Links>,
         paths: DiffPaths,
+        unnamed_files: &mut Vec<(Node, u32)>,
     ) -> Result<BTreeMap<Node, Vec<Location>>, Error> {
         let locate_node = async |modified: ModifiedNode| {
             let known = self.locate_node(&modified, links.get(&modified.node)).await?;
@@ -373,46 +411,79 @@ impl Comparison {
             self.budget.reserve_bytes(extra_name_count * Budget::CHANGE_BYTES)?;
             Ok((modified.node, modified.name_count, known))
         };
-        let (mut locations, mut unnamed_files) = (BTreeMap::new(), Vec::new());
-        for (node, name_count, mut known) in
+        let mut locations = BTreeMap::new();
+        for (node, name_count, known) in
             run_concurrently(nodes.into_iter().map(&locate_node)).await?
         {
             if paths == DiffPaths::All && !node.is_directory() && known.len() < name_count as usize
             {
-                known.clear();
                 unnamed_files.push((node, name_count));
-            }
-            locations.insert(node, known);
-        }
-        unnamed_files.sort_unstable();
-        for files in unnamed_files.chunks(MAX_SCANNED_FILE_COUNT) {
-            for entry in self.find_entries(files).await? {
-                let node = entry.new.ok_or(Errno::EIO)?;
-                locations.entry(node).or_default().push((entry.directory, entry.name));
+            } else {
+                locations.insert(node, known);
             }
         }
         Ok(locations)
     }
+
+    /// Returns the entries of `files`, which have the given counts of names.
+    async fn scan_for_files(
+        &self,
+        mut files: Vec<(Node, u32)>,
+    ) -> Result<BTreeMap<Node, Vec<Location>>, Error> {
+        files.sort_unstable();
+        let mut locations = BTreeMap::from_iter(files.iter().map(|(node, _)| (*node, Vec::new())));
+        for entry in self.find_entries(&files).await? {
+            let node = entry.new.ok_or(Errno::EIO)?;
+            locations.entry(node).or_default().push((entry.directory, entry.name));
+        }
+        Ok(locations)
+    }
+
+    /// Returns the changes of the entries of `stripes`, and those of the recorded nodes, sorted by path.
+    async fn list_changes(
+        &self,
+        stripes: Vec<(ShardId, InodeId)>,
+        paths: DiffPaths,
+    ) -> Result<impl Iterator<Item = io::Result<SnapshotChange>> + use<>, DiffError> {
+        let directories = self.compare_stripes(stripes).await?;
+        self.record_modified_nodes(self.find_touched_directories(directories).await?);
+        let mut records = self.records.lock().take_sorted()?.peekable();
+        let batch_node_count =
+            (self.sort_bytes / Budget::CHANGE_BYTES).clamp(1, MAX_BATCH_NODE_COUNT);
+        let (mut list, mut unnamed_files) = (ChangeList::new(self), Vec::new());
+        while records.peek().is_some() {
+            let mut batch = Batch::default();
+            for _ in 0..batch_node_count {
+                let Some((node, record)) = records.next().transpose()? else { break };
+                batch.add_record(node, record);
+                while let Some(next) =
+                    records.next_if(|it| it.as_ref().is_ok_and(|it| it.0 == node))
+                {
+                    batch.add_record(node, next?.1);
+                }
+            }
+            let Batch { links, modified_nodes } = batch;
+            let locations =
+                self.locate_nodes(modified_nodes, &links, paths, &mut unnamed_files).await?;
+            list.add_changes(&links, locations).await?;
+            if unnamed_files.len() >= MAX_SCANNED_FILE_COUNT || records.peek().is_none() {
+                let locations = self.scan_for_files(std::mem::take(&mut unnamed_files)).await?;
+                list.add_changes(&BTreeMap::new(), locations).await?;
+            }
+        }
+        Ok(list.changes.take_sorted()?)
+    }
 }
 
-/// Pairs the removed and the added entries of `node`, in the order of their paths.
-fn list_link_changes(
-    node: Node,
-    mut paths: [Vec<Vec<u8>>; 2],
-    has_unknown_origin: bool,
-) -> impl Iterator<Item = SnapshotChange> {
-    paths.iter_mut().for_each(|paths| paths.sort_unstable());
-    let [mut old_paths, mut new_paths] = paths.map(Vec::into_iter);
-    std::iter::from_fn(move || {
-        let (old_path, new_path) = (old_paths.next(), new_paths.next());
-        let kind = match (&old_path, &new_path) {
-            (None, None) => return None,
-            (Some(_), None) => SnapshotChangeKind::Removed,
-            (None, Some(_)) if !has_unknown_origin => SnapshotChangeKind::Added,
-            (_, Some(_)) => SnapshotChangeKind::Renamed,
-        };
-        Some(SnapshotChange { kind, node, old_path, new_path })
-    })
+/// Requires a comparison whose sorts have no limit, and so use no file.
+fn collect_changes(
+    result: Result<impl Iterator<Item = io::Result<SnapshotChange>>, DiffError>,
+) -> Result<Vec<SnapshotChange>, Error> {
+    match result.and_then(|changes| Ok(changes.collect::<io::Result<_>>()?)) {
+        Ok(changes) => Ok(changes),
+        Err(DiffError::Client(error)) => Err(error),
+        Err(DiffError::TemporaryFile(_)) => Err(Errno::EIO.into()),
+    }
 }
 
 impl Client {
@@ -424,84 +495,27 @@ impl Client {
         new: SnapshotCut,
         paths: DiffPaths,
     ) -> Result<Vec<SnapshotChange>, Error> {
-        let comparison = Comparison::new(self, old, new, None)?;
-        let (mut stripes, mut modified_nodes) = (Vec::new(), Vec::new());
-        let tasks = comparison
-            .shards
-            .iter()
-            .map(|it| comparison.read_all_pages(Some(old), it, DiffTask::ListChanges));
-        for (shard, page) in run_concurrently(tasks).await? {
-            stripes
-                .extend(page.changed_directories.into_iter().map(|directory| (shard, directory)));
-            modified_nodes.extend(page.modified_nodes);
-        }
-        comparison.list_changes(stripes, modified_nodes, paths).await
+        collect_changes(self.iterate_snapshot_changes((old, new), paths, usize::MAX).await)
     }
-}
 
-impl Comparison {
-    /// Returns the changes of the entries of `stripes`, and those of `modified_nodes`, sorted by path.
-    async fn list_changes(
+    /// Like [`Self::diff_snapshots`], in memory that grows only with the count of changed directories.
+    /// Changes beyond `sort_bytes` go to temporary files, with blocking calls.
+    pub async fn iterate_snapshot_changes(
         &self,
-        stripes: Vec<(ShardId, InodeId)>,
-        mut modified_nodes: Vec<ModifiedNode>,
+        (old, new): (SnapshotCut, SnapshotCut),
         paths: DiffPaths,
-    ) -> Result<Vec<SnapshotChange>, Error> {
-        let directories = stripes.iter().map(|(_, directory)| *directory).collect();
-        let links = self.compare_stripes(stripes).await?;
-        modified_nodes.extend(self.find_touched_directories(directories, &links).await?);
-        let modified_nodes = self.locate_nodes(modified_nodes, &links, paths).await?;
-
-        let [mut old_paths, mut new_paths] = [&self.old_client, &self.new_client].map(|client| {
-            DirectoryPaths { client, budget: &self.budget, locations: BTreeMap::new() }
-        });
-        for (node, links) in links.iter().filter(|(node, _)| node.is_directory()) {
-            old_paths
-                .locations
-                .extend(links.removed.iter().map(|it| (node.get_inode(), it.clone())));
-            new_paths.locations.extend(links.added.iter().map(|it| (node.get_inode(), it.clone())));
-        }
-        let old_parents = links.values().flat_map(|links| &links.removed).map(|it| it.0);
-        let new_locations = links.values().map(|links| &links.added).chain(modified_nodes.values());
-        let modified_directories =
-            modified_nodes.keys().filter(|it| it.is_directory()).map(Node::get_inode);
-        let new_parents = new_locations.flatten().map(|it| it.0).chain(modified_directories);
-        futures::try_join!(
-            old_paths.locate_directories(old_parents.collect()),
-            new_paths.locate_directories(new_parents.collect()),
-        )?;
-
-        let mut changes = Vec::new();
-        for (node, Links { removed, added, has_unknown_origin }) in &links {
-            let [removed, added] =
-                [(removed, &old_paths), (added, &new_paths)].map(|(locations, paths)| {
-                    locations.iter().map(|it| paths.build_path(it)).collect::<Result<_, _>>()
-                });
-            changes.extend(list_link_changes(*node, [removed?, added?], *has_unknown_origin));
-        }
-        for (node, locations) in modified_nodes {
-            let paths = locations.iter().map(|it| new_paths.build_path(it).map(Some));
-            let mut paths = paths.collect::<Result<Vec<_>, _>>()?;
-            if paths.is_empty() {
-                let path =
-                    new_paths.locations.get(&node.get_inode()).map(|it| new_paths.build_path(it));
-                paths.push(path.transpose()?.or_else(|| node.is_directory().then(|| b"/".into())));
-            }
-            let (kind, old_path) = (SnapshotChangeKind::Modified, None);
-            changes.extend(paths.into_iter().map(|new_path| SnapshotChange {
-                kind,
-                node,
-                old_path: old_path.clone(),
-                new_path,
-            }));
-        }
-        changes.sort_by(|left, right| left.get_order().cmp(&right.get_order()));
-        Ok(changes)
-    }
-}
-
-impl SnapshotChange {
-    fn get_order(&self) -> (Option<&Vec<u8>>, SnapshotChangeKind) {
-        (self.new_path.as_ref().or(self.old_path.as_ref()), self.kind)
+        sort_bytes: usize,
+    ) -> Result<impl Iterator<Item = io::Result<SnapshotChange>> + use<>, DiffError> {
+        let comparison = &Comparison::new(self, old, new, None, sort_bytes)?;
+        let stripes = Mutex::new(Vec::new());
+        let read_shard = |shard| {
+            let stripes = &stripes;
+            comparison.visit_pages(Some(old), (shard, DiffTask::ListChanges), move |page| {
+                stripes.lock().extend(page.changed_directories.into_iter().map(|it| (shard, it)));
+                comparison.record_modified_nodes(page.modified_nodes);
+            })
+        };
+        run_concurrently(comparison.shards.iter().map(read_shard)).await?;
+        comparison.list_changes(stripes.into_inner(), paths).await
     }
 }

@@ -377,6 +377,11 @@ fn diff_of_directories_that_need_several_pages_lists_each_change_once() {
     let new = create_snapshot(&mut cluster, "new").unwrap().cut.unwrap();
     let changes = cluster
         .run_task(0, async move |client| client.diff_snapshots(old, new, DiffPaths::All).await);
+    let sorted_changes = cluster.run_task(0, async move |client| {
+        let changes = client.iterate_snapshot_changes((old, new), DiffPaths::All, 1 << 16).await;
+        Vec::from_iter(changes.unwrap().map(Result::unwrap))
+    });
+    assert!(changes.as_ref() == Ok(&sorted_changes), "the temporary files change the result");
     let describe = |it: SnapshotChange| {
         (it.kind, String::from_utf8(it.new_path.or(it.old_path).unwrap()).unwrap())
     };
@@ -389,4 +394,45 @@ fn diff_of_directories_that_need_several_pages_lists_each_change_once() {
     actual.sort();
     expected.sort();
     assert!(actual == expected, "{} changes, expected {}", actual.len(), expected.len());
+}
+
+#[test]
+fn diff_in_batches_of_one_node_pairs_renames_and_finds_all_paths() {
+    let mut cluster = start_cluster(2);
+    cluster.run_task(0, async |client| {
+        for path in ["/a", "/a/b", "/a/b/c", "/gone", "/gone/empty"] {
+            client.mkdir(path, 0o755, varve_proto::LayoutRequest::Default).await.unwrap();
+        }
+        for path in ["/a/b/c/moved", "/a/b/linked", "/gone/file"] {
+            client.create(path, 0o644).await.unwrap();
+        }
+        client.link("/a/b/linked", "/second").await.unwrap();
+    });
+    let old = create_snapshot(&mut cluster, "old").unwrap().cut.unwrap();
+    cluster.run_task(0, async |client| {
+        client.mkdir("/new", 0o755, varve_proto::LayoutRequest::Default).await.unwrap();
+        client.rename("/a/b", "/new/b").await.unwrap();
+        client.rename("/new/b/c/moved", "/a/moved").await.unwrap();
+        client.chmod("/second", 0o600).await.unwrap();
+        client.unlink("/gone/file").await.unwrap();
+        client.rmdir("/gone/empty").await.unwrap();
+    });
+    let new = create_snapshot(&mut cluster, "new").unwrap().cut.unwrap();
+    let lines = cluster.run_task(0, async move |client| {
+        let changes = client.iterate_snapshot_changes((old, new), DiffPaths::All, 1).await.unwrap();
+        Vec::from_iter(changes.map(Result::unwrap).map(|it| {
+            let paths = Vec::from_iter(it.old_path.into_iter().chain(it.new_path));
+            format!("{:?} {}", it.kind, paths.join(&b' ').escape_ascii())
+        }))
+    });
+    let expected_lines = [
+        "Renamed /a/b/c/moved /a/moved",
+        "Removed /gone/empty",
+        "Removed /gone/file",
+        "Added /new",
+        "Renamed /a/b /new/b",
+        "Modified /new/b/linked",
+        "Modified /second",
+    ];
+    assert_eq!(lines, expected_lines);
 }

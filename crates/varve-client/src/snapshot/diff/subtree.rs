@@ -4,7 +4,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_proto::{DiffPage, DiffTask, Errno, InodeId, ModifiedNode, ShardId, SnapshotCut};
 
-use super::{Budget, Comparison, DiffPaths, SnapshotChange, find_parent, run_concurrently};
+use super::{
+    Budget, Comparison, DiffPaths, SnapshotChange, collect_changes, find_parent, run_concurrently,
+};
 use crate::{Client, Error};
 
 /// Directories of one snapshot whose membership is cached.
@@ -113,7 +115,7 @@ impl Client {
     ) -> Result<Option<Vec<SnapshotChange>>, Error> {
         let create_subtree = || Subtree { top, memberships: Mutex::default() };
         let subtrees = SubtreeComparison {
-            comparison: Comparison::new(self, old, new, Some(max_bytes))?,
+            comparison: Comparison::new(self, old, new, Some(max_bytes), usize::MAX)?,
             old_subtree: create_subtree(),
             new_subtree: create_subtree(),
             selection: Mutex::new(Some(Selection::default())),
@@ -134,7 +136,8 @@ impl Client {
         let Some(Selection { stripes, modified_nodes }) = subtrees.selection.into_inner() else {
             return Ok(None);
         };
-        match comparison.list_changes(stripes, modified_nodes, DiffPaths::All).await {
+        comparison.record_modified_nodes(modified_nodes);
+        match collect_changes(comparison.list_changes(stripes, DiffPaths::All).await) {
             Err(error) if error == Errno::E2BIG => Ok(None),
             result => result.map(Some),
         }
