@@ -5,7 +5,9 @@
 **Cause.** A file with a writer at the cut gets its contents at the end of that lease, or at the fence. Its owner, mode and ACL were those of the cut.
 
 **Fix.** A change of the permissions of a file that a snapshot still waits for also stores them for that snapshot. They are the inline contents of a clone with an empty range,
-so reclamation and fsck need no new case, and no format changes. A server of 0.3.0 ignores that clone, and shows the permissions of the cut.
+so reclamation and fsck need no new case, and no type changes.
+A server of 0.3.0 ignores that clone, so a rollback changed the modes in complete snapshots (a model tester's `rollback_changes_snapshot_permissions.py`). It is now written only from format 6 on,
+and until then a snapshot has the permissions of its cut. `snapshot_of_format_5_has_the_permissions_that_it_has_after_a_rollback` shows that.
 
 | Option | Result |
 |---|---|

@@ -76,12 +76,15 @@ pub async fn run_reclaim_worker(
                 matches!(reason, QueueReason::Linkable | QueueReason::MissingCopy)
             };
             let linkable_inodes = entries.iter().filter(may_be_linkable).map(|it| it.0).collect();
-            let (files, ..) = futures::join!(
+            let (mut files, retained_inodes, ..) = futures::join!(
                 reclaim_files(client, engine, shard, &settings, select_inodes(true)),
                 join_all(Vec::from_iter(owner_shards.map(settle_writes))),
                 apply_step(engine, shard, ReclaimStep::Abandon, linkable_inodes),
                 engine.sleep(interval),
             );
+            // Their snapshots may be gone, and the stored queue shows their new reason only later.
+            let retained_inodes = retained_inodes.into_iter().flatten().collect();
+            files.extend(reclaim_files(client, engine, shard, &settings, retained_inodes).await);
             remaining_files
                 .extend(files.into_iter().take(BATCH_FILE_COUNT - remaining_files.len()));
         }
@@ -122,7 +125,8 @@ async fn repeat_deletions(
     }
 }
 
-async fn settle_writes(owner_shard: OwnerShard<'_>) -> Option<()> {
+/// Returns the inode if only snapshots use it.
+async fn settle_writes(owner_shard: OwnerShard<'_>) -> Option<InodeId> {
     let data = owner_shard.get_state().await.ok()?.data?;
     if data.lease.sharing.is_shared() {
         // A stat ends the sharing if the writes have stopped.
@@ -130,7 +134,7 @@ async fn settle_writes(owner_shard: OwnerShard<'_>) -> Option<()> {
     } else if data.get_unconfirmed_truncations().next().is_some() {
         confirm_epoch(owner_shard, &data, owner_shard.client.compute_deadline()).await.ok()?;
     }
-    Some(())
+    data.is_retained().then_some(owner_shard.inode)
 }
 
 /// Returns the closed files that still have objects.

@@ -162,10 +162,12 @@ impl SnapshotFile<'_> {
         first_readers.fold(epochs.end.get_previous(), SnapshotEpoch::min)..epochs.end
     }
 
-    /// Ends the fence of a removed file if no snapshot has that file. Its data servers may be down, and
+    /// Ends the fence of a removed file if no snapshot needs that fence. Its data servers may be down, and
     /// all later snapshots would wait for them.
     fn cancel_unused_fence(&mut self) {
-        let first_epoch = self.get_frozen().first_epoch;
+        // Cuts are serial, so each snapshot before the unfenced writes is sealed or dropped.
+        let frozen = self.get_frozen();
+        let first_epoch = frozen.unfenced_writes.map_or(frozen.first_epoch, |it| it.first_epoch);
         if !self.retention.includes_any(self.limit_epochs(first_epoch..self.current_epoch)) {
             let frozen = self.get_frozen();
             (frozen.fence, frozen.unfenced_writes) = (WriterFence::Confirmed, None);

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use varve_proto::{
     ChangeOutput, CloneMethod, DATA_BLOCK_BYTES, DataChange, DataCopy, Errno, FileGeneration,
-    FileIntent, STRIPE_UNIT_BYTES, Sharing, Timestamp,
+    FileIntent, MonotonicTime, STRIPE_UNIT_BYTES, Sharing, Timestamp,
 };
 
+use super::attributes::stat_file;
 use super::check_range;
 use super::open_file::OpenFile;
+use super::protocol::holder_probe::HolderWait;
 use super::protocol::owner_shard::OwnerShard;
 use super::protocol::placement::is_connected;
 use super::protocol::sharing::{complete_barrier, confirm_epoch};
@@ -21,6 +23,7 @@ use crate::{Client, Error};
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Any write or change of the lease invalidates a linked clone. After this many, the objects are copied.
 const MAX_LINK_ATTEMPT_COUNT: u32 = 4;
+const LINK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Undoes an extension from `old_size` to `size`, under the page lease that has made it.
 #[derive(Clone, Copy)]
@@ -106,12 +109,22 @@ impl OpenFile {
         let mut write_tolerance = Duration::ZERO;
         let mut starvation_guard = StarvationGuard::for_truncation();
         let mut link_attempts = 0..if size == 0 { MAX_LINK_ATTEMPT_COUNT } else { 0 };
+        let mut has_awaited_link = false;
         let output = loop {
             match self.attempt_truncation(client, size, rollback, write_tolerance).await {
                 Ok(ChangeOutput::ContentsFrozen) => {
                     let method =
                         link_attempts.next().map_or(CloneMethod::Copy, |_| CloneMethod::Link);
-                    self.clone_contents(client, method, varve_proto::ALL_OFFSETS, deadline).await?;
+                    match self
+                        .clone_contents(client, method, varve_proto::ALL_OFFSETS, deadline)
+                        .await
+                    {
+                        Err(error) if error == Errno::ENOSPC && size == 0 && !has_awaited_link => {
+                            Box::pin(self.wait_until_linkable(client, deadline)).await?;
+                            (has_awaited_link, link_attempts) = (true, 0..MAX_LINK_ATTEMPT_COUNT);
+                        }
+                        result => result?,
+                    }
                 }
                 // The state is outdated, or another client has the exclusive lease.
                 Err(error) if error == Errno::ESTALE => {
@@ -156,6 +169,29 @@ impl OpenFile {
                 let owner_shard = OwnerShard { client: &client, engine: &service.engine, inode };
                 let _ = confirm_epoch(owner_shard, &data, client.compute_deadline()).await;
             });
+        }
+        Ok(())
+    }
+
+    /// A clone needs space while the file is write-shared, or while its copies may differ, as they do
+    /// after a refused write. This waits until the workers have ended both, for a part of the time left.
+    async fn wait_until_linkable(
+        &self,
+        client: &Client,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        let now = self.get_time();
+        let end_time = now + self.service.get_open_lease_term().min(deadline - now) / 2;
+        while self.get_time() < end_time {
+            let data = self.refresh_state(client).await.map_err(Error::into_not_applied)?;
+            if data.lease.sharing.is_shared() {
+                // A stat ends the sharing if the writes have stopped.
+                let result = stat_file(self.get_owner_shard(client), HolderWait::Skip).await;
+                result.map_err(Error::into_not_applied)?;
+            } else if !data.may_differ {
+                break;
+            }
+            self.service.engine.sleep(LINK_POLL_INTERVAL).await;
         }
         Ok(())
     }

@@ -104,6 +104,9 @@ impl Planner<'_> {
         if self.is_unaffected_by_snapshots(data) {
             return Ok(());
         }
+        if let DataChange::ConfirmEpoch { .. } = change {
+            self.trim_linked_clone(data)?;
+        }
         let mut file = self.view_file((inode, data));
         if file.find_open_epochs().is_some() {
             file.get_frozen().has_late_writes |=
@@ -129,8 +132,9 @@ impl Planner<'_> {
         file: FileHandle,
         mut inode: Inode,
     ) -> PlanResult<()> {
-        let is_affected =
-            inode.get_data().is_some_and(|data| !self.is_unaffected_by_snapshots(data));
+        // A server of version 5 would ignore the clone, and so show another snapshot.
+        let is_affected = self.context.active_version >= 6
+            && inode.get_data().is_some_and(|data| !self.is_unaffected_by_snapshots(data));
         let old = self.namespace.get_inode(file)?;
         if is_affected && (old.permissions, old.get_acls()) != (inode.permissions, inode.get_acls())
         {
@@ -235,15 +239,43 @@ impl Planner<'_> {
         let Some(pending) = data.get_pending_clone().filter(|it| it.source_digest == digest) else {
             return Ok(None);
         };
-        self.add_read(pending.inode);
-        match self.namespace.get_inode(FileHandle { inode: pending.inode, kind: FileKind::Regular })
-        {
+        Ok(self.find_clone(pending.inode)?.map(|clone| (pending, clone)))
+    }
+
+    /// Returns `None` for a clone that has been reclaimed.
+    fn find_clone(&mut self, id: InodeId) -> PlanResult<Option<Inode>> {
+        self.add_read(id);
+        match self.namespace.get_inode(FileHandle { inode: id, kind: FileKind::Regular }) {
             Ok(clone) if clone.get_data().is_some_and(|data| !data.is_reclaiming) => {
-                Ok(Some((pending, clone.clone())))
+                Ok(Some(clone.clone()))
             }
             Ok(_) | Err(ReadError::Errno(_)) => Ok(None),
             Err(ReadError::Miss(key)) => Err(PlanError::Miss(key)),
         }
+    }
+
+    /// Discards the bytes of a linked clone that were appended after its snapshots. That waits until
+    /// all objects of the file with `data` have had its truncation to 0, which ends their links.
+    fn trim_linked_clone(&mut self, data: &DataState) -> PlanResult<()> {
+        let truncation = data.fencing.truncations.first();
+        let is_unlinked = data.removed_copies.is_empty()
+            && truncation
+                .is_some_and(|it| it.size == 0 && it.epoch <= data.fencing.confirmed_epoch);
+        let mut clones = data.snapshots.frozen.iter().flat_map(|frozen| &frozen.clones);
+        let Some(&ContentsClone { inode: id, .. }) =
+            clones.rfind(|it| is_unlinked && it.offsets == ALL_OFFSETS)
+        else {
+            return Ok(());
+        };
+        let Some(mut clone) = self.find_clone(id)? else { return Ok(()) };
+        let size = get_data_mut(&mut clone).get_frozen_size();
+        if size == 0 || size >= clone.size {
+            return Ok(());
+        }
+        record_mark("linked_clone_trimmed");
+        clone.size = size;
+        get_data_mut(&mut clone).truncate_objects(size);
+        self.replace_inode_without_quota(FileHandle { inode: id, kind: clone.kind }, clone)
     }
 
     fn begin_clone(
@@ -344,8 +376,9 @@ impl Planner<'_> {
         pending: PendingClone,
         mut clone: Inode,
     ) -> PlanResult<()> {
-        let PendingClone { inode: id, offsets, .. } = pending;
-        let (mut file, size) = (self.view_file(file), clone.size);
+        let PendingClone { inode: id, offsets, is_linked, .. } = pending;
+        let mut file = self.view_file(file);
+        let size = if is_linked { file.data.get_frozen_size() } else { clone.size };
         let epochs = file.find_frozen_epochs().expect("the caller has found a snapshot");
         let data = get_data_mut(&mut clone);
         // The list keeps all `epochs`, so that a reader of a deleted snapshot finds no other objects.

@@ -3,13 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use anyhow::ensure;
 use varve_client::{DiffPaths, Error, ExtentKind, File, OpenOptions};
-use varve_cluster::testing::expect_failure;
 use varve_maintenance::{ShardAccess, run_reclaim_worker, run_seal_worker};
 use varve_proto::{
-    AttributeChanges, ClientId, CloneMethod, CopyChange, DataChange, DataServerId, Errno, Node,
-    STRIPE_UNIT_BYTES, Space,
+    AttributeChanges, ClientId, CloneMethod, CopyChange, DISK_VERSION, DataChange, DataServerId,
+    Errno, Node, STRIPE_UNIT_BYTES, Space,
 };
 use varve_sim::{Cluster, DataFault, FIRST_SNAPSHOT_SEED, Fault, Machine, SimulatedShardAccess};
 
@@ -26,6 +24,7 @@ fn quick_snapshot_seeds_pass() {
         "copied_clone_adopted",
         "late_writes_joined_snapshot",
         "linked_clone_adopted",
+        "linked_clone_trimmed",
         "partial_clone_adopted",
         "snapshot_passed_unresponsive_holder",
         "snapshot_read_again",
@@ -50,7 +49,12 @@ impl Fixture {
 
     /// Each copy has a data server.
     fn with_copy_count(copy_count: u8) -> Self {
+        Self::with_format(copy_count, DISK_VERSION)
+    }
+
+    fn with_format(copy_count: u8, active_version: u32) -> Self {
         let mut config = create_config(1, copy_count.into(), copy_count);
+        config.active_version = active_version;
         config.settings.open_lease_term = OPEN_LEASE_TERM;
         config.settings.checkpoint_interval = SECOND;
         config.client_options.resize(3, Default::default());
@@ -174,6 +178,32 @@ fn change_whose_clone_lacks_space_is_refused_but_a_truncation_to_0_needs_none() 
     assert!(fixture.read_file(Some("first")) == OLD_BYTES);
 }
 
+fn read_used_bytes(cluster: &Cluster) -> usize {
+    cluster.get_data_disk(SERVER).get_used_space().bytes as usize
+}
+
+#[test]
+fn truncation_to_0_frees_the_bytes_that_were_appended_after_the_snapshot() {
+    let mut fixture = Fixture::new();
+    fixture.create_snapshot("first");
+    fixture.write_file(OLD_BYTES.len(), &vec![2; 4 * UNIT_BYTES]).unwrap();
+    fixture.truncate_file(0).unwrap();
+    fixture.wait_until(|cluster| read_used_bytes(cluster) < UNIT_BYTES);
+    assert!(fixture.read_file(Some("first")) == OLD_BYTES);
+}
+
+#[test]
+fn clone_of_a_snapshot_that_is_deleted_at_once_is_freed_by_the_first_pass_that_reads_it() {
+    let mut fixture = Fixture::new();
+    fixture.create_snapshot("first");
+    fixture.write_file(0, b"new").unwrap();
+    fixture.delete_snapshot("first");
+    let start_time = fixture.cluster.get_time();
+    fixture.wait_until(|cluster| count_objects(cluster) == 1);
+    let duration = fixture.cluster.get_time() - start_time;
+    assert!(duration < OPEN_LEASE_TERM * 5 / 2, "{duration:?}");
+}
+
 #[test]
 fn overwrite_clones_only_its_units_until_a_file_has_had_eight() {
     let mut fixture = Fixture::new();
@@ -285,10 +315,10 @@ fn search_for_data_skips_the_holes_of_a_file_and_of_its_clones() {
     assert_eq!(found_offsets, data_offsets);
 }
 
-#[test]
-fn snapshot_that_has_a_late_write_has_the_permissions_that_preceded_it() {
+/// `expected_permissions` are the mode and the owner.
+fn check_late_permissions(active_version: u32, expected_permissions: (u16, u32)) {
     for is_shared in [false, true] {
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::with_format(1, active_version);
         if is_shared {
             fixture.share_file();
         }
@@ -318,8 +348,18 @@ fn snapshot_that_has_a_late_write_has_the_permissions_that_preceded_it() {
             let client = client.open_snapshot(&"first".parse().unwrap()).await.unwrap();
             client.stat("/file").await.unwrap().permissions
         });
-        assert_eq!((permissions.mode, permissions.uid), (0o600, 8));
+        assert_eq!((permissions.mode, permissions.uid), expected_permissions);
     }
+}
+
+#[test]
+fn snapshot_that_has_a_late_write_has_the_permissions_that_preceded_it() {
+    check_late_permissions(DISK_VERSION, (0o600, 8));
+}
+
+#[test]
+fn snapshot_of_format_5_has_the_permissions_that_it_has_after_a_rollback() {
+    check_late_permissions(5, (0o666, 0));
 }
 
 fn count_changes(fixture: &mut Fixture, names: [&'static str; 2]) -> usize {
@@ -402,7 +442,12 @@ fn try_snapshot_after_removal(has_earlier_snapshot: bool) -> bool {
     assert!(!try_snapshot(&mut fixture, "first"));
     fixture.delete_snapshot("first");
     fixture.cluster.run_task(1, async |client| client.unlink("/file").await.unwrap());
-    try_snapshot(&mut fixture, "second")
+    let is_complete = try_snapshot(&mut fixture, "second");
+    if has_earlier_snapshot {
+        fixture.cluster.run_for(1000 * SECOND);
+        assert!(fixture.read_file(Some("earlier")) == [b"shared", &OLD_BYTES[6..]].concat());
+    }
+    is_complete
 }
 
 #[test]
@@ -412,11 +457,7 @@ fn removed_unreachable_file_delays_no_snapshot() {
 
 #[test]
 fn removed_unreachable_file_of_an_earlier_snapshot_delays_no_snapshot() {
-    let is_complete = try_snapshot_after_removal(true);
-    expect_failure("snapshots-1", || {
-        ensure!(is_complete, "the snapshot is pending");
-        Ok(())
-    });
+    assert!(try_snapshot_after_removal(true));
 }
 
 #[test]
@@ -452,8 +493,7 @@ fn each_deletion_frees_the_objects_that_only_its_snapshot_had() {
     assert_eq!(count_objects(&fixture.cluster), 2);
     assert!(fixture.read_file(Some("second")) == [b"two", &OLD_BYTES[3..]].concat());
     fixture.delete_snapshot("second");
-    let read_bytes = |cluster: &Cluster| cluster.get_data_disk(SERVER).get_used_space().bytes;
-    fixture.wait_until(|cluster| read_bytes(cluster) < 2 * OLD_BYTES.len() as u64);
+    fixture.wait_until(|cluster| read_used_bytes(cluster) < 2 * OLD_BYTES.len());
     assert!(fixture.read_file(Some("first")) == OLD_BYTES);
     fixture.delete_snapshot("first");
     fixture.wait_until(|cluster| count_objects(cluster) == 0);
