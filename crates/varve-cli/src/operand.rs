@@ -111,6 +111,8 @@ pub(crate) struct OperandResolver {
     config_path: PathBuf,
     mounts: Arc<[Mount]>,
     access: Access,
+    /// It is not compared with the directory of its path, which in a snapshot may be another.
+    is_working_directory_verified: bool,
 }
 
 pub(crate) struct ResolvedOperand {
@@ -187,7 +189,12 @@ impl OperandResolver {
             }
         };
         let mounts = read_visible_mounts()?.into_iter().map(convert_entry).collect();
-        Ok(Self { config_path: config_path.into(), mounts, access })
+        Ok(Self {
+            config_path: config_path.into(),
+            mounts,
+            access,
+            is_working_directory_verified: false,
+        })
     }
 
     /// Asks the file system of `local_path` whether it is a mount of the cluster of `client`.
@@ -238,6 +245,14 @@ impl OperandResolver {
     /// Returns a resolver for the paths that a changing command only inspects.
     pub(crate) fn with_read_access(&self) -> Self {
         Self { access: Access::Read, ..self.clone() }
+    }
+
+    /// Returns a resolver for the paths of a snapshot. `client` reads the live namespace.
+    pub(crate) async fn create_snapshot_resolver(&self, client: &Client) -> Self {
+        let resolver = self.with_read_access();
+        let is_working_directory_verified =
+            Walk::from_working_directory(client, &resolver).await.is_ok();
+        Self { is_working_directory_verified, ..resolver }
     }
 
     /// Returns the path of the inode that `operand` names. A trailing slash follows a link.
@@ -441,7 +456,7 @@ impl OperandResolver {
                 let mounts = NestedMounts { resolver, descriptor, local_path, cluster_path };
                 return Ok(ResolvedOperand { nested_mounts: Some(mounts.into()), ..resolved });
             }
-            resolver = current_resolver;
+            resolver = Self { mounts: current_resolver.mounts, ..resolver };
         }
         bail!(Error::from(Errno::ESTALE))
     }

@@ -114,7 +114,10 @@ impl<'a> Walk<'a> {
         let directory = std::env::current_dir().context("the working directory has no path")?;
         self.follow_path(directory.as_os_str().as_bytes(), Symlinks::Follow).await?;
         ignore_unresolvable(self.pass_unsearchable_ancestor().await)?;
-        self.check_same_directory(Path::new("."))
+        match self.resolver.is_some_and(|resolver| resolver.is_working_directory_verified) {
+            true => Ok(()),
+            false => self.check_same_directory(Path::new(".")),
+        }
     }
 
     /// If an ancestor has refused a lookup on the way to the working directory, this reaches that

@@ -1,8 +1,9 @@
 //! Snapshots through `/.snapshots`, `varve mount --snapshot` and `varve restore`.
 
-use crate::fixture::MountedCluster;
+use crate::fixture::{MountedCluster, WriteMode};
 use crate::local_access::start_accessible_mounts;
 use crate::permissions::{NON_MEMBER, expect_denial};
+use crate::small_disks::start_on_small_disks;
 
 /// Creates `tree`, and its copy `$LOCAL/tree`.
 const CREATE_TREE: &str = r#"
@@ -70,8 +71,9 @@ fn snapshot_directory_and_snapshot_mount_show_the_old_tree_and_refuse_changes() 
         expect_original_tree(&mounts, &format!("{root}/tree"));
         mounts.run_python(&format!(
             r#"
-import errno
+import errno, fcntl
 os.chdir("{root}/tree")
+fcntl.flock(file := open("unchanged"), fcntl.LOCK_SH), fcntl.flock(file, fcntl.LOCK_UN)
 changes = [(os.open, "unchanged", os.O_WRONLY), (os.open, "unchanged", os.O_RDONLY | os.O_TRUNC),
     (os.open, "new", os.O_CREAT), (os.mkdir, "new"), (os.unlink, "unchanged"), (os.rmdir, "sub/empty"),
     (os.rename, "unchanged", "new"), (os.link, "unchanged", "new"), (os.symlink, "a", "new"),
@@ -80,7 +82,7 @@ changes = [(os.open, "unchanged", os.O_WRONLY), (os.open, "unchanged", os.O_RDON
     (os.rename, "unchanged", f"{{FIRST}}/new"), (os.link, "unchanged", f"{{FIRST}}/new"),
     (os.rename, f"{{FIRST}}/tree/unchanged", "new"), (os.rmdir, f"{{FIRST}}/.snapshots/old"),
     (os.mkdir, f"{{FIRST}}/.snapshots/a"), (os.rmdir, f"{{FIRST}}/.snapshots"),
-    (os.rename, f"{{FIRST}}/.snapshots", f"{{FIRST}}/new")]
+    (os.rename, f"{{FIRST}}/.snapshots", f"{{FIRST}}/new"), (fcntl.flock, file, fcntl.LOCK_EX)]
 for call, *arguments in changes:
     try:
         call(*arguments)
@@ -146,6 +148,49 @@ fn restore_copies_a_tree_with_its_hard_links_and_replaces_nothing() {
         r#"cd tree; {program} restore --snapshot old sub/link removed; cmp removed "$LOCAL/tree/removed""#
     ));
     mounts.check_consistency();
+}
+
+#[test]
+fn restore_takes_a_relative_path_in_a_working_directory_that_was_created_again() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let program = env!("CARGO_BIN_EXE_varve");
+    let output = mounts.run_script(&format!(
+        "mkdir -p run/output; echo result > run/output/file; {program} snapshot create old
+        rm -r run; mkdir -p run/output; cd run/output
+        {program} restore --snapshot old file file; cat file"
+    ));
+    assert_eq!(output, "result\n");
+}
+
+/// A refused write and write-sharing both leave copies that may differ.
+#[test]
+fn truncation_to_0_succeeds_on_full_disks_while_copies_may_differ() {
+    let script = r#"
+import errno, subprocess
+contents = os.urandom(20 << 20)
+for name in ("shared", "refused"):
+    with open(name, "wb") as file:
+        file.write(contents), file.flush(), os.fsync(file.fileno())
+subprocess.run([PROGRAM, "snapshot", "create", "old"], check=True)
+def fill_disks(name: str) -> None:
+    try:
+        with open(name, "ab", buffering=0) as file:
+            while True:
+                file.write(contents[:1 << 20]), os.fsync(file.fileno())
+    except OSError as error:
+        assert error.errno == errno.ENOSPC, error
+descriptors = [os.open(f"{root}/shared", os.O_WRONLY) for root in (FIRST, SECOND)]
+for descriptor in descriptors * 5:
+    os.pwrite(descriptor, b"x", len(contents))
+fill_disks("filler"), fill_disks("refused")
+for descriptor in descriptors:
+    os.close(descriptor)
+for name in ("refused", "shared"):
+    os.truncate(name, 0)
+    assert open(name, "rb").read() == b"" and open(f".snapshots/old/{name}", "rb").read() == contents
+"#;
+    let Some((mounts, _disks)) = start_on_small_disks(WriteMode::Durable, &[]) else { return };
+    mounts.run_python(&format!("PROGRAM = {:?}{script}", env!("CARGO_BIN_EXE_varve")));
 }
 
 #[test]

@@ -72,7 +72,7 @@ impl Reply for CachedReply<ReplyAttr> {
 #[rustfmt::skip]
 impl Filesystem for SnapshotAdapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let mut capabilities = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_NO_EXPORT_SUPPORT;
+        let mut capabilities = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_NO_EXPORT_SUPPORT | InitFlags::FUSE_FLOCK_LOCKS;
         capabilities.set(InitFlags::FUSE_POSIX_ACL, self.trees.client.get_config().has_kernel_acls);
         config.add_capabilities(capabilities & config.capabilities()).expect("the kernel has them");
         Ok(())

@@ -41,7 +41,7 @@ pub(crate) fn run_restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         let snapshot = client.open_snapshot(name).await.map_err(explain_error);
         let snapshot = &snapshot.with_context(|| format!("cannot read snapshot \"{name}\""))?;
         let read_source = async {
-            let resolver = resolver.with_read_access();
+            let resolver = resolver.create_snapshot_resolver(client).await;
             let path = resolver.resolve_path(snapshot, source, Symlinks::NoFollow).await?;
             let attributes = path.read_attributes(snapshot, Symlinks::NoFollow).await?;
             Source::read_in_snapshot(
