@@ -29,7 +29,7 @@ A model tester found these within half an hour. The tests are `restore_stays_wit
 
 | Effect | Cause | Fix |
 |---|---|---|
-| After `cp -a` out of a backup, each later backup failed | The copy had `trusted.varve.fields` as a plain attribute, which the backup could never read back | A backup ignores it |
+| After `cp -a` out of a backup, each later backup failed | The copy had `trusted.varve.fields` as a plain attribute, which the backup could never read back | A backup ignored it, which lost the fields in the backup of a backup. It now follows the inode's own fields in that value (`backup_of_a_backup_keeps_the_fields_of_both`) |
 | A tree from before `project set` was restored with project 0, outside the quota | 0 was applied like any ID | 0 is applied only below a copied parent that has a project |
 | A restored file exceeded its project's limit | It joined the project after its write, and that change ignores limits | It joins before the write, for one more query |
 | Each backup to a target without `trusted.` attributes failed, once a striped directory was below the top level | A refusal by design | The refusal left a site with NFS no backup that succeeds. Such a target then got no fields, and now has a table |

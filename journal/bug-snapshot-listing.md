@@ -11,3 +11,9 @@ One page can still skip any number of rows, and readers of snapshots wait for ea
 **Test.** `page_does_not_read_the_later_rows_of_other_snapshots` counts the visited keys.
 
 **Cost.** Four more threads in each metadata server.
+
+## A slow reader got a false timeout
+
+A restore of a million files failed with "did not reply in time", once it read its listings in pages. A reader requests each page ahead, with a deadline.
+A snapshot's query is sent only when it is polled, so it had expired if the previous page took 30 s. A backup's walk and a mount's listing use the same reader.
+The deadline of such a page now starts at its first poll. `listing_of_a_snapshot_continues_after_a_pause_beyond_the_timeout` shows it.

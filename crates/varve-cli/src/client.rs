@@ -60,6 +60,9 @@ pub(crate) fn parse_seconds(text: &str) -> Result<Duration, String> {
         .ok_or_else(|| "expected a positive number of seconds".into())
 }
 
+/// Each takes over a MiB, and the default is 512.
+const MAX_BLOCKING_THREAD_COUNT: usize = 128;
+
 /// How a command reaches the cluster.
 enum Route {
     Direct(Connector),
@@ -156,8 +159,11 @@ impl ClientArgs {
         thread_count: usize,
         command: impl AsyncFnOnce(&[Client]) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let runtime =
-            Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()?;
         let handles = vec![runtime.handle().clone(); thread_count];
         self.run_on_runtime(runtime, self.select_route()?, handles, async |workers| {
             command(&workers.iter().map(|worker| worker.client.clone()).collect::<Vec<_>>()).await

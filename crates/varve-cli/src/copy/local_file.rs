@@ -20,7 +20,7 @@ use varve_proto::{COPY_COUNT_XATTR, NewFile, STRIPE_COUNT_XATTR, STRIPE_UNIT_BYT
 use crate::repair_marker::REPAIR_MARKER_XATTR;
 
 /// Linux's limit on a value, and on the list of names.
-const MAX_XATTR_BYTES: usize = 64 << 10;
+pub(super) const MAX_XATTR_BYTES: usize = 64 << 10;
 /// Attributes that describe the source file system's own placement of a file, an import or a repair.
 const PLACEMENT_XATTR_NAMES: [&[u8]; 10] = [
     b"trusted.link",

@@ -600,3 +600,21 @@ assert describe_tree("unindexed") == describe_tree("source")
 "#;
     run_backup_script(&mounts, script);
 }
+
+#[test]
+fn backup_of_a_backup_keeps_the_fields_of_both() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+os.mkdir("original"), write_file("original/file", b"1")
+run_varve("project", "set", "7", "original"), set_immutable(1, "original/file")
+run_varve("backup", "original", inner := f"{BACKUP}-inner")
+subprocess.run(["cp", "-a", inner, "source/inner"], check=True)
+run_varve("project", "set", "8", "source/inner/current/file")
+run_varve("backup", "source", BACKUP)
+run_varve("cp", "-a", f"{BACKUP}/current", "varve:outer")
+assert read_fields("outer") == read_fields("source") and describe_tree("outer") == describe_tree("source")
+run_varve("cp", "-a", f"{BACKUP}/current/inner/current", "varve:inner")
+assert read_fields("inner") == read_fields("original") and describe_tree("inner") == describe_tree("original")
+"#;
+    run_backup_script(&mounts, script);
+}

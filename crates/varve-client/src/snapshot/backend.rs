@@ -141,8 +141,14 @@ impl Backend for SnapshotBackend {
                 Query::GetStatus { .. } | Query::GetPreferredLeaders { .. } | Query::Catalog(_),
             ) => Box::pin(live.start_call(self.live.engine.clone(), request, deadline)?),
             CallRequest::Query(query) => {
-                let call = SnapshotCall { live, snapshot: self.snapshot, deadline };
-                Box::pin(async move { call.run_query(&query).await.map(CallResponse::Output) })
+                let mut call = SnapshotCall { live, snapshot: self.snapshot, deadline };
+                Box::pin(async move {
+                    // A reader requests a page ahead, but it is sent only now that it is needed.
+                    if let Query::ReadListing { .. } = query {
+                        call.deadline = call.live.compute_deadline();
+                    }
+                    call.run_query(&query).await.map(CallResponse::Output)
+                })
             }
             _ => return Err(Errno::EROFS.into()),
         }))

@@ -436,3 +436,28 @@ fn diff_in_batches_of_one_node_pairs_renames_and_finds_all_paths() {
     ];
     assert_eq!(lines, expected_lines);
 }
+
+#[test]
+fn listing_of_a_snapshot_continues_after_a_pause_beyond_the_timeout() {
+    let mut cluster = start_cluster(2);
+    cluster.create_directory("/large", &[1]);
+    cluster.run_task(0, async |client| {
+        let creations = (0..3000).map(|index| client.create(format!("/large/{index}"), 0o644));
+        futures::future::try_join_all(creations).await.unwrap();
+    });
+    create_snapshot(&mut cluster, "first").unwrap();
+    let mut reader = run_at_snapshot(&mut cluster, "first", async |client| {
+        let mut reader = client.with_timeout(SECOND).read_directory("/large").await.unwrap();
+        reader.read_entry().await.unwrap();
+        reader
+    });
+    cluster.run_for(5 * SECOND);
+    let entry_count = cluster.run_task(0, async move |_| {
+        let mut entry_count = 1;
+        while reader.read_entry().await.unwrap().is_some() {
+            entry_count += 1;
+        }
+        entry_count
+    });
+    assert_eq!(entry_count, 3000);
+}

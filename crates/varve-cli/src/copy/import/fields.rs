@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use futures::try_join;
+use rustix::buffer::spare_capacity;
 use rustix::fs::{XattrFlags, lgetxattr, lremovexattr, lsetxattr};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -16,11 +17,11 @@ use varve_proto::{
 
 use super::field_table::FieldTable;
 use super::target::find_xattr;
+use crate::copy::local_file::MAX_XATTR_BYTES;
 
-/// Has [`InodeFields`] as JSON, unless they are automatic. No ordinary user can forge it.
+/// Has [`InodeFields`] as JSON, unless they are automatic. If the source has this attribute itself, a line
+/// feed and its value follow. No ordinary user can forge it.
 pub(super) const FIELDS_XATTR: &[u8] = b"trusted.varve.fields";
-/// Exceeds the length of each value of `FIELDS_XATTR`.
-const MAX_VALUE_BYTES: usize = 256;
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
@@ -134,13 +135,29 @@ impl InodeFields {
         Ok(())
     }
 
-    /// Stores the fields with the local inode `path`, and reads them back. If its file system has no
+    /// Returns the two parts of a value of `FIELDS_XATTR`.
+    pub(super) fn parse_value(value: &[u8]) -> serde_json::Result<(Option<Self>, Option<Vec<u8>>)> {
+        let mut parts = value.splitn(2, |byte| *byte == b'\n');
+        let fields = parts.next().filter(|part| !part.is_empty()).map(serde_json::from_slice);
+        Ok((fields.transpose()?, parts.next().map(Vec::from)))
+    }
+
+    /// Stores the fields and `nested_value` with the local inode `path`, and reads them back. If its file system has no
     /// `trusted.` attributes, `table` gets them. It blocks.
-    pub(super) fn write_local(&self, path: &Path, table: &FieldTable) -> anyhow::Result<()> {
-        let expected_value = (!is_default(self)).then(|| serde_json::to_vec(self)).transpose()?;
+    pub(super) fn write_local(
+        &self,
+        nested_value: Option<&[u8]>,
+        path: &Path,
+        table: &FieldTable,
+    ) -> anyhow::Result<()> {
+        let mut expected_value =
+            (!is_default(self)).then(|| serde_json::to_vec(self)).transpose()?;
+        if let Some(value) = nested_value {
+            expected_value.get_or_insert_default().extend([b"\n", value].concat());
+        }
         let read_value = || {
-            let mut buffer = [0; MAX_VALUE_BYTES];
-            lgetxattr(path, FIELDS_XATTR, &mut buffer).ok().map(|length| buffer[..length].to_vec())
+            let mut value = Vec::with_capacity(MAX_XATTR_BYTES);
+            lgetxattr(path, FIELDS_XATTR, spare_capacity(&mut value)).ok().map(|_| value)
         };
         if read_value() == expected_value {
             return Ok(table.write_record(path, None)?);

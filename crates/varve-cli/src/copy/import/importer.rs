@@ -326,7 +326,7 @@ impl Importer {
             }
         }
         check_location(client, parent).await?;
-        let mut reader = client.read_directory_of(parent.handle).await?;
+        let mut reader = client.read_directory_of(parent.handle).await?.into_resumable();
         while let entries = read_cluster_page(&mut reader).await?
             && !entries.is_empty()
         {

@@ -41,6 +41,8 @@ pub(super) struct Source {
     pub xattrs: Xattrs,
     /// `None` if the copy inherits them from its parent.
     pub fields: Option<InodeFields>,
+    /// The value of `FIELDS_XATTR` that a backed-up inode has itself, as in the backup of a backup.
+    pub nested_fields: Option<Vec<u8>>,
     /// The backup that contains it.
     backup: Option<Arc<SourceBackup>>,
     /// Its parent is copied too, and has a project.
@@ -150,6 +152,11 @@ impl Source {
         let Some(backup) = backup else { return Ok(source) };
         let inode = Self::get_unshared(&mut source);
         inode.read_field_record(&backup.field_table)?;
+        for _ in 1..backup.nesting_depth {
+            let value = inode.nested_fields.take().unwrap_or_default();
+            (inode.fields, inode.nested_fields) = InodeFields::parse_value(&value)?;
+        }
+        inode.xattrs.extend(inode.nested_fields.take().map(|value| (FIELDS_XATTR.into(), value)));
         inode.link_count -= u64::from(backup.has_index_links && inode.link_count > 1);
         inode.backup = Some(backup);
         Ok(source)
@@ -157,9 +164,10 @@ impl Source {
 
     /// Gives a local inode the fields that `table` has for it. It blocks.
     pub(super) fn read_field_record(&mut self, table: &FieldTable) -> anyhow::Result<()> {
-        if let (Origin::Local(identity), None) = (&self.origin, self.fields) {
-            let value = table.read_record(identity.get_inode())?;
-            self.fields = value.map(|value| serde_json::from_slice(&value)).transpose()?;
+        if let (Origin::Local(identity), None) = (&self.origin, self.fields)
+            && let Some(value) = table.read_record(identity.get_inode())?
+        {
+            (self.fields, self.nested_fields) = InodeFields::parse_value(&value)?;
         }
         Ok(())
     }
@@ -196,10 +204,10 @@ impl Source {
                 omissions.push(format!("the access control list {}", name.escape_ascii()));
             }
         }
-        let mut fields = None;
+        let (mut fields, mut nested_fields) = (None, None);
         for (name, value) in xattrs.extract_if(.., |(name, _)| name == FIELDS_XATTR) {
-            match serde_json::from_slice(&value) {
-                Ok(value) => fields = Some(value),
+            match InodeFields::parse_value(&value) {
+                Ok(parts) => (fields, nested_fields) = parts,
                 Err(error) => {
                     omissions.push(format!("the attribute {}: {error}", name.escape_ascii()))
                 }
@@ -223,6 +231,7 @@ impl Source {
             special_file,
             xattrs,
             fields,
+            nested_fields,
             backup: None,
             is_parent_in_project: false,
             omissions,
@@ -272,6 +281,7 @@ impl Source {
             special_file,
             xattrs,
             fields: Some(fields),
+            nested_fields: None,
             backup: None,
             is_parent_in_project: false,
             omissions: Vec::new(),

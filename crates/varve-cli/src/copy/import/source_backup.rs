@@ -15,6 +15,8 @@ pub(super) struct SourceBackup {
     pub field_table: FieldTable,
     /// One link of each file is in the index, and so is not copied.
     pub has_index_links: bool,
+    /// 1, or more if the backed-up tree has a backup that contains the source.
+    pub nesting_depth: usize,
 }
 
 /// The index may have been deleted, or copied without its hard links.
@@ -42,11 +44,10 @@ impl SourceBackup {
                 && directory.symlink_metadata().is_ok_and(is_private)
                 && directory.join(STATE_NAME).is_file()
         };
-        // A backed-up tree may contain a backup, so the outermost one counts.
-        let Some(backup_path) = real_path.ancestors().skip(1).filter(is_backup).last() else {
-            return Ok(None);
-        };
+        let backup_paths = Vec::from_iter(real_path.ancestors().skip(1).filter(is_backup));
+        let Some(backup_path) = backup_paths.last() else { return Ok(None) };
         Ok(Some(Self {
+            nesting_depth: backup_paths.len(),
             field_table: FieldTable::open(backup_path)?,
             has_index_links: real_path.starts_with(backup_path.join("current"))
                 && is_index_linked(&backup_path.join("index")),

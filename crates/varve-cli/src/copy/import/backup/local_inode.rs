@@ -105,7 +105,7 @@ fn set_permissions_and_xattrs(source: &Source, path: &Path) -> AttributeResult {
 }
 
 fn write_fields(source: &Source, path: &Path, table: &FieldTable) -> AttributeResult {
-    source.fields.unwrap_or_default().write_local(path, table)
+    source.fields.unwrap_or_default().write_local(source.nested_fields.as_deref(), path, table)
 }
 
 /// Gives `path` the attributes of `source`, and reads them back, because a file system may round a time

@@ -146,9 +146,10 @@ impl<'a> Transfer<'a> {
         let attributes = client.get_attributes_of(node).await?;
         let mut source = Source::read_in_snapshot(client, path, attributes).await?;
         let depth = self.source_path.iter().count() - 1 + path.iter().count();
-        let Source { fields, xattrs, .. } = Source::get_unshared(&mut source);
-        // cp(1) copies this attribute out of a backup, and it then describes another inode.
-        xattrs.retain(|(name, _)| name != FIELDS_XATTR);
+        let Source { fields, nested_fields, xattrs, .. } = Source::get_unshared(&mut source);
+        // It describes another inode, of which this one is a backup or has been restored by cp(1).
+        *nested_fields =
+            xattrs.extract_if(.., |(name, _)| name == FIELDS_XATTR).next().map(|it| it.1);
         fields.take_if(|fields| fields.are_automatic(depth, client.get_shard_count()));
         Ok(source)
     }
