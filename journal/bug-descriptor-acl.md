@@ -35,3 +35,5 @@ otherwise the ACL of a replacement with the same owners and mode. Removed files 
 
 A user's `varve cp -a` gave `EACCES` below a default ACL with `u::rw` or `u::rx` (a lead of the same tester), because it assumed that mode 700 survives the ACL. It now adds the missing bits to each new directory.
 **Test.** `user_copies_a_tree_below_a_default_acl_that_restricts_the_owner`.
+
+[Later fixes](bug-permission-routes.md) close most of what this file leaves open about permissions.

@@ -19,3 +19,5 @@ writers, whose bytes it does not commit; it no longer does. The cache's answer t
 **Tests.** `guards.rs` (exhaustive match), `flag_needs_cap_linux_immutable_on_each_route`, `immutable_file_keeps_its_copies_and_its_project`.
 
 **Cost.** A mount of 0.3.0 does not send the new bit. On new servers, its callers can change the flag only as root with all seven capabilities that it does send.
+
+[Later fixes](bug-permission-routes.md) close most of what this file leaves open about permissions.

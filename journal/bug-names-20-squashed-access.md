@@ -9,3 +9,5 @@
   shows it no more than a `setuid` would. Users other than root who have capabilities are not covered either.
 - **Unknown flags**, as of `io_uring` and `openat2`. A permission check of a FIFO or socket in an unknown call can only be an open or a connection, so it needs every permission that those can need.
 - **Tests.** `crates/varve-cli/tests/mount/root_squash.rs`. The open part is `access_to_a_directory_is_granted_without_kernel_stacks`.
+
+[Later fixes](bug-permission-routes.md) close most of what this file leaves open about permissions.

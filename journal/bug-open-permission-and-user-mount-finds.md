@@ -10,3 +10,5 @@ Found by a model tester of 0.3.0. The causes come from reading. No fix was tried
 | bytes-59 | The reader's mount calls `statx` by a path from its root, whose permission check needs the root's shards | Answer the mount's own GETATTR of the root from its recorded attributes |
 | `ulimit -u` | Each own call and blocking notification needs a new thread | Keep spare threads from the start |
 | `ftruncate` with `EBUSY` | Without stacks, a repeated size may be the kernel's rollback of an `io_uring` write | Find other evidence that no ring request runs at the return of the call |
+
+[Later fixes](bug-permission-routes.md) close most of what this file leaves open about permissions.

@@ -23,6 +23,14 @@ The seeds at `QUOTA_RESTART_SEED_OFFSETS` compare the counters with the limit be
 needs one query instead of three. The bounds of 64 MiB and half the budget stay. An extending shared `pwrite` has three durable steps instead of two. Creates log and wait for nothing more.
 After a failover, a dead node's allowance lasts for one more open lease term.
 
+## A write that starved for its allowance
+
+With the fix, 3 of 7,200 new file seeds made no progress (4060000002935, 5065000002985, 5065000003137). Each write to a contended inline file took the exclusive lease and asked for its allowance, and the recall ended that lease first.
+The slower reply made that more likely. A simulator from before the fix also stalls on a quota seed, 5060000002959, whose cause I did not read.
+From its second lease on, such a write now delays the recall for up to 500 ms, as an append on a full disk already did. Test: `append_to_an_inline_file_gets_its_allowance_beside_another_writer`.
+
+Seed 3065000002998 fails the checker's bound of two loss reports for each expiry, with three. It is not examined.
+
 ## files-45 stays open: three promises conflict
 
 A node has an allowance of A bytes, has returned from writes that it buffers, and stops answering. The shard cannot tell whether it is dead or paused, nor how much of A it has used.

@@ -244,3 +244,7 @@ It was not in 0.3.0, and asserted the early `EDQUOT` that [broke Q4](bug-quota-p
 ### `failover_during_concurrent_creates_keeps_the_limit`
 
 Stricter. It allowed an excess of a sixteenth of the limit, and now [requires the exact count](bug-quota-failover.md). Its seeds and workload are the same.
+
+### Expected failures of names-7, -20 and -26
+
+They now require the right result. `access_to_a_directory_is_granted_without_kernel_stacks` became `access_to_a_directory_is_checked_without_kernel_stacks`, with more cases.

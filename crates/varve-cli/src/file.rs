@@ -4,6 +4,7 @@ mod attributes;
 mod change_runner;
 mod create;
 mod data_layout;
+mod immutable_flag;
 mod inspect;
 mod layout;
 pub(crate) mod mode;
@@ -50,6 +51,8 @@ pub(crate) enum FileCommand {
     /// Change owners and groups
     #[command(after_long_help = crate::help::ATTRIBUTES)]
     Chown(attributes::ChownArgs),
+    /// Set or clear the immutable flag
+    Chattr(immutable_flag::ChattrArgs),
     /// Show which servers hold a directory, or set the default for its new subdirectories
     Layout(layout::LayoutArgs),
 }
@@ -67,6 +70,7 @@ pub(crate) fn run_file_command(command: FileCommand) -> anyhow::Result<ExitCode>
         FileCommand::Rmdir(args) => remove::run_rmdir(args),
         FileCommand::Chmod(args) => attributes::run_chmod(args),
         FileCommand::Chown(args) => attributes::run_chown(args),
+        FileCommand::Chattr(args) => immutable_flag::run_chattr(args),
         FileCommand::Layout(args) => layout::run_layout(args),
     }
 }

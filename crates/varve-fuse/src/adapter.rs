@@ -31,6 +31,7 @@ use crate::dispatch::{Dispatcher, wait_until_killed};
 use crate::durability::LossReporter;
 use crate::errno::RequestKind::{DataChange, DataRead, Lock, MetadataChange, MetadataRead};
 use crate::file::WriteMode;
+use crate::file_flags::permit_flag_open;
 use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
@@ -388,7 +389,7 @@ impl Filesystem for Adapter {
             let Some(reply) = self.dispatcher.try_walk_step(request, reply, find_error) else { return };
             let classifier = &self.file_system.classifier;
             let get_lock = move || classifier.find_kernel_lock(caller.thread_id).unwrap_or(KernelLock::None);
-            let operation = self.file_system.limit_wait(caller.call_label, number, get_lock, namespace.read_acl(caller, number, name));
+            let operation = self.file_system.limit_wait(caller.call_label, number, get_lock, self.file_system.read_acl(caller, number, name));
             return self.dispatcher.run_operation(request, MetadataRead, reply, operation);
         }
         let operation = async move {
@@ -445,7 +446,7 @@ impl Filesystem for Adapter {
                 let watch_owner = namespace.watch_owner(&client, number);
                 directories.open_directory(client.clone(), caller.call_label, directory, watch_owner).await
             };
-            namespace.run_checked_read(caller, open_directory).await
+            permit_flag_open(caller, namespace.run_checked_read(caller, open_directory).await).await
         });
     }
 
@@ -495,7 +496,7 @@ impl Filesystem for Adapter {
             let file = namespace.get_file(number)?;
             let open_file = |client| files.open_file(client, file, flags, caller.thread_id, lookup.map(|it| it.link_time));
             if flags.acc_mode() == OpenAccMode::O_RDONLY {
-                namespace.run_checked_read(caller, open_file).await
+                permit_flag_open(caller, namespace.run_checked_read(caller, open_file).await).await
             } else {
                 open_file(caller.create_client(client)?).await
             }

@@ -14,7 +14,10 @@ use std::sync::Arc;
 
 use fuser::{FileHandle as HandleNumber, FileType, FopenFlags, INodeNo};
 use varve_client::{Client, Error, ListingSpool};
-use varve_proto::{ACCESS_READ, DirectoryEntry, DirectoryHandle, Errno, Node};
+use varve_proto::{
+    ACCESS_READ, Capabilities, CapabilitySet, DirectoryEntry, DirectoryHandle, Errno, IdRange,
+    Node, Permissions, UserNamespace,
+};
 
 pub(crate) use self::saved::SavedDirectories;
 use self::snapshot::{SPOOL_DIRECTORY, Snapshot, SnapshotTable};
@@ -96,8 +99,7 @@ impl OpenDirectory {
         if needs_snapshot {
             // The old snapshot must not count against the quota of its replacement.
             self.snapshot = None;
-            let snapshot = snapshots.take_snapshot(&self.client, self.directory);
-            self.snapshot = Some(Box::pin(snapshot).await?);
+            self.snapshot = Some(Box::pin(self.take_snapshot(snapshots)).await?);
         }
         if needs_snapshot || !is_in_window {
             let hash = offset.saturating_sub(NAMES_OFFSET);
@@ -116,6 +118,23 @@ impl OpenDirectory {
         self.window.drain(..self.window.partition_point(|entry| entry.next_offset <= offset));
         self.start_offset = offset;
         Ok(())
+    }
+
+    /// The open has checked the read permission, which the opener may have lost since.
+    async fn take_snapshot(&self, snapshots: &SnapshotTable) -> Result<Arc<Snapshot>, Error> {
+        match snapshots.take_snapshot(&self.client, self.directory).await {
+            Err(error) if error == Errno::EACCES => {}
+            result => return result,
+        }
+        // Root squash would remove a capability that also applies to user 0.
+        let Permissions { uid, gid, .. } =
+            self.client.get_permissions_of(Node::Directory(self.directory)).await?;
+        let [users, groups] = [uid, gid].map(|first| vec![IdRange { first, count: 1 }]);
+        let namespace = Some(UserNamespace { users, groups });
+        let capabilities = Capabilities { set: CapabilitySet::DAC_READ_SEARCH, namespace };
+        let credentials = self.client.get_effective_credentials().into_owned();
+        let client = self.client.with_credentials(credentials.with_capabilities(capabilities));
+        snapshots.take_snapshot(&client, self.directory).await
     }
 
     fn get_spool(&self) -> &ListingSpool {

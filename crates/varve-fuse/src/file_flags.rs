@@ -1,9 +1,15 @@
 //! The ioctls of `chattr` and `lsattr`: the immutable flag and the project ID.
 
+use fuser::{FileHandle as HandleNumber, FopenFlags};
 use varve_client::{Client, Error};
 use varve_proto::{Errno, Node};
 
 use crate::caller::Caller;
+use crate::reply::Opened;
+use crate::system_call::SystemCall;
+
+/// No table has it, so a read with it fails.
+const UNUSED_HANDLE: HandleNumber = HandleNumber(u64::MAX);
 
 const FS_IOC_GETFLAGS: u32 = libc::FS_IOC_GETFLAGS as u32;
 const FS_IOC_SETFLAGS: u32 = libc::FS_IOC_SETFLAGS as u32;
@@ -27,6 +33,21 @@ const FSXATTR_FLAGS: FlagBits = FlagBits { immutable: 0x8, inherits_project: 0x2
 
 pub(crate) fn is_flag_command(command: u32) -> bool {
     [FS_IOC_GETFLAGS, FS_IOC_SETFLAGS, FS_IOC_FSGETXATTR, FS_IOC_FSSETXATTR].contains(&command)
+}
+
+/// Replaces an `EACCES` in the `result` of an open that the kernel makes only to send such a command. Those
+/// need no read permission, and use no handle.
+pub(crate) async fn permit_flag_open(
+    caller: Caller,
+    result: Result<Opened, Error>,
+) -> Result<Opened, Error> {
+    if result.as_ref().is_err_and(|error| *error == Errno::EACCES)
+        && SystemCall::read_call(caller.thread_id).await.is_some_and(|it| it.uses_inode_flags())
+    {
+        let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE;
+        return Ok(Opened { handle: UNUSED_HANDLE, flags });
+    }
+    result
 }
 
 /// Returns the output of `command`, for which [`is_flag_command`] holds.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle as HandleNumber, FileType, INodeNo};
 use varve_client::{Client, Error};
-use varve_proto::{AttributeChanges, Attributes, Errno, MonotonicTime, Node, ShardSet};
+use varve_proto::{AttributeChanges, Attributes, Errno, FileKind, MonotonicTime, Node, ShardSet};
 use varve_proxy::ProxyServer;
 
 use crate::attributes::ReplyAttributes;
@@ -105,6 +105,30 @@ impl FileSystem {
             .file
             .record_create_reply(&attributes);
         Ok((attributes, opened))
+    }
+
+    /// Serves the GETXATTR of an access control list. See `namespace/acl_cache.rs`.
+    pub(crate) async fn read_acl(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+        name: Vec<u8>,
+    ) -> Result<Vec<u8>, Error> {
+        let Self { classifier, namespace, files, .. } = self;
+        let acl = namespace.read_acl(caller, number, name).await?;
+        let is_checking = async || {
+            let call = <dyn CallClassifier>::wait_for_call(&**classifier, caller.thread_id);
+            call.await.is_permission_check()
+        };
+        // With the reference, the file counts as open. That would slow each open by another user.
+        if matches!(namespace.get_file(number), Ok(file) if file.kind == FileKind::Regular)
+            && files.page_cache.find_open_file(number).is_none()
+            && !is_checking().await
+        {
+            let _reference = files.page_cache.add_reference(number);
+            files.page_cache.discard_kernel_acl(number);
+        }
+        Ok(acl)
     }
 
     pub(crate) async fn set_attributes(

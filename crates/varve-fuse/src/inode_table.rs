@@ -42,6 +42,9 @@ struct CachedInode {
     /// The latest reply with a directory's access control list, which is empty if it had none.
     #[serde(default)]
     access_acl: Option<Vec<u8>>,
+    /// The latest list that was read without a request for it, while `access_acl` is `None`.
+    #[serde(default)]
+    unreturned_acl: Option<Vec<u8>>,
     /// Since the latest read, a reply has repeated old permissions or a placeholder.
     has_unverified_reply: bool,
     pending_refresh: Option<Arc<PendingRefresh>>,
@@ -56,6 +59,7 @@ impl CachedInode {
             permissions_time: None,
             link_target: None,
             access_acl: None,
+            unreturned_acl: None,
             has_unverified_reply: false,
             pending_refresh: None,
         })
@@ -227,6 +231,19 @@ impl InodeTable {
 
     pub(crate) fn find_access_acl(&self, number: INodeNo) -> Option<Vec<u8>> {
         self.inodes.get(&number)?.access_acl.clone()
+    }
+
+    pub(crate) fn record_unreturned_acl(&mut self, number: INodeNo, acl: Option<Vec<u8>>) {
+        if let Some(inode) = self.inodes.get_mut(&number) {
+            match &mut inode.access_acl {
+                Some(returned_acl) => *returned_acl = acl.unwrap_or_default(),
+                None => inode.unreturned_acl = acl,
+            }
+        }
+    }
+
+    pub(crate) fn find_unreturned_acl(&self, number: INodeNo) -> Option<Vec<u8>> {
+        self.inodes.get(&number)?.unreturned_acl.clone()
     }
 
     pub(crate) fn find_link_target(&self, number: INodeNo) -> Option<Bytes> {

@@ -47,6 +47,9 @@ fn walk_from(
     }
 }
 
+/// The device number of the file system that this process serves.
+pub(crate) static MOUNT_DEVICE: std::sync::OnceLock<(u32, u32)> = std::sync::OnceLock::new();
+
 /// Holds no descriptor, which would make `umount` fail with `EBUSY`.
 #[derive(Clone)]
 pub(crate) struct MountPoint {

@@ -46,6 +46,7 @@ use crate::path_hint::HintReader;
 use crate::prefetch::Prefetcher;
 use crate::recent_lookup::{RecentInode, RecentLookups, ThreadRecord};
 use crate::relocation::Relocator;
+use crate::system_call::SystemCall;
 
 /// The entries and inodes that the kernel knows. Each method serves one type of request.
 ///
@@ -221,10 +222,17 @@ impl Namespace {
         &self,
         caller: Caller,
         number: INodeNo,
-        changes: AttributeChanges,
+        mut changes: AttributeChanges,
     ) -> Result<ReplyAttributes, Error> {
         let client = caller.create_client(&self.client)?;
         let node = self.get_node(number);
+        // The kernel sends no change for `chown(-1, -1)`, and also before a write that clears set-ID bits.
+        if changes == AttributeChanges::default()
+            && client.get_active_version() >= 6
+            && SystemCall::read_call(caller.thread_id).await.is_some_and(|it| it.is_owner_change())
+        {
+            changes.uid = Some(AttributeChanges::UNCHANGED_UID);
+        }
         if changes != AttributeChanges::default() {
             let change = || client.set_attributes_of(node, changes).map_ok(drop);
             self.change_found_inode(caller, &client, node, change).await?;
@@ -320,7 +328,9 @@ impl Namespace {
             client.mkdir_at(parent, key.name.clone(), mode, LayoutRequest::Default).await?;
         let attributes =
             create_partial_attributes(Node::Directory(created.handle), created.permissions);
-        Ok(*self.register_entry(key, attributes.into()))
+        let reply = self.register_entry(key, attributes.into());
+        self.record_leased_acl(reply.ino);
+        Ok(*reply)
     }
 
     pub(crate) async fn link_file(

@@ -28,7 +28,7 @@ use crate::durability::{Buffering, CrashTable, Durability, Predecessor, inherit_
 use crate::exit_watchdog::ExitWatchdog;
 use crate::file::OpenFiles;
 use crate::file_system::FileSystem;
-use crate::mount_point::{MountPoint, is_disconnected_mount};
+use crate::mount_point::{MOUNT_DEVICE, MountPoint, is_disconnected_mount};
 use crate::namespace::Namespace;
 use crate::outage::OutageMonitor;
 use crate::own_thread::{hold_mount_namespace, run_on_own_thread};
@@ -173,6 +173,7 @@ impl Session {
             tracing::warn!(%error, "cannot use fusectl: a killed mount may need `umount -f` to exit");
         });
         mount_point.raise_read_ahead();
+        MOUNT_DEVICE.get_or_init(|| mount_point.device);
         file_system.namespace.attach_mount(mount_point.clone(), session.notifier());
         let restarter = &*Box::leak(Box::new(Restarter {
             file_system,
@@ -265,6 +266,7 @@ pub(crate) fn start_snapshot_session(
     readers.set_device(session.as_fd().try_clone_to_owned()?);
     let mount_point = MountPoint::new(mount_point)?;
     mount_point.raise_read_ahead();
+    MOUNT_DEVICE.get_or_init(|| mount_point.device);
     let connection = session.as_fd().try_clone_to_owned()?;
     tokio::spawn(unmount_on_signal(mount_point, connection, unmounter, signals));
     Ok(std::thread::spawn(move || session.run()))

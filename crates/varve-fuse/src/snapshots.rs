@@ -156,15 +156,17 @@ impl SnapshotTrees {
     /// The kernel decides that by itself, and takes only whole mounts for read-only.
     async fn refuse_write_access(&self, caller: Caller, number: INodeNo) -> Result<(), Errno> {
         let call = SystemCall::read_call(caller.thread_id).await;
-        if call.and_then(|it| it.find_access_mode()).is_none_or(|it| it & ACCESS_WRITE == 0) {
-            return Ok(());
-        }
+        let needs_write = |it: &SystemCall| it.find_access_mode().unwrap_or(0) & ACCESS_WRITE != 0;
+        let Some(call) = call.filter(needs_write) else { return Ok(()) };
         let is_refused = match self.get_attributes(number)?.kind {
             FileType::RegularFile | FileType::Symlink => true,
             // It may be any component of the path.
             FileType::Directory => {
                 let classifier: &dyn CallClassifier = &StackClassifier;
-                classifier.wait_for_call(caller.thread_id).await == KernelCall::PermissionCheck
+                match classifier.wait_for_call(caller.thread_id).await {
+                    KernelCall::Hidden => call.find_path_target([number; 2]).await.is_some(),
+                    kernel_call => kernel_call == KernelCall::PermissionCheck,
+                }
             }
             _ => false,
         };
@@ -179,7 +181,7 @@ impl SnapshotTrees {
         let SnapshotNode { view, node, .. } = self.nodes.get_node(number)?;
         let client = caller.create_primary_client(&view.client);
         let attributes = client.get_attributes_of(node).await?;
-        check_squashed_root(&StackClassifier, &client, caller, &attributes).await
+        check_squashed_root(&StackClassifier, &client, caller, ([number; 2], &attributes)).await
     }
 
     fn get_directory(&self, number: INodeNo) -> Result<(Arc<View>, DirectoryHandle), Errno> {

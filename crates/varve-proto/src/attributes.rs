@@ -136,3 +136,8 @@ pub struct AttributeChanges {
     /// Directories only, by their owner: -1, or 1 to `MAX_SHARD_COUNT`.
     pub default_stripe_count: Option<i16>,
 }
+
+impl AttributeChanges {
+    /// From format 6, this `uid` keeps the owner, and has only the other effects of `chown`, as -1 has there.
+    pub const UNCHANGED_UID: u32 = u32::MAX;
+}

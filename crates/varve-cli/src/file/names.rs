@@ -120,35 +120,35 @@ async fn is_same_file(
 ) -> anyhow::Result<bool> {
     let find_file =
         async |path: &ClusterPath| match path.resolve_node(client, Symlinks::NoFollow).await {
-            Ok(Node::File(file)) => Ok(Some(file)),
             // The rename reports its own errno.
-            Ok(Node::Directory(_)) | Err(Error::Errno(_)) => Ok(None),
-            Err(error) => Err(error),
+            Err(Error::Errno(_)) => Ok(None),
+            result => result.map(Some),
         };
     let Some(source_file) = find_file(source_path).await? else { return Ok(false) };
-    let is_symlink = source_file.kind == FileKind::Symlink;
+    let is_symlink = matches!(source_file, Node::File(file) if file.kind == FileKind::Symlink);
     let has_one_name = async {
-        !is_symlink
-            && client
-                .get_attributes_of(Node::File(source_file))
-                .await
-                .is_ok_and(|it| it.link_count == 1)
+        source_file.is_directory()
+            || !is_symlink
+                && client.get_attributes_of(source_file).await.is_ok_and(|it| it.link_count == 1)
     };
     // Either answer suffices, so the check adds no server that the command must wait for.
     let target_file = tokio::select! {
-        result = find_file(target) => result?,
+        biased;
         true = has_one_name => {
             let find_entry = async |path: &ClusterPath| ignore_unresolvable(path.resolve_parent(client).await.map_err(Into::into));
-            return Ok(find_entry(source_path).await? == find_entry(target).await?);
+            let source_entry = find_entry(source_path).await?;
+            return Ok(source_entry.is_some() && source_entry == find_entry(target).await?);
         }
+        result = find_file(target) => result?,
     };
     let Some(target_file) = target_file else { return Ok(false) };
     Ok(source_file == target_file
         || is_symlink
+            && !target_file.is_directory()
             && resolver
                 .list_link_destinations(client, source, &target.text)
                 .await?
-                .contains(&Node::File(target_file)))
+                .contains(&target_file))
 }
 
 pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {

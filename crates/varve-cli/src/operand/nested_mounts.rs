@@ -12,9 +12,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::{Mode, OFlags, openat};
+use rustix::process::{Gid, Uid, getegid, geteuid};
+use rustix::thread::{set_thread_res_gid, set_thread_res_uid};
 use varve_client::Error;
 use varve_client::proxy::read_file_identity;
-use varve_proto::{DirectoryHandle, Errno, InodeId, Name, PathEntry};
+use varve_proto::{Credentials, DirectoryHandle, Errno, InodeId, Name, PathEntry};
 
 use super::{Access, OperandResolver};
 
@@ -35,6 +37,23 @@ fn open_path(directory: &OwnedFd, path: &[u8]) -> rustix::io::Result<OwnedFd> {
     openat(directory, path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
 }
 
+/// Like [`open_path`], for one name. If root squash refuses the search, this thread acts as the owner and
+/// group of `directory`.
+fn open_name(directory: &OwnedFd, name: &[u8]) -> rustix::io::Result<OwnedFd> {
+    match open_path(directory, name) {
+        Err(rustix::io::Errno::ACCESS) if geteuid().is_root() => {}
+        result => return result,
+    }
+    let (status, own_gid) = (rustix::fs::fstat(directory)?, getegid());
+    let uid = if status.st_uid == 0 { Credentials::NOBODY.uid } else { status.st_uid };
+    set_thread_res_gid(None, Gid::from_raw(status.st_gid), None)?;
+    let result = set_thread_res_uid(None, Uid::from_raw(uid), None)
+        .and_then(|()| open_path(directory, name));
+    set_thread_res_uid(None, Uid::ROOT, None).expect("the saved user ID is 0");
+    set_thread_res_gid(None, own_gid, None).expect("root may set any group ID");
+    result
+}
+
 impl NestedMounts {
     /// Returns the names in `directory` that are mount points. `path` leads to it from the cluster's
     /// root, through the operand. Gives `ENOENT` if it no longer does.
@@ -51,7 +70,7 @@ impl NestedMounts {
             let resolver = match mounts.resolver.access {
                 Access::Read => mounts.resolver.clone(),
                 Access::Change => match mounts.refresh_table(directory, &names, &subdirectories) {
-                    // With `--admin`, the walk enters directories that a squashed root cannot search.
+                    // With `--admin`, the walk enters directories that not even their owners can search.
                     Err(error) if error.raw_os_error() == Some(libc::EACCES) => {
                         OperandResolver::new(&mounts.resolver.config_path, Access::Change)?
                     }
@@ -83,10 +102,15 @@ impl NestedMounts {
         let operand = self.descriptor.as_ref().map_err(|errno| *errno)?;
         let mut descriptor = operand.try_clone()?;
         for names in names.chunks(NAMES_PER_LOOKUP) {
-            descriptor = open_path(&descriptor, &names.join(&b'/'))?;
+            descriptor = match open_path(&descriptor, &names.join(&b'/')) {
+                Err(rustix::io::Errno::ACCESS) => {
+                    names.iter().try_fold(descriptor, |parent, name| open_name(&parent, name))
+                }
+                result => result,
+            }?;
         }
         for name in subdirectories {
-            match open_path(&descriptor, name.as_bytes()) {
+            match open_name(&descriptor, name.as_bytes()) {
                 Ok(_) | Err(rustix::io::Errno::NOENT) => {}
                 Err(errno) => return Err(errno.into()),
             }

@@ -149,6 +149,7 @@ fn mv_and_ln_never_lose_a_source() {
     run_lines(&cluster, &["mkdir /a /b /c", "touch /a/f /b/f", "mv -n /a/f /b/f"]);
     run_line(&cluster, "mv /a/f /b/f /c").expect_failure(1, &["'/b/f'", "same last component"]);
     run_line(&cluster, "ln -sf f /b/f").expect_failure(1, &["same file"]);
+    run_line(&cluster, "mv -T /b /b/").expect_failure(1, &["same file"]);
     let files = run_line(&cluster, "find / --type f").expect_success();
     assert_eq!(sort_lines(&files), ["/b/f", "/c/f"]);
 }

@@ -272,11 +272,7 @@ read_acl(descriptor := os.open("fifo", os.O_RDWR))
 subprocess.run(["setfacl", "-x", "u:7", f"{SECOND}/fifo"], check=True)
 print(read_acl(descriptor) == read_acl(f"{SECOND}/fifo"))
 "#;
-    let output = mounts.run_python(script);
-    expect_failure("names-7", || {
-        anyhow::ensure!(output == "True\n", "the descriptor has the old list");
-        Ok(())
-    });
+    assert_eq!(mounts.run_python(script), "True\n");
 }
 
 #[test]
@@ -301,9 +297,61 @@ for name, path in (("parent", ".."), ("directory", f"{LOCAL}/directory"), ("file
     if read_acl(path) != read_acl(f"{SECOND}/{name}"):
         print(name)
 "#;
-    let stale_names = mounts.run_race(script);
+    assert_eq!(mounts.run_race(script), "");
+}
+
+#[test]
+fn path_descriptor_and_another_users_fifo_return_the_acl_that_another_node_has_set() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script(
+        "mkdir directory; touch file; mkfifo fifo; setfacl -m u:7:r,u:1002:rwx directory file fifo",
+    );
+    let script = r#"
+import subprocess
+read_acl = lambda path: os.getxattr(path, "system.posix_acl_access")
+for name, flags in (("directory", os.O_PATH), ("file", os.O_PATH), ("fifo", os.O_RDWR)):
+    os.seteuid(1002)
+    path = f"/proc/self/fd/{os.open(name, flags)}"
+    os.seteuid(0), read_acl(path)
+    subprocess.run(["setfacl", "-x", "u:7", f"{SECOND}/{name}"], check=True)
+    if read_acl(path) != read_acl(f"{SECOND}/{name}"):
+        print(name)
+"#;
+    assert_eq!(mounts.run_race(script), "");
+}
+
+#[test]
+fn parent_path_returns_the_first_acl_that_another_node_has_set() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script("mkdir -p parent/child");
+    let script = r#"
+import subprocess
+os.chdir("parent/child")
+read_acl = lambda: capture_errno(os.getxattr, "..", "system.posix_acl_access")
+assert read_acl() == "ENODATA"
+subprocess.run(["setfacl", "-m", "u:7:r", f"{SECOND}/parent"], check=True)
+print(read_acl())
+"#;
+    let output = mounts.run_race(script);
     expect_failure("names-7", || {
-        anyhow::ensure!(stale_names.is_empty(), "the old list is returned for {stale_names:?}");
+        anyhow::ensure!(output == "ok\n", "getxattr gives {output}");
         Ok(())
     });
+}
+
+#[test]
+fn removed_directory_has_an_acl_that_no_check_has_read() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let script = r#"
+import subprocess
+for index, root in enumerate((FIRST, SECOND)):
+    os.chdir(FIRST), os.mkdir(name := f"shared-{index}", 0o700)
+    subprocess.run(["setfacl", "-m", "u:1002:rwx", f"{root}/{name}"], check=True)
+    os.chdir(name), os.rmdir(f"{root}/{name}")
+    for user_id in (1003, 1002):
+        if (process_id := os.fork()) == 0:
+            become_user(user_id), print(capture_errno(os.chdir, ".."), flush=True), os._exit(0)
+        os.waitpid(process_id, 0)
+"#;
+    assert_eq!(mounts.run_race(script), "EACCES\nok\n".repeat(2));
 }

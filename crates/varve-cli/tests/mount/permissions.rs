@@ -4,7 +4,7 @@ use varve_client::Client;
 use varve_cluster::testing::CommandOutput;
 use varve_proto::{Change, ChangeOutput, ClientId, Credentials, DataChange, Errno, WriteSummary};
 
-use varve_cluster::testing::{expect_failure, require_root};
+use varve_cluster::testing::require_root;
 
 use crate::fixture::MountedCluster;
 
@@ -268,11 +268,35 @@ directory = os.open("directory", os.O_RDONLY)
 os.chmod("directory", 0o300)
 print(capture_errno(os.listdir, directory))
 "#;
-    let output = mounts.run_race(script);
-    expect_failure("names-26", || {
-        anyhow::ensure!(output == "100755 100755 ok\n", "the results are {output}");
-        Ok(())
-    });
+    assert_eq!(mounts.run_race(script), "100755 100755 ok\n");
+}
+
+#[test]
+fn chown_without_ids_and_inode_flags_follow_a_local_file_system() {
+    let Some(mounts) = crate::local_access::start_accessible_mounts() else { return };
+    let script = r#"
+import fcntl
+FS_IOC_GETFLAGS = 0x80086601
+def run_calls(root):
+    os.chdir(root)
+    for name, mode in (("set-id", 0o6755), ("plain", 0o600)):
+        os.mknod(name), os.chown(name, 1001, 1001), os.chmod(name, mode)
+    os.mkdir("private", 0o700)
+    descriptors = [os.open(name, os.O_RDONLY) for name in ("plain", "private")]
+    results = []
+    for user_id in (1002, 0):
+        os.setegid(user_id), os.seteuid(user_id)
+        results += [capture_errno(fcntl.ioctl, it, FS_IOC_GETFLAGS, bytes(8)) for it in descriptors]
+        results.append(capture_errno(open, "plain"))
+        for name in ("set-id", "plain"):
+            result, status = capture_errno(os.chown, name, -1, -1), os.stat(name)
+            results.append(f"{result}:{status.st_uid}:{status.st_mode & 0o7777:o}")
+        os.seteuid(0), os.setegid(0)
+    print(*results)
+run_calls(FIRST)
+"#;
+    let expected = "ok ok EACCES EPERM:1001:6755 ok:1001:600 ok ok ok ok:1001:755 ok:1001:600\n";
+    assert_eq!(mounts.run_race(script), expected);
 }
 
 #[test]

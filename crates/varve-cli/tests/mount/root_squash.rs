@@ -1,7 +1,7 @@
 //! The checks that only the kernel makes, for a root user whom the servers treat as `nobody`.
 
 use varve_cluster::ClusterSpecification;
-use varve_cluster::testing::{TestCluster, expect_failure, require_fuse, require_root};
+use varve_cluster::testing::{TestCluster, require_fuse, require_root};
 
 use crate::fixture::MountedCluster;
 use crate::other_kernels::{UNKNOWN_SYMBOLS, mount_with_filter};
@@ -121,18 +121,70 @@ print(*(capture_errno(socket.socket(socket.AF_UNIX).connect, name) for name in (
 }
 
 #[test]
-fn access_to_a_directory_is_granted_without_kernel_stacks() {
+fn access_to_a_directory_is_checked_without_kernel_stacks() {
     let mount = |cluster| {
         let [first, second] =
             ["first", "second"].map(|name| mount_with_filter(&cluster, name, UNKNOWN_SYMBOLS, &[]));
         MountedCluster { cluster, first, second }
     };
-    let script = r#"print(os.access("directory-755", os.W_OK))"#;
-    let Some(output) = run_on_mounts(mount, script) else { return };
-    expect_failure("names-20", || {
-        anyhow::ensure!(output == "False\n", "`access` gave {output:?}");
-        Ok(())
-    });
+    let script = r#"
+os.seteuid(1002), os.symlink("directory-755", "link"), os.seteuid(0)
+print(*(os.access(path, os.W_OK) for path in ("directory-755", f"{FIRST}/home/link", "directory-755/../directory-777", "directory-711/file")))
+print(os.access("directory-755", os.W_OK, dir_fd=os.open(".", os.O_PATH)), os.access("link", os.W_OK, follow_symlinks=False))
+print(*(os.access(path, os.F_OK) for path in ("directory-600", "directory-600/.")))
+print(*(LIBC.inotify_add_watch(LIBC.inotify_init(), name, 2) > 0 for name in (b"directory-711", b"directory-755")))
+subprocess.run([VARVE, "snapshot", "create", "--admin", "--config", f"{os.environ['CLUSTER']}/cluster.toml", "daily"], check=True, stdout=subprocess.DEVNULL)
+print(*(os.access(f"{FIRST}/.snapshots/daily/home/{name}", mode) for name, mode in [("directory-777", os.W_OK), ("directory-711", os.R_OK), ("fifo-666", os.W_OK)]))
+"#;
+    let script = format!("VARVE = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
+    let Some(output) = run_on_mounts(mount, &script) else { return };
+    let expected = "False False True True\nFalse True\nTrue False\nFalse True\nFalse False True\n";
+    assert_eq!(output, expected);
+}
+
+#[test]
+fn open_directory_stays_readable_under_root_squash() {
+    let script = r#"
+descriptor = os.open("directory-755", os.O_RDONLY)
+os.seteuid(1002), os.mknod("directory-755/file"), os.chmod("directory-755", 0o300), os.seteuid(0)
+print(os.listdir(descriptor), capture_errno(os.listdir, "directory-755"))
+"#;
+    let Some(output) = run_as_squashed_root(script) else { return };
+    assert_eq!(output, "['file'] EACCES\n");
+}
+
+#[test]
+fn administrator_sets_and_clears_the_immutable_flag() {
+    let script = r#"
+def run_chattr(*arguments):
+    exit_code = subprocess.run([PROGRAM, "chattr", *arguments], stderr=subprocess.DEVNULL).returncode
+    os.seteuid(1002)
+    print(exit_code, *(capture_errno(os.chmod, path, 0o711) for path in ("directory-711", "directory-711/file")))
+    os.seteuid(0)
+run_chattr("+i", "directory-711")
+run_chattr("--admin", "-R", "+i", ".")
+run_chattr("--admin", "-i", "absent", "directory-711")
+run_chattr("-R", "--admin", "-i", ".")
+"#;
+    let script = format!("PROGRAM = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
+    let Some(output) = run_as_squashed_root(&script) else { return };
+    assert_eq!(output, "1 ok ok\n0 EPERM EPERM\n1 ok EPERM\n0 ok ok\n");
+}
+
+#[test]
+fn administrator_stops_at_a_mount_that_was_moved_into_a_private_directory() {
+    let script = r#"
+os.seteuid(1002), os.mkdir("private", 0o700), os.mkdir("private/old", 0o700)
+os.makedirs("project/output"), os.mknod("project/output/result"), os.seteuid(0)
+commands = """mount -t tmpfs none project/output
+    $0 mv --admin varve:/home/project varve:/home/private/old/moved; ! $0 rm -r --admin private"""
+subprocess.run(["unshare", "--mount", "sh", "-ec", commands, PROGRAM], check=True, stderr=subprocess.DEVNULL)
+os.seteuid(1002)
+print(os.listdir(f"{SECOND}/home/private/old/moved/output"))
+"#;
+    let script = format!("PROGRAM = {:?}{script}", env!("CARGO_BIN_EXE_varve"));
+    let Some(output) = run_as_squashed_root(&script) else { return };
+    assert_eq!(output, "['result']\n");
 }
 
 #[test]

@@ -161,6 +161,8 @@ impl OpenFile {
         let mut starvation_guard = StarvationGuard::default();
         // A shared append must wait for space if another node has reserved the next range.
         let mut may_be_refused = false;
+        // An allowance ends with its lease, so a recall could overtake each request for one.
+        let mut has_requested_allowance = false;
         let mut recall_guard = None;
         loop {
             let (mode, data) = self.gain_write_access(client, deadline).await?;
@@ -181,7 +183,8 @@ impl OpenFile {
                         None if may_be_refused => LeasePurpose::Pages,
                         None => LeasePurpose::Append,
                     };
-                    if purpose == LeasePurpose::Pages && recall_guard.is_none() {
+                    let delays_recall = purpose == LeasePurpose::Pages || has_requested_allowance;
+                    if delays_recall && recall_guard.is_none() {
                         recall_guard = Some(self.exclusive_appends.read().await);
                     }
                     self.acquire_lease(client, &data, purpose).await?;
@@ -191,6 +194,7 @@ impl OpenFile {
                 (AccessMode::Exclusive, _) | (AccessMode::Shared, Some(_))
                     if !self.request_allowance(client, offset, bytes.len()).await? =>
                 {
+                    has_requested_allowance = true;
                     None
                 }
                 (AccessMode::Exclusive, _) => {

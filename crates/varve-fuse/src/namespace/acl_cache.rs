@@ -1,8 +1,9 @@
-//! Keeps the kernel from caching the access control lists of open files and directories.
+//! Keeps the kernel from caching the access control lists that another node can change.
 //!
 //! A path walk discards the kernel's copy, but `fgetxattr` would return it without a request. An attribute
 //! notification discards it too, and the kernel does not cache the reply to a GETXATTR that such a
-//! notification has overlapped. So the mount sends one at each open, and before each such reply.
+//! notification has overlapped. So the mount sends one at each open, and before each such reply for an open inode.
+//! For other inodes it precedes only the replies that have a list, so a walk without lists sends none.
 
 use std::collections::hash_map::Entry;
 
@@ -43,7 +44,7 @@ impl Drop for CountedHandle {
 }
 
 impl Namespace {
-    /// Sends the notification for the directory `number`. That also makes the kernel discard the pending
+    /// Sends the notification for `number`, which is no regular file. That also makes the kernel discard the pending
     /// replies with attributes, which is harmless only while no refresh of its permissions is pending.
     /// `may_wait` must be false for the mount's own walks, because a refresh waits for them.
     pub(super) async fn discard_kernel_acls(&self, number: INodeNo, mut may_wait: bool) {

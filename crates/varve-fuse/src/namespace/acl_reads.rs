@@ -8,9 +8,12 @@ use std::sync::{LazyLock, Once};
 use fuser::INodeNo;
 use rustix::thread::{CapabilitySet, capabilities};
 use varve_client::{Client, Error};
-use varve_proto::{ACCESS_ACL_XATTR, Acl, Attributes, Errno, Node, Permissions, Query};
+use varve_proto::{
+    ACCESS_ACL_XATTR, Acl, Attributes, Errno, FileKind, Node, Permissions, Query, QueryOutput,
+};
 
 use super::Namespace;
+use crate::call_stack::has_any_function;
 use crate::caller::Caller;
 use crate::own_thread::is_own_thread;
 
@@ -101,11 +104,12 @@ impl Namespace {
     ) -> Result<Vec<u8>, Error> {
         let client = caller.create_primary_client(&self.client);
         let node = self.get_node(number);
-        if self.is_open_directory(node) {
-            self.discard_kernel_acls(number, !self.is_own_call(caller)).await;
-        }
         let is_directory_acl = node.is_directory() && name == ACCESS_ACL_XATTR;
         let result = Box::pin(client.get_xattr_of(node, &name)).await;
+        let is_regular = matches!(node, Node::File(file) if file.kind == FileKind::Regular);
+        if self.is_open_directory(node) || result.is_ok() && !is_regular {
+            self.discard_kernel_acls(number, !self.is_own_call(caller)).await;
+        }
         match &result {
             Ok(acl) if is_directory_acl => self.inodes.lock().record_access_acl(number, acl),
             Err(Error::Errno(Errno::ENODATA)) if is_directory_acl => {
@@ -127,6 +131,35 @@ impl Namespace {
         result
     }
 
+    /// Records the list of the directory `number` from its lease, and returns false without one. Its owner's
+    /// checks read no list, and another user may inherit it as a working directory after its removal.
+    pub(super) fn record_leased_acl(&self, number: INodeNo) -> bool {
+        let query = Query::GetXattr { node: self.get_node(number), name: ACCESS_ACL_XATTR.into() };
+        let acl = match self.client.query_cache(&query) {
+            Some(Ok(QueryOutput::Bytes(acl))) => Some(acl),
+            Some(Err(Errno::ENODATA)) => None,
+            _ => return false,
+        };
+        self.inodes.lock().record_unreturned_acl(number, acl);
+        true
+    }
+
+    /// Like [`Self::record_leased_acl`], but asks a server if `caller` is in a `chdir`.
+    pub(super) async fn record_working_directory_acl(
+        &self,
+        client: &Client,
+        caller: Caller,
+        number: INodeNo,
+        attributes: &Attributes,
+    ) {
+        if !self.record_leased_acl(number)
+            && has_any_function(caller.thread_id, &["chdir"])
+            && let Ok(acl) = Box::pin(read_access_acl(client, attributes)).await
+        {
+            self.inodes.lock().record_unreturned_acl(number, acl.map(|it| it.to_xattr()));
+        }
+    }
+
     /// Returns the list for a check of the removed directory `number`, which is empty for none. If the
     /// mount has never read it, the check takes effect on the name that `caller` has looked up: that is
     /// absent, or has a replacement, which must have the same owners and mode.
@@ -138,7 +171,9 @@ impl Namespace {
         let last_acl = self.inodes.lock().find_access_acl(number);
         let node = self.get_node(number);
         let entry = self.with_record(caller, |record| record.find_node_entry(node).cloned());
-        let (None, Some(entry)) = (&last_acl, entry) else { return Ok(last_acl) };
+        let (None, Some(entry)) = (&last_acl, entry) else {
+            return Ok(last_acl.or_else(|| self.inodes.lock().find_unreturned_acl(number)));
+        };
         let permissions = self.inodes.lock().find_attributes(number).map(|it| it.permissions);
         let client = caller.create_client(&self.client)?;
         let mut removed_node = node;

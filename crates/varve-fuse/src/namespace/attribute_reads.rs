@@ -13,7 +13,7 @@ use crate::attributes::{
 };
 use crate::call_stack::KernelCall;
 use crate::caller::Caller;
-use crate::convert::get_file_type;
+use crate::convert::{convert_inode, get_file_type};
 use crate::recent_lookup::{FoundEntry, RecentInode};
 use crate::relocation::{WalkCertainty, WalkStep};
 use crate::system_call::SystemCall;
@@ -73,7 +73,11 @@ impl Namespace {
             result => result?,
         };
         refuse_unapplied_acl(&client, &attributes).await?;
-        check_squashed_root(&*self.classifier, &client, caller, &attributes).await?;
+        let numbers = [number, convert_inode(node.get_inode())];
+        check_squashed_root(&*self.classifier, &client, caller, (numbers, &attributes)).await?;
+        if node.is_directory() {
+            self.record_working_directory_acl(&client, caller, number, &attributes).await;
+        }
         let pending_refresh = self.inodes.lock().find_pending_refresh(number);
         if let Some(refresh) = pending_refresh {
             Box::pin(self.prepare_permission_check(caller, number, &refresh)).await?;

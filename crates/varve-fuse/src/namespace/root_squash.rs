@@ -1,5 +1,6 @@
 //! Refuses squashed root at the GETATTR of a permission check. The kernel does not know of root squash.
 
+use fuser::INodeNo;
 use varve_client::{Client, Error};
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, FileHandle, FileKind, Node,
@@ -24,12 +25,12 @@ pub(crate) fn is_squashed_root(client: &Client, caller: Caller) -> bool {
 }
 
 /// Gives `EACCES` if `caller` is known to wait in a check of `attributes` that the kernel would
-/// pass and the servers would not. `client` acts as `caller`.
+/// pass and the servers would not. `client` acts as `caller`. The kernel shows the inode as one of `numbers`.
 pub(crate) async fn check_squashed_root(
     classifier: &(dyn CallClassifier + 'static),
     client: &Client,
     caller: Caller,
-    attributes: &Attributes,
+    (numbers, attributes): ([INodeNo; 2], &Attributes),
 ) -> Result<(), Error> {
     let Attributes { node, permissions, .. } = *attributes;
     if !is_squashed_root(client, caller) {
@@ -50,6 +51,20 @@ pub(crate) async fn check_squashed_root(
             KernelCall::WalkPermissionCheck => return check_access(ACCESS_EXECUTE),
             KernelCall::PermissionCheck => {}
             // The directory may be any component of the call's path.
+            KernelCall::Hidden => {
+                let Some(call) = SystemCall::read_call(caller.thread_id).await else {
+                    return Ok(());
+                };
+                let access = call.find_kernel_checked_access(node);
+                if let Some(access) = access.filter(|it| check_access(it | ACCESS_EXECUTE).is_err())
+                    && let Some(target) = call.find_path_target(numbers).await
+                {
+                    return check_access(
+                        access | if target.is_searched { ACCESS_EXECUTE } else { 0 },
+                    );
+                }
+                return Ok(());
+            }
             _ => return Ok(()),
         }
     }

@@ -87,12 +87,14 @@ fn compute_permissions(
     old: Permissions,
     changes: &AttributeChanges,
 ) -> Result<Permissions, Errno> {
+    let uid = changes.uid.filter(|uid| *uid != AttributeChanges::UNCHANGED_UID);
     let mut new = Permissions {
         mode: old.mode,
-        uid: changes.uid.unwrap_or(old.uid),
+        uid: uid.unwrap_or(old.uid),
         gid: changes.gid.unwrap_or(old.gid),
     };
-    if changes.uid.is_some() || changes.gid.is_some() {
+    let names_owner = uid.is_some() || changes.gid.is_some();
+    if names_owner {
         let is_owners_change = caller.uid == old.uid
             && new.uid == old.uid
             && (new.gid == old.gid || caller.is_in_group(new.gid));
@@ -101,9 +103,12 @@ fn compute_permissions(
         if !(is_owners_change || is_capable(&old) && is_capable(&new)) {
             return Err(Errno::EPERM);
         }
-        if !node.is_directory() {
-            let clears_setgid = old.mode & MODE_GROUP_EXECUTE != 0 || !caller.may_set_setgid(&old);
-            new.mode &= !(MODE_SETUID | if clears_setgid { MODE_SETGID } else { 0 });
+    }
+    if (changes.uid.is_some() || changes.gid.is_some()) && !node.is_directory() {
+        let clears_setgid = old.mode & MODE_GROUP_EXECUTE != 0 || !caller.may_set_setgid(&old);
+        new.mode &= !(MODE_SETUID | if clears_setgid { MODE_SETGID } else { 0 });
+        if !names_owner && new.mode != old.mode {
+            old.check_owner(caller)?;
         }
     }
     if let Some(mode) = changes.mode {
