@@ -25,6 +25,8 @@ pub use self::restore::{LogRestorer, RestoreError, RestoredLog, StoreSummary};
 
 /// A key of `LogEntry::State` that the replicator does not use.
 const CONFIRMATION_KEY: u32 = u32::MAX;
+/// A log of this length is trimmed after each checkpoint, which may be the last before the load ends.
+const LONG_LOG_BYTES: u64 = 256 << 20;
 
 /// The start of a physical batch.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,7 +96,7 @@ pub(crate) struct SharedLog {
     next_location: BatchLocation,
     /// No replay needs the log below this position once `batch` is durable.
     trim_position: LogPosition,
-    /// The value of `next_location` when `trim_position` was computed.
+    /// The value of `next_location` when `trim_position` was computed, or the default if a trim is due.
     trim_location: BatchLocation,
     /// The start of the latest batch with records, until a later batch exists.
     unconfirmed_position: Option<LogPosition>,
@@ -106,6 +108,10 @@ impl SharedLog {
     pub(crate) fn append_entry(&mut self, entry: LogEntry<'_>) {
         entry.append_encoded(&mut self.batch);
         self.index.add_entry(&entry, self.next_location);
+        let log_bytes = self.next_location.position.0.saturating_sub(self.trim_position.0);
+        if matches!(entry, LogEntry::Base { .. }) && log_bytes >= LONG_LOG_BYTES {
+            self.trim_location = BatchLocation::default();
+        }
         self.unconfirmed_position = match entry {
             LogEntry::Records { .. } => Some(self.next_location.position),
             _ => self.unconfirmed_position.filter(|&it| it == self.next_location.position),
@@ -158,7 +164,8 @@ impl SharedLog {
         self.index.records.remove(&shard);
     }
 
-    /// Returns the segment space used since [`Self::advance_trim_position`].
+    /// Returns the segment space used since [`Self::advance_trim_position`], or since the start
+    /// after a checkpoint of a long log.
     pub(crate) fn get_bytes_since_trim(&self) -> u64 {
         self.next_location.padded_bytes - self.trim_location.padded_bytes
     }

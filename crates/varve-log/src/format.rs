@@ -3,7 +3,7 @@
 //! The log consists of a `header` file, a `start` file and 8 MiB files named `segment-N`. Segments are
 //! written in full when they are created, so an append changes no file system metadata and needs one
 //! `pwrite` and one `fdatasync`. A background thread keeps a spare segment. The log grows to the most
-//! that was ever needed at once, and does not shrink.
+//! that is needed at once. A metadata server removes the segments that it has not needed for a minute.
 //!
 //! A *physical position* counts payload bytes since the format. Everything that the shards append
 //! during one fsync forms the next *batch*. A batch is stored as one *fragment* in each segment that it

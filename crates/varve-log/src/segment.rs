@@ -1,5 +1,7 @@
 //! The files of a log: its header file and its segments.
 
+use std::io::ErrorKind;
+
 use crate::error::IoContext;
 use crate::{LogError, LogHeader, Storage};
 
@@ -28,7 +30,11 @@ impl<S: Storage> Segment<S> {
         let mut segments = Vec::new();
         for name in storage.list_files().add_context("list", ".")? {
             if let Some(Ok(number)) = name.strip_prefix(SEGMENT_PREFIX).map(str::parse) {
-                let file = storage.open_file(&name, is_writable).add_context("open", &name)?;
+                let file = match storage.open_file(&name, is_writable) {
+                    // The log's writer has removed a free segment since the listing.
+                    Err(cause) if !is_writable && cause.kind() == ErrorKind::NotFound => continue,
+                    result => result.add_context("open", &name)?,
+                };
                 segments.push(Self {
                     storage: storage.clone(),
                     number,
@@ -40,6 +46,11 @@ impl<S: Storage> Segment<S> {
         }
         segments.sort_by_key(|segment| segment.number);
         Ok(segments)
+    }
+
+    /// Removes the file. After a crash it may exist again, as a free segment.
+    pub fn remove_file(self) -> Result<(), LogError> {
+        self.storage.remove_file(&self.name).add_context("remove", &self.name)
     }
 
     pub(crate) fn get_size(&self) -> Result<u64, LogError> {
@@ -160,7 +171,7 @@ pub fn read_log_header<S: Storage>(storage: &S) -> Result<LogHeader, LogError> {
 pub(crate) fn read_header_bytes<S: Storage>(storage: &S) -> Result<Vec<u8>, LogError> {
     let name = HEADER_FILE_NAME;
     let file = match storage.open_file(name, false) {
-        Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => {
             return Err(LogError::Unformatted);
         }
         result => result.add_context("open", name)?,

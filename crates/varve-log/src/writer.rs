@@ -29,6 +29,8 @@ pub struct LogWriter<S: Storage> {
     /// In log order. The last one receives appends.
     used_segments: VecDeque<UsedSegment<S>>,
     free_segments: VecDeque<Segment<S>>,
+    /// The lowest length of `free_segments` since the last [`Self::take_surplus_segments`].
+    min_free_count: usize,
     next_segment_number: u32,
     position: u64,
     is_poisoned: bool,
@@ -115,13 +117,14 @@ impl<S: Storage> LogWriter<S> {
                 free_segments.push_back(segment);
             } else {
                 // A crash interrupted its preparation.
-                storage.remove_file(&segment.name).add_context("remove", &segment.name)?;
+                segment.remove_file()?;
             }
         }
         Ok(Self {
             storage,
             header,
             used_segments,
+            min_free_count: free_segments.len(),
             free_segments,
             next_segment_number,
             position,
@@ -178,6 +181,7 @@ impl<S: Storage> LogWriter<S> {
     ) -> Result<&'a [u8], LogError> {
         if self.get_current_payload_capacity() == 0 {
             let segment = self.free_segments.pop_front().expect("append_batch reserved space");
+            self.min_free_count = self.min_free_count.min(self.free_segments.len());
             self.used_segments.push_back(UsedSegment { segment, free_offset: 0, end_position: 0 });
         }
         let (payload, remainder) =
@@ -225,6 +229,18 @@ impl<S: Storage> LogWriter<S> {
         while let Some(used) = self.used_segments.pop_front_if(|used| used.end_position < limit) {
             self.free_segments.push_back(used.segment);
         }
+    }
+
+    /// Takes out all but `spare_count` of the segments that no append has needed since the previous
+    /// call. They are the oldest, so their removal loses the same batches as their reuse.
+    pub fn take_surplus_segments(&mut self, spare_count: usize) -> Vec<Segment<S>> {
+        let surplus_count = self.min_free_count.saturating_sub(spare_count);
+        // Segment 0 stays, so that the log always has a file by which a copy of it can be detected.
+        let (first_segment, surplus): (Vec<_>, Vec<_>) =
+            self.free_segments.drain(..surplus_count).partition(|segment| segment.number == 0);
+        first_segment.into_iter().for_each(|segment| self.add_segment(segment));
+        self.min_free_count = self.free_segments.len();
+        surplus
     }
 
     /// Reserves a file name for a new segment. Pass the prepared one to [`LogWriter::add_segment`].

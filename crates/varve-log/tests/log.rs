@@ -259,3 +259,34 @@ fn real_directory_recycles_segments_and_reader_starts_at_the_oldest_batch() {
     assert_eq!((batch_count, reader.get_position()), (5, LogPosition(300_000)));
     assert_eq!(open_log(&storage, 295_000).unwrap().1, written[295_000..]);
 }
+
+#[test]
+fn log_shrinks_to_its_recent_need_and_replays_after_a_power_loss() {
+    for seed in 0..20 {
+        let storage = create_storage();
+        let mut random = Rng::with_seed(seed);
+        let (mut log, _) = open_log(&storage, 0).unwrap();
+        let mut expected = Vec::new();
+        let mut run_interval = |log: &mut LogWriter<SimulatedStorage>, byte_count| {
+            let (start, batch) = (log.get_position(), create_batch(&mut random, byte_count));
+            log.release_segments(start);
+            log.append_batch(&batch).unwrap();
+            expected.extend(batch);
+            log.take_surplus_segments(2).into_iter().for_each(|it| it.remove_file().unwrap());
+            start.0 as usize
+        };
+        run_interval(&mut log, 40 * 512);
+        let peak_bytes = log.get_allocated_bytes();
+        for _ in 0..3 {
+            run_interval(&mut log, 39 * 512);
+            assert!(log.get_allocated_bytes() >= peak_bytes, "a needed segment was removed");
+        }
+        let start = (0..3).map(|_| run_interval(&mut log, 600)).max().unwrap();
+        assert!(log.get_allocated_bytes() <= 8 * 512, "{} bytes", log.get_allocated_bytes());
+        let names = storage.list_files().unwrap();
+        assert_eq!(names.len() as u64, 1 + log.get_allocated_bytes() / 512);
+        assert!(names.contains(&"segment-000000".to_owned()));
+        storage.cut_power(seed);
+        assert_eq!(open_log(&storage, start).unwrap().1, expected[start..]);
+    }
+}

@@ -17,6 +17,9 @@ use crate::system::{ThreadGroup, request_short_time_slice};
 /// Below this much free log space, another segment is prepared in the background.
 const SPARE_BYTES: usize = SEGMENT_BYTES as usize;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Segments that were not needed for this long are removed, except `RETAINED_SEGMENT_COUNT`.
+const SHRINK_INTERVAL: Duration = Duration::from_secs(60);
+const RETAINED_SEGMENT_COUNT: usize = 8;
 
 type PreparedSegment = Result<Segment<DirectoryStorage>, LogError>;
 
@@ -59,6 +62,14 @@ impl LogThread {
                 let _ = segment_sender.send(segment);
             }
         })?;
+        let (surplus_segments, surplus_receiver) = unbounded::<Segment<DirectoryStorage>>();
+        threads.spawn_thread("log-shrink", move || {
+            for segment in surplus_receiver {
+                if let Err(error) = segment.remove_file() {
+                    tracing::warn!(%error, "cannot remove a free segment of the update log");
+                }
+            }
+        })?;
         let mut appender = Appender {
             log,
             trim_position: start.get_position(),
@@ -68,6 +79,8 @@ impl LogThread {
             commands: command_receiver,
             plans,
             segments,
+            surplus_segments,
+            next_shrink_time: Instant::now() + SHRINK_INTERVAL,
             is_preparing: false,
             faults: Faults::default(),
             inbox,
@@ -97,6 +110,8 @@ struct Appender {
     commands: Receiver<LogCommand>,
     plans: Sender<SegmentPlan<DirectoryStorage>>,
     segments: Receiver<PreparedSegment>,
+    surplus_segments: Sender<Segment<DirectoryStorage>>,
+    next_shrink_time: Instant,
     is_preparing: bool,
     faults: Faults,
     inbox: Arc<Inbox>,
@@ -111,7 +126,7 @@ impl Appender {
         loop {
             let command = match is_full {
                 true => self.commands.recv_timeout(FULL_DISK_RETRY_INTERVAL),
-                false => self.commands.recv().map_err(RecvTimeoutError::from),
+                false => self.commands.recv_deadline(self.next_shrink_time),
             };
             match command {
                 Ok(LogCommand::Append { batch, trim_position, is_rewrite, confirms_only_copy }) => {
@@ -131,6 +146,9 @@ impl Appender {
                 }
                 is_full = pending_batch.is_some();
                 self.maintain_spare_segments()?;
+            }
+            if Instant::now() >= self.next_shrink_time {
+                self.remove_surplus_segments()?;
             }
         }
     }
@@ -174,6 +192,15 @@ impl Appender {
         }
         self.metrics.log_allocated_bytes.set(self.log.get_allocated_bytes() as i64);
         Ok(())
+    }
+
+    fn remove_surplus_segments(&mut self) -> Result<()> {
+        self.next_shrink_time = Instant::now() + SHRINK_INTERVAL;
+        for segment in self.log.take_surplus_segments(RETAINED_SEGMENT_COUNT) {
+            // The receiving thread ends only after this one.
+            let _ = self.surplus_segments.send(segment);
+        }
+        self.maintain_spare_segments()
     }
 
     fn add_segment(&mut self, segment: PreparedSegment) -> Result<()> {

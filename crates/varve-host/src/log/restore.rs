@@ -394,6 +394,18 @@ mod tests {
     }
 
     #[test]
+    fn checkpoint_of_a_long_log_makes_a_trim_due() {
+        let mut log = LogRestorer::new(MetadataServerId(SHARD.0), LogPosition(0), 64).log;
+        for (appended_bytes, expected_bytes) in [(1 << 20, 0), (255 << 20, 256 << 20)] {
+            log.append_entry(create_records(LeaderEpoch(1), 0, "ab"));
+            log.next_location.skip_batch(appended_bytes, 64);
+            log.advance_trim_position();
+            log.append_entry(create_base(FORMATTED, LeaderEpoch(1), 0));
+            assert_eq!(log.get_bytes_since_trim(), expected_bytes);
+        }
+    }
+
+    #[test]
     fn checkpoint_without_a_base_entry_gets_one_before_its_records_are_trimmed() {
         let entries =
             [create_base(FORMATTED, LeaderEpoch(1), 2), create_records(LeaderEpoch(2), 2, "cd")];

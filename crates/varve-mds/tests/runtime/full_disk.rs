@@ -1,10 +1,11 @@
-//! A volume that another program fills completely.
+//! A volume that another program or the update log fills.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use varve_mds::{ServerHandle, ServerOptions, format_server};
 use varve_net::AdminRequest;
@@ -172,4 +173,30 @@ async fn log_on_a_full_disk_takes_more_batches_than_its_segments_have_blocks() {
         client.run_change(Change::create_unlink(parent, create_name(name))).await.unwrap();
     }
     server.stop().unwrap();
+}
+
+/// The copied segments stand for those that an overload has left.
+#[tokio::test]
+async fn idle_server_returns_the_space_of_unused_log_segments() {
+    let mut cluster = Cluster::create(1);
+    cluster.format_server(0);
+    let log_directory = cluster.get_directory(0).join("log");
+    let get_path = |number: u32| log_directory.join(format!("segment-{number:06}"));
+    for number in 2..16 {
+        std::fs::copy(get_path(1), get_path(number)).unwrap();
+    }
+    let parent = cluster.config.get_root();
+    cluster.start_server(0);
+    cluster.connect_client(0).await.run_change(create_file_change(parent, "old")).await.unwrap();
+
+    let deadline = Instant::now() + Duration::from_secs(240);
+    while (0..16).filter(|&number| get_path(number).exists()).count() > 10 {
+        assert!(Instant::now() < deadline, "{log_directory:?} still has over 10 segments");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    cluster.take_server(0).stop().unwrap();
+    cluster.start_server(0);
+    let result =
+        cluster.connect_client(0).await.run_change(create_file_change(parent, "old")).await;
+    assert_eq!(result, Err(Errno::EEXIST));
 }
