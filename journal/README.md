@@ -113,6 +113,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [lab-run](lab-run.md) | Do 3,000 clients get 60,000 operations per second? |
 | | [where-the-time-goes](where-the-time-goes.md) | What do 3,000 mounts on 2 billion files wait for? |
 | | [full-size-0.3.0](full-size-0.3.0.md) | Does 0.3.0 hold that size through faults, and does it scale to 64 servers? |
+| | [full-size-0.3.1](full-size-0.3.1.md) | Do snapshots, a quota, a backup and a purge finish beside that load? |
 | | [leader-change](leader-change.md) | Where does the time go when a shard changes its leader under load? |
 | | [admission](admission.md) | What keeps overload from becoming a collapse? |
 | | [overload-rate-0.3.0](overload-rate-0.3.0.md) | Why did the check of 0.3.0 miss its limits on the rate under overload, and on waits for a server without clients? |
