@@ -38,7 +38,9 @@ The voters are unchanged: a server that the map proposer cannot hear stops being
 With slow copies, all shards served within 10 s in 100 of 100 random cases on four servers, 399 of 400 on six, and 120 of 120 on 16. The one exception is links-3. These are samples, not every pair.
 Both of the tester's scripts fail on 0.3.0 and pass now, the first also with a chain of three links.
 
-## What remains
+## What remains before format 6
+
+[Tunnels](bug-missing-paths.md) end the first two.
 
 - **links-3.** A link breaks, and each end removes the other from a shard. If the third member of both shards fails within about a second of that, each end is a sole member. One of them serves with the others only after a full copy. We saw that only where the third member stopped receiving, not where it died.
 - Four servers survive two broken links, but not a broken link beside a failed server: no three of them reach each other.
@@ -47,3 +49,8 @@ Both of the tester's scripts fail on 0.3.0 and pass now, the first also with a c
 ## Cost
 
 A test of the links sends 18 KiB each way on each link of one server, at most every 2 s for stalls. A healthy cluster makes none. The log stays in memory for 0.25 s longer.
+
+## A pausing end
+
+A later tester, a model, stopped one end of a broken link for 350 ms every 2 s. Nobody yielded, because each pause restarted the 3 s after which an observer considers a server's links.
+Only a new connection, or a silence of 1.2 s, restarts them now. Test: `end_of_a_broken_link_yields_although_one_end_keeps_pausing`.

@@ -15,6 +15,9 @@ only the diff showed. Rules are those of the design. The seeded bugs were read, 
 | `new_owner_is_refused_on_a_path_descriptor`, `link_of_a_file_that_is_replaced_twice_is_stale` | Expected failures that must win a race | Unchanged, but outside the ordinary run |
 | `fsck_lists_a_file_whose_copies_are_all_from_before_its_truncation_to_zero`; the simulator's last snapshot on full disks | They had become less strict | The report must name both servers; the pause is [gone](bug-snapshot-requests.md) |
 | `only_administrators_manage_nodes_and_bad_names_change_nothing` | It took a missing `access-list` for "nothing changed", and a new cluster now stores its version there | The file keeps its bytes |
+| `large_request_ends_while_only_its_clients_path_loses_large_packets` (expected failure, simulator) | The fix of data-37 is in the client's sockets, which the simulator lacks | `node_that_can_send_no_large_packet_to_any_server_finishes_its_calls`, on real servers |
+| `read_ends_while_another_clients_buffered_write_lacks_space`, `writer_reads_its_file_while_its_recalled_write_lacks_space` | Expected failures of files-26 | The same faults in `refused_flushes.rs`, with exact results |
+| The tests in `broken_links.rs` | Tunnels could hide a wrong choice of the server that yields | Each case runs in format 5, which has none, and in format 6. A sweep of all cases replaces the ignored random one |
 
 ## Still missing
 

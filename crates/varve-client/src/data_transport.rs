@@ -21,6 +21,7 @@ use varve_proto::{ClientId, DataRequest, DataServerId, HEARTBEAT_TAG, MonotonicT
 
 use crate::data_engine::{DataConnectionId, DataDriver, DataEngine, DataEngineConfig};
 use crate::engine::{Clock, Disconnection, Engine};
+use crate::transport::{PathMonitor, PathUse};
 use crate::{BootClock, ClientOptions, Connector};
 
 /// Age at which the list of data servers is read again, so that new files use added servers.
@@ -39,6 +40,7 @@ const MAX_RETRANSMISSION_COUNT: u8 = 3;
 pub(crate) fn create_data_engine(
     connector: &Connector,
     metadata_engine: &Arc<Engine>,
+    paths: Arc<PathMonitor>,
     options: ClientOptions,
 ) -> Arc<DataEngine> {
     let holder = metadata_engine.get_config().get_client_id();
@@ -47,6 +49,7 @@ pub(crate) fn create_data_engine(
         holder,
         metadata_engine: Arc::downgrade(metadata_engine),
         servers: connector.get_server_table().clone(),
+        paths,
         response_timeout: options.silence_timeout,
         runtime: Handle::current(),
         connection_runtime: connector.data_runtime.clone().unwrap_or_else(Handle::current),
@@ -72,6 +75,7 @@ struct TokioDriver {
     holder: ClientId,
     metadata_engine: Weak<Engine>,
     servers: Arc<ServerTable>,
+    paths: Arc<PathMonitor>,
     response_timeout: Duration,
     runtime: Handle,
     connection_runtime: Handle,
@@ -128,19 +132,36 @@ impl DataDriver for TokioDriver {
     fn connect(&self, id: DataConnectionId) {
         let (frames, frame_receiver) = mpsc::unbounded_channel();
         let engine = self.get_engine();
-        let servers = self.servers.clone();
+        let (servers, paths) = (self.servers.clone(), self.paths.clone());
         let (holder, timeout) = (self.holder, self.response_timeout);
         let metadata_engine = self.metadata_engine.clone();
         let task = spawn_owned_task(&self.connection_runtime, async move {
             let server = ServerAddress::from_data_index(id.server.0);
-            let error = match servers.connect_server(server, Purpose::Data, holder, timeout).await {
-                Ok(connection) => {
-                    servers.record_open_lease_term(connection.open_lease_term);
-                    ConnectError::Io(
-                        transfer_frames(&engine, id, connection.stream, frame_receiver).await,
-                    )
+            let (mut path_use, path_change) = paths.start_attempt(server);
+            let run_connection = async {
+                let path = path_use.path;
+                match servers.connect_server(server, path, Purpose::Data, holder, timeout).await {
+                    Ok(connection) => {
+                        path_use.record_connection();
+                        servers.record_open_lease_term(connection.open_lease_term);
+                        ConnectError::Io(
+                            transfer_frames(
+                                &engine,
+                                id,
+                                connection.stream,
+                                &path_use,
+                                frame_receiver,
+                            )
+                            .await,
+                        )
+                    }
+                    Err(error) => error,
                 }
-                Err(error) => error,
+            };
+            let error = tokio::select! {
+                biased;
+                error = run_connection => error,
+                reason = path_change => ConnectError::Io(reason),
             };
             if let Some(engine) = metadata_engine.upgrade().filter(|_| error.is_eviction()) {
                 engine.handle_eviction();
@@ -209,6 +230,7 @@ async fn transfer_frames(
     engine: &Weak<DataEngine>,
     id: DataConnectionId,
     stream: TlsStream,
+    path_use: &PathUse,
     frames: mpsc::UnboundedReceiver<BulkFrame>,
 ) -> io::Error {
     let socket = stream.get_ref().0.as_raw_fd();
@@ -231,6 +253,7 @@ async fn transfer_frames(
             if tag == HEARTBEAT_TAG
                 && read_tcp_info(socket).tcpi_retransmits >= MAX_RETRANSMISSION_COUNT
             {
+                path_use.record_stall();
                 get_engine()?.handle_blocked_output(id);
             }
             get_engine()?.handle_reply(id, tag, reply, payload);

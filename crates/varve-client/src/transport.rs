@@ -1,5 +1,6 @@
 //! The engine's driver on tokio and TLS: one task per client, and one per socket.
 
+mod path_monitor;
 mod socket;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use varve_net::{ClusterConfig, ClusterFileError, ClusterId, Role, ServerTable};
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{Credentials, MetadataServerId, MonotonicTime, ShardSet};
 
+pub(crate) use self::path_monitor::{PathMonitor, PathUse};
 use self::socket::run_socket;
 use crate::data_engine::DataEngine;
 use crate::data_transport::create_data_engine;
@@ -125,8 +127,13 @@ impl Connector {
             options: options.clone(),
         };
         let engine = Engine::new(config, BootClock);
-        let data_engine = create_data_engine(self, &engine, options);
-        tokio::spawn(self.clone().drive_engine(engine.clone(), Arc::downgrade(&data_engine)));
+        let paths = PathMonitor::new(self.servers.clone(), &engine);
+        let data_engine = create_data_engine(self, &engine, paths.clone(), options);
+        tokio::spawn(self.clone().drive_engine(
+            engine.clone(),
+            Arc::downgrade(&data_engine),
+            paths,
+        ));
         let client = Client::from_engine(engine).with_credentials(get_process_credentials());
         if let Some(authority) = &self.request_authority {
             client.shared.request_authority.get_or_init(|| authority.clone());
@@ -135,7 +142,12 @@ impl Connector {
         client
     }
 
-    async fn drive_engine(self, engine: Arc<Engine>, data_engine: Weak<DataEngine>) {
+    async fn drive_engine(
+        self,
+        engine: Arc<Engine>,
+        data_engine: Weak<DataEngine>,
+        paths: Arc<PathMonitor>,
+    ) {
         // Servers then see which credentials this client has, and it survives the revocation of the old ones.
         let replace_connections = {
             let engine = engine.clone();
@@ -159,6 +171,7 @@ impl Connector {
                             id,
                             engine.clone(),
                             self.servers.clone(),
+                            paths.clone(),
                             self.sends_directly,
                         );
                         sockets.insert(id.server, tokio::spawn(task));

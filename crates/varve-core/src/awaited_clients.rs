@@ -12,7 +12,9 @@ const MAX_LISTED_INODE_COUNT: usize = 4;
 const WAIT_RETENTION_TERM_COUNT: u32 = 3;
 
 struct Wait {
+    /// When it was first recorded, and for how long it had lasted by then.
     start_time: MonotonicTime,
+    earlier_duration: Duration,
     expiry: MonotonicTime,
     inodes: BTreeSet<InodeId>,
 }
@@ -28,33 +30,31 @@ impl AwaitedClients {
         self.names.insert(client, name[..name.floor_char_boundary(MAX_NAME_BYTES)].into());
     }
 
-    /// Records that a query on `inode` has waited one `lease_term` for `client`, without an answer.
+    /// Records that a query on `inode` has waited `earlier_duration` for `client`.
     pub(crate) fn record_wait(
         &mut self,
         (inode, client): (InodeId, ClientId),
+        earlier_duration: Duration,
         now: MonotonicTime,
         lease_term: Duration,
     ) {
         let expiry = now + lease_term * WAIT_RETENTION_TERM_COUNT;
-        let first_wait = Wait { start_time: now, expiry, inodes: BTreeSet::new() };
+        let first_wait =
+            Wait { start_time: now, earlier_duration, expiry, inodes: BTreeSet::new() };
         let wait = self.waits.entry(client).or_insert(first_wait);
         if now >= std::mem::replace(&mut wait.expiry, expiry) {
-            (wait.start_time, wait.inodes) = (now, BTreeSet::new());
+            *wait = Wait { start_time: now, earlier_duration, expiry, inodes: BTreeSet::new() };
         }
         if wait.inodes.len() < MAX_LISTED_INODE_COUNT {
             wait.inodes.insert(inode);
         }
     }
 
-    pub(crate) fn list_clients(
-        &self,
-        now: MonotonicTime,
-        lease_term: Duration,
-    ) -> Vec<AwaitedClient> {
+    pub(crate) fn list_clients(&self, now: MonotonicTime) -> Vec<AwaitedClient> {
         let describe_wait = |(&client, wait): (&ClientId, &Wait)| AwaitedClient {
             client,
             name: self.names.get(&client).map(|name| name.to_string()),
-            wait_milliseconds: (now - wait.start_time + lease_term).as_millis() as u64,
+            wait_milliseconds: (now - wait.start_time + wait.earlier_duration).as_millis() as u64,
             inodes: wait.inodes.iter().copied().collect(),
         };
         self.waits.iter().filter(|(_, wait)| now < wait.expiry).map(describe_wait).collect()

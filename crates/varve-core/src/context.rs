@@ -55,8 +55,18 @@ pub(crate) struct Context {
 impl Context {
     /// Records that a query on `inode` has timed out in its wait for `client`.
     pub(crate) fn record_client_wait(&mut self, inode: InodeId, client: ClientId) {
+        self.record_long_client_wait(inode, client, self.settings.lease_term);
+    }
+
+    /// Likewise, after queries on `inode` have waited for `duration`.
+    pub(crate) fn record_long_client_wait(
+        &mut self,
+        inode: InodeId,
+        client: ClientId,
+        duration: std::time::Duration,
+    ) {
         let (now, lease_term) = (self.now.monotonic, self.settings.lease_term);
-        self.awaited_clients.record_wait((inode, client), now, lease_term);
+        self.awaited_clients.record_wait((inode, client), duration, now, lease_term);
     }
 
     /// Returns when the request arrived that times out at `deadline`.

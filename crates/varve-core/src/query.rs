@@ -464,6 +464,10 @@ impl Reads {
                 self.recalls.handle_report(context, *holder, *tag, *report);
                 QueryOutput::Done
             }
+            Query::ReportRefusedFlush { inode, holder } => {
+                self.recalls.handle_refused_flush(context, *holder, *inode);
+                QueryOutput::Done
+            }
             Query::LocateDirectory { inode } => {
                 add_read(*inode);
                 locks.insert(get_position_lock(*inode), LockMode::Read);

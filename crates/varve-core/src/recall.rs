@@ -4,7 +4,8 @@
 //! Every query sends `Notice::RequestReport`, which a running holder answers at once. A recall also
 //! sends `Notice::RecallLease`, whose answer follows the flush. Only a holder that misses the first
 //! answer, and sends nothing else meanwhile, is unresponsive. Its file may be read without its report
-//! once its open lease has expired too.
+//! once its open lease has expired too. A query waits for a running holder's flush, unless servers
+//! have refused that for the open lease term.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -69,6 +70,13 @@ struct UnresponsivePeriod {
     removal_time: MonotonicTime,
 }
 
+/// The repeated recalls of one lease, whose holder answers but has not finished its flush.
+struct FlushWait {
+    /// In serving time.
+    start_time: Duration,
+    removal_time: MonotonicTime,
+}
+
 #[derive(Default)]
 pub(crate) struct Recalls {
     /// By holder and by tag, which lacks `RECALL_TAG_BIT`.
@@ -77,6 +85,7 @@ pub(crate) struct Recalls {
     timer_tags: BTreeMap<WaiterId, u64>,
     last_tag: u64,
     unresponsive_periods: BTreeMap<ClientId, UnresponsivePeriod>,
+    flush_waits: BTreeMap<(InodeId, FileGeneration), FlushWait>,
 }
 
 pub(crate) fn get_serving_time(context: &Context) -> Duration {
@@ -315,14 +324,62 @@ impl Recalls {
         let mut query = self.queries.remove(&key).expect("the query was found above");
         query.file_use.iter_mut().for_each(|it| it.report = report);
         query.is_flushed = !report.is_some_and(|it| it.has_buffered_writes);
+        if let Some(recall) = query.recall {
+            self.flush_waits.remove(&(query.inode, recall.generation));
+        } else if query.file_use.is_none() && !query.is_flushed {
+            // The owner shard records no wait for an expired holder.
+            context.record_client_wait(query.inode, holder);
+        }
         self.answer_before_timeout(context, query);
     }
 
-    fn answer_before_timeout(&mut self, context: &mut Context, query: WaitingQuery) {
+    /// Handles `Query::ReportRefusedFlush`.
+    pub(crate) fn handle_refused_flush(
+        &mut self,
+        context: &mut Context,
+        holder: ClientId,
+        inode: InodeId,
+    ) {
+        let is_recall =
+            |_: &_, query: &mut WaitingQuery| query.inode == inode && query.recall.is_some();
+        let queries = self.queries.extract_if((holder, 0)..=(holder, u64::MAX), is_recall);
+        for (_, query) in Vec::from_iter(queries) {
+            context.record_long_client_wait(inode, holder, context.settings.open_lease_term);
+            self.cancel_timer(context, &query);
+            query.origin.send_response(
+                context,
+                Err(ReadFailure::Errno(Errno::ENOSPC)),
+                query.policy,
+            );
+        }
+    }
+
+    fn cancel_timer(&mut self, context: &mut Context, query: &WaitingQuery) {
         let timer = query.timer.expect("`suspend_query` sets the timer");
         self.timer_tags.remove(&timer);
         context.tasks.take_task(timer, |_| true);
+    }
+
+    fn answer_before_timeout(&mut self, context: &mut Context, query: WaitingQuery) {
+        self.cancel_timer(context, &query);
         query.send_answer(context);
+    }
+
+    /// Lists `holder` in the status once its flush has delayed recalls for the open lease term.
+    fn record_flush_wait(
+        &mut self,
+        context: &mut Context,
+        holder: ClientId,
+        key: (InodeId, FileGeneration),
+    ) {
+        let (time, term) = (get_serving_time(context), context.settings.open_lease_term);
+        let removal_time = context.now.monotonic + term;
+        let wait =
+            self.flush_waits.entry(key).or_insert(FlushWait { start_time: time, removal_time });
+        wait.removal_time = removal_time;
+        if time - wait.start_time >= term {
+            context.record_long_client_wait(key.0, holder, time - wait.start_time);
+        }
     }
 
     pub(crate) fn handle_timeout(
@@ -342,6 +399,8 @@ impl Recalls {
             file_use.is_holder_expired =
                 !query.has_holder_contact && !is_holder_alive(context, holder);
             context.record_client_wait(query.inode, holder);
+        } else if let Some(recall) = query.recall {
+            self.record_flush_wait(context, holder, (query.inode, recall.generation));
         }
         if !query.has_holder_contact {
             record_mark("lease_holder_unresponsive");
@@ -365,6 +424,7 @@ impl Recalls {
     }
 
     pub(crate) fn remove_expired(&mut self, now: MonotonicTime) {
+        self.flush_waits.retain(|_, wait| now < wait.removal_time);
         self.unresponsive_periods
             .retain(|_, unresponsive_period| now < unresponsive_period.removal_time);
     }

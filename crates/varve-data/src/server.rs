@@ -189,6 +189,7 @@ async fn serve_socket(
         Ok((connection, Purpose::Access)) => {
             drop(access.serve_connection(connection, &*service).await)
         }
+        Ok((connection, Purpose::PathTest)) => drop(varve_net::answer_path_test(connection).await),
         Ok((mut connection, _)) => {
             match service.serve_connection(&mut connection.stream, &follower).await {
                 Err(error) if error.kind() == ErrorKind::InvalidData => {

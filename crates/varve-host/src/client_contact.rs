@@ -16,7 +16,7 @@ const FORWARDED_REPORTS_PER_TERM: u32 = 20;
 /// A server without shards gets no connections, so only their return shows whether the fault lasts.
 const MIN_ISOLATION_TIME: Duration = Duration::from_secs(30);
 const MAX_ISOLATION_TIME: Duration = Duration::from_secs(600);
-const STALL_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct ClientContact {
     /// Of the last frame from a client that is no server or administrator, or of the start.
@@ -26,7 +26,15 @@ pub(crate) struct ClientContact {
     backoff: Backoff,
     next_forward_time: MonotonicTime,
     next_stall_warning_time: MonotonicTime,
+    next_tunnel_warning_time: MonotonicTime,
     needs_path_test: bool,
+}
+
+fn push_due_warning(next_warning_time: &mut MonotonicTime, text: String, context: &mut Context) {
+    if context.now >= *next_warning_time {
+        *next_warning_time = context.now + WARNING_INTERVAL;
+        context.notices.push_back(Notice::Warning(text));
+    }
 }
 
 impl ClientContact {
@@ -38,6 +46,7 @@ impl ClientContact {
             backoff: Backoff::default(),
             next_forward_time: now,
             next_stall_warning_time: now,
+            next_tunnel_warning_time: now,
             needs_path_test: false,
         }
     }
@@ -70,22 +79,33 @@ impl ClientContact {
 
     pub(crate) fn handle_stall_report(&mut self, client: ClientId, context: &mut Context) {
         self.needs_path_test = true;
-        if context.now >= self.next_stall_warning_time {
-            self.next_stall_warning_time = context.now + STALL_WARNING_INTERVAL;
-            context.notices.push_back(Notice::Warning(format!(
-                "a new connection of client {:x} has stalled, so no file is reclaimed for one hold term: \
-                 if this repeats, check the MTU of its path",
-                client.0
-            )));
-        }
+        let text = format!(
+            "a new connection of client {:x} has stalled, so no file is reclaimed for one hold term: \
+             if this repeats, check the MTU of its path",
+            client.0
+        );
+        push_due_warning(&mut self.next_stall_warning_time, text, context);
     }
 
-    /// The reports of one client alone do not count, because the fault may be its own.
+    pub(crate) fn handle_tunnel(&mut self, client: ClientId, context: &mut Context) {
+        let text = format!(
+            "client {:x} reaches this server only through another one: check its path",
+            client.0
+        );
+        push_due_warning(&mut self.next_tunnel_warning_time, text, context);
+    }
+
     pub(crate) fn handle_report(&mut self, client: ClientId, context: &mut Context) {
-        let (now, timeout) =
-            (context.now, context.config.settings.replication.lease_term * UNRESPONSIVE_TERM_COUNT);
         // The handshake may have large packets.
         self.needs_path_test = true;
+        self.record_missing_path(client, context);
+    }
+
+    /// Records that `client` has no direct path. One client alone does not count, because the fault may
+    /// be its own.
+    pub(crate) fn record_missing_path(&mut self, client: ClientId, context: &mut Context) {
+        let (now, timeout) =
+            (context.now, context.config.settings.replication.lease_term * UNRESPONSIVE_TERM_COUNT);
         let previous_report = self.last_report.replace((client, now));
         if previous_report.is_some_and(|(other, time)| other != client && now - time < timeout)
             && now - self.receive_time >= timeout

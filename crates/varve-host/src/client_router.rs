@@ -98,8 +98,10 @@ impl ClientRouter {
             ChannelHeader::split_frame(frame)?;
         let channel = ChannelId { socket, number };
         let client = self.sockets.get_mut(&socket).expect("the client is connected");
-        if !client.is_administrator {
-            self.contact.record_frame(context.now);
+        match client.tunneled_client {
+            _ if client.is_administrator || kind == SectionKind::Tunnel => {}
+            Some(tunneled_client) => self.contact.record_missing_path(tunneled_client, context),
+            None => self.contact.record_frame(context.now),
         }
         if client.is_remote {
             self.remote_contact.record_client_frame(context.now);
@@ -152,6 +154,10 @@ impl ClientRouter {
                 let holder = decode_value(body)?;
                 self.contact.handle_stall_report(holder, context);
                 shards.call_servers(move |server| server.extend_holds(holder));
+            }
+            (SectionKind::Tunnel, _) => {
+                let tunneled_client = *client.tunneled_client.insert(decode_value(body)?);
+                self.contact.handle_tunnel(tunneled_client, context);
             }
             (SectionKind::ActiveVersion, _) => {
                 client.count_unread_reply()?;

@@ -7,6 +7,7 @@ mod data_servers;
 mod exporter;
 mod inspection;
 mod maintenance;
+mod peer_paths;
 mod peers;
 mod shard;
 mod store_probe;
@@ -25,8 +26,9 @@ use varve_core::CopySource;
 use varve_host::Host;
 use varve_log::server_directory::count_free_bytes;
 use varve_net::{
-    AccessControl, DescriptorClass, Purpose, Role, ServerIdentity, ServerTable, StartedHandshake,
-    check_descriptor_reserve, set_connection_timeout,
+    AccessControl, DescriptorClass, Purpose, Role, ServerAddress, ServerIdentity, ServerKind,
+    ServerTable, StartedHandshake, answer_path_test, check_descriptor_reserve,
+    set_connection_timeout,
 };
 use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
 use varve_proto::{MetadataServerId, MetadataServerSet};
@@ -121,6 +123,7 @@ impl ControlThreads {
             tokio::spawn(control.clone().accept_connections(listener, Control::serve_metrics));
         }
         tokio::spawn(control.clone().start_peer_tasks());
+        tokio::spawn(control.clone().maintain_paths());
         tokio::spawn(control.access.clone().maintain_files());
         tokio::spawn(data_servers::store_data_servers(
             control.servers.clone(),
@@ -242,6 +245,17 @@ impl Control {
         Ok(())
     }
 
+    /// Returns false for a metadata server whose heartbeats have stopped.
+    async fn is_responsive(&self, server: ServerAddress) -> Result<bool> {
+        let config = self.servers.get_config();
+        if server.kind == ServerKind::Data || config.get_server(server).is_none() {
+            return Ok(true);
+        }
+        let peer = MetadataServerId(server.index as u8);
+        let get_time = move |host: &mut Host| host.get_replicator().get_unresponsive_time(peer);
+        Ok(self.call_host(get_time).await? < config.get_lease_term())
+    }
+
     async fn dispatch_connection(self: Arc<Self>, socket: TcpStream) -> Result<()> {
         // The other end only probed the port, or does not speak TLS.
         let Ok(handshake) = StartedHandshake::read_from(socket).await else { return Ok(()) };
@@ -273,6 +287,12 @@ impl Control {
             Purpose::Admin => self.serve_administrator(connection).await,
             // The other end reports a failure.
             Purpose::Access => drop(self.access.serve_connection(connection, &*self).await),
+            Purpose::PathTest => drop(answer_path_test(connection).await),
+            Purpose::Tunnel(server) => {
+                client_admission?;
+                let is_responsive = self.is_responsive(server).await?;
+                drop(self.servers.serve_tunnel(connection, server, is_responsive).await)
+            }
             _ => {
                 client_admission?;
                 if purpose == Purpose::ReplicatedClient {

@@ -6,7 +6,7 @@ mod stored_appends;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use varve_proto::limits::{add_drift_margin, get_renewal_check_period, get_renewal_period};
+use varve_proto::limits::add_open_lease_margins;
 use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend, StoredAppend};
 
 use self::stored_appends::StoredAppends;
@@ -52,14 +52,11 @@ pub struct OpenFileLeases {
 impl OpenFileLeases {
     /// Returns the table of a shard that starts at `now`. Earlier leases may have `previous_term`.
     pub fn new(client_term: Duration, previous_term: Duration, now: MonotonicTime) -> Self {
-        let add_margins = |term| {
-            add_drift_margin(term) + get_renewal_period(term) + get_renewal_check_period(term)
-        };
         Self {
-            term: add_margins(client_term),
-            clock: ServingClock::new(add_margins(client_term), now),
+            term: add_open_lease_margins(client_term),
+            clock: ServingClock::new(add_open_lease_margins(client_term), now),
             start_time: now,
-            grace_end: now + add_margins(client_term.max(previous_term)),
+            grace_end: now + add_open_lease_margins(client_term.max(previous_term)),
             ..Self::default()
         }
     }

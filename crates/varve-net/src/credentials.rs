@@ -148,6 +148,10 @@ impl TlsCredentials {
         self.0.current.borrow().client_config.clone()
     }
 
+    pub fn get_role(&self) -> Role {
+        self.0.role
+    }
+
     pub fn get_file(&self) -> Arc<CredentialFile> {
         self.0.current.borrow().file.clone()
     }

@@ -69,6 +69,11 @@ pub enum Purpose {
     ReplicatedClient,
     /// The requests of [`crate::AccessConnection`], to a server of either kind. Requires server credentials.
     Access,
+    /// From wire version 6 on. One large frame in each direction: see [`crate::NetworkPath`].
+    PathTest,
+    /// From wire version 6 on. A metadata server relays a connection to this server. For a data server,
+    /// that requires server credentials.
+    Tunnel(ServerAddress),
 }
 
 /// What both ends must agree on about the server that accepts a connection.
@@ -193,7 +198,12 @@ impl ServerIdentity {
             return Err(HandshakeError::WrongServer { actual: server, expected: expected.server });
         }
         let is_supported = match purpose {
-            Purpose::Peer(..) | Purpose::Admin | Purpose::Access if role != Role::Server => {
+            Purpose::Peer(..)
+            | Purpose::Admin
+            | Purpose::Access
+            | Purpose::Tunnel(ServerAddress { kind: ServerKind::Data, .. })
+                if role != Role::Server =>
+            {
                 return Err(HandshakeError::ServerCredentialsRequired(purpose));
             }
             Purpose::Peer(..)
@@ -207,7 +217,8 @@ impl ServerIdentity {
                 peer.to_index() < varve_proto::limits::MAX_METADATA_SERVER_COUNT
                     && server != peer.into()
             }
-            Purpose::Admin | Purpose::Access => true,
+            Purpose::Admin | Purpose::Access | Purpose::PathTest => true,
+            Purpose::Tunnel(target) => server.kind == ServerKind::Metadata && target != server,
             Purpose::Client | Purpose::ReplicatedClient | Purpose::ServerList => {
                 server.kind == ServerKind::Metadata
             }

@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,8 +19,9 @@ use varve_proto::{ClientId, MetadataServerId};
 
 use crate::file_io::ReadLimiter;
 use crate::{
-    ClusterConfig, ClusterId, ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, Role,
-    ServerAddress, ServerEntry, ServerIdentity, ServerKind, TlsCredentials, get_peer_role,
+    ClusterConfig, ClusterId, ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, NetworkPath,
+    Purpose, Role, ServerAddress, ServerEntry, ServerIdentity, ServerKind, TlsCredentials,
+    get_peer_role,
 };
 
 /// Bound on one exchange, after which the next metadata server is asked.
@@ -200,12 +200,16 @@ impl ServerTable {
     pub async fn connect_server(
         &self,
         server: ServerAddress,
+        path: NetworkPath,
         purpose: Purpose,
         client: ClientId,
         response_timeout: Duration,
     ) -> Result<Connection, ConnectError> {
         let hello = Hello { expected: ServerIdentity::new(&self.file, server), purpose };
-        let connect_socket = async { TcpStream::connect(self.find_address(server).await?).await };
+        let connect_socket = async {
+            self.find_address(server).await?;
+            self.connect_socket(server, path).await
+        };
         let socket = timeout(response_timeout, connect_socket).await.map_err(io::Error::from)??;
         Connection::start_monitored_connection(
             socket,
@@ -298,7 +302,7 @@ impl ServerTable {
     }
 
     /// Starts at a random server, to spread the load of many clients.
-    pub(crate) fn list_metadata_servers(&self) -> impl Iterator<Item = ServerAddress> + use<> {
+    pub fn list_metadata_servers(&self) -> impl Iterator<Item = ServerAddress> + use<> {
         let server_count = self.current.borrow().metadata_servers.len();
         let first_index = ClusterId::generate_random().0 as usize % server_count;
         (first_index..server_count)

@@ -273,7 +273,7 @@ fn create_closed_error() -> io::Error {
 
 /// Metadata frames are small and bursty. BBR, the default of some systems, paces each with a timer,
 /// which costs more than the packet.
-fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     match sockopt::set_tcp_congestion(socket, "reno") {
         // `net.ipv4.tcp_allowed_congestion_control` may exclude it, which costs only CPU time.
         Ok(()) | Err(rustix::io::Errno::PERM) => {}

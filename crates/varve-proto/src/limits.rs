@@ -47,6 +47,11 @@ pub fn get_renewal_check_period(open_lease_term: Duration) -> Duration {
     (open_lease_term / 10).min(Duration::from_millis(500))
 }
 
+/// Returns how long a shard keeps an open lease for which its client assumes `term`.
+pub fn add_open_lease_margins(term: Duration) -> Duration {
+    add_drift_margin(term) + get_renewal_period(term) + get_renewal_check_period(term)
+}
+
 /// Returns how long to wait for `term` to pass on another machine. Clock rates may differ by 5%.
 #[inline]
 pub fn add_drift_margin(term: Duration) -> Duration {

@@ -212,6 +212,12 @@ pub enum Query {
         shard: ShardId,
         request: Box<crate::UsageScanRequest>,
     },
+    /// From version 6 on. Full disks have just refused a flush of `inode`, as they have for the open lease
+    /// term. The queries that recall the lease of `holder` give `ENOSPC`. Returns `Done`.
+    ReportRefusedFlush {
+        inode: InodeId,
+        holder: ClientId,
+    },
 }
 
 impl Query {
@@ -262,6 +268,7 @@ impl Query {
             | Self::HoldFile { inode, .. }
             | Self::PublishChange { inode, .. }
             | Self::ConfirmChange { inode, .. }
+            | Self::ReportRefusedFlush { inode, .. }
             | Self::LocateDirectory { inode } => inode.get_owner_shard().into(),
             Self::GetPreferredLeaders { shards } | Self::AtSnapshot { shards, .. } => *shards,
             Self::Diff(request) => request.shard.into(),

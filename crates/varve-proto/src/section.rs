@@ -38,6 +38,9 @@ pub enum SectionKind {
     ActiveVersion,
     /// From wire version 6 on. As `ReplicationStatus`, with an `Option<varve_replica::Slowness>`.
     Slowness,
+    /// From wire version 6 on. The first section of a client whose connection passes through another
+    /// server. The body is the encoded [`ClientId`].
+    Tunnel,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

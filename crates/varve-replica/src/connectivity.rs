@@ -3,7 +3,8 @@
 //! A transaction needs a link between the leaders of its groups, so two running servers that have
 //! lost each other must not both lead. Neither can see the other's links, so a server that hears both
 //! decides. The decision depends on the links alone, and thus stays the same once roles have moved,
-//! unless it would leave a group without a possible leader.
+//! unless it would leave a group without a possible leader. Where no choice is enough, the two servers
+//! connect through a third one.
 
 mod yielding;
 
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use varve_proto::{MetadataServerId, MetadataServerSet, MonotonicTime};
 
 use crate::health::Health;
-use crate::{ClusterMap, Settings};
+use crate::{ClusterMap, GroupEntry, Settings};
 
 /// Part of each heartbeat.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -31,7 +32,9 @@ struct ServerLinks {
     report_time: MonotonicTime,
     /// When it last reported that it hears this server, plus the delay of its next heartbeat.
     mutual_time: MonotonicTime,
-    /// Since when this server has heard it without interruption.
+    /// When it last had a link to this server.
+    link_time: MonotonicTime,
+    /// Since when this server has heard it without a new connection, and without more than short pauses.
     heard_start: Option<MonotonicTime>,
     /// Since when it has been chosen to yield without interruption.
     choice_start: Option<MonotonicTime>,
@@ -101,6 +104,7 @@ impl Connectivity {
         &mut self,
         now: MonotonicTime,
         health: &Health,
+        evacuated_servers: MetadataServerSet,
         map: &ClusterMap,
         settings: &Settings,
     ) -> bool {
@@ -108,9 +112,14 @@ impl Connectivity {
         let mut stable_servers = MetadataServerSet::EMPTY;
         for (&server, links) in &mut self.servers {
             // Less than `failure_timeout`, so that all reports omit a dead leader before a takeover.
-            let is_heard = now - health.get_receive_time(server) < settings.failure_timeout * 3 / 5;
-            links.heard_start = is_heard.then(|| links.heard_start.unwrap_or(now));
-            if let Some(start) = links.heard_start {
+            let silent_time = now - health.get_receive_time(server);
+            // A server keeps its roles through such pauses, so its broken links must still count.
+            links.heard_start.take_if(|_| silent_time >= settings.last_follower_timeout);
+            if silent_time < settings.failure_timeout * 3 / 5 {
+                let start = *links.heard_start.get_or_insert(now);
+                if links.report.heard_servers.contains(self.server) {
+                    links.link_time = now;
+                }
                 report.heard_servers.insert(server);
                 // A server that has just returned is still connecting to the others.
                 if now - start >= settings.stabilization_delay {
@@ -121,7 +130,10 @@ impl Connectivity {
         self.record_report(self.server, report, now, settings);
         self.has_stalled_connection |=
             self.servers.keys().any(|&peer| self.is_link_suspect(peer, now, health, settings));
-        let chosen_servers = self.choose_yielding_servers(stable_servers, health, map);
+        // A server that already yields goes first, and then one that leads nothing anyway.
+        let get_rank =
+            |server| (health.is_server_yielding(server), evacuated_servers.contains(server));
+        let chosen_servers = self.choose_yielding_servers(stable_servers, &get_rank, map);
         for (&server, links) in &mut self.servers {
             links.choice_start =
                 chosen_servers.contains(server).then(|| links.choice_start.unwrap_or(now));
@@ -193,6 +205,41 @@ impl Connectivity {
     pub(crate) fn has_link(&self, first: MetadataServerId, second: MetadataServerId) -> bool {
         let reports = [self.is_heard_by(first, second), self.is_heard_by(second, first)];
         reports.contains(&Some(true)) && !reports.contains(&Some(false))
+    }
+
+    /// Returns the servers that can relay a tunnel to `peer`, if their link is broken and yielding has
+    /// not helped: both still lead, or one has a group's only copy or lacks a quorum.
+    pub(crate) fn list_relays(
+        &self,
+        peer: MetadataServerId,
+        now: MonotonicTime,
+        map: &ClusterMap,
+        settings: &Settings,
+    ) -> MetadataServerSet {
+        let link_time = self.servers.get(&peer).map(|links| links.link_time).unwrap_or_default();
+        let ends = [self.server, peer];
+        let is_leader = |&server: &_| map.groups.iter().any(|entry| entry.leader == server);
+        let lacks_copy = |entry: &GroupEntry| {
+            entry.members.len() == 1
+                && ends.contains(&entry.leader)
+                && ends.iter().all(|&server| entry.involves_server(server))
+        };
+        let is_required = now - link_time >= 2 * settings.last_follower_timeout
+            && map.active_version >= 6
+            && map.replica_count > 1
+            && (ends.iter().all(is_leader)
+                || map.groups.iter().any(lacks_copy)
+                || ends
+                    .iter()
+                    .any(|&server| !map.has_quorum(|voter| self.has_link(voter, server))));
+        if !is_required {
+            return MetadataServerSet::EMPTY;
+        }
+        let relays = self.get_own_report().heard_servers.iter();
+        relays
+            .filter(|&relay| !ends.contains(&relay))
+            .filter(|&relay| ends.iter().all(|&server| self.has_link(server, relay)))
+            .collect()
     }
 
     pub(crate) fn has_link_to_any(

@@ -84,6 +84,7 @@ impl Placement {
         let is_settled = plan.is_settled();
         self.lacks_usage = is_settled && usages.is_none();
         if is_settled && !self.lacks_usage && self.balanced_state != state {
+            plan.ignore_evacuations(self.weights.clone());
             let has_moved = plan.reorder_targets() || plan.replace_targets();
             self.balanced_state = state.filter(|_| !has_moved);
         }
@@ -297,24 +298,41 @@ impl<'a> Plan<'a> {
         })
     }
 
-    /// Returns whether every group's members are exactly its targets, and are usable.
+    /// Returns whether every group's members are exactly its targets other than standbys, and are usable
+    /// or evacuated followers.
     fn is_settled(&self) -> bool {
+        let is_evacuated = |server| self.environment.evacuations.is_evacuated(server);
         self.map.groups.iter().zip(&self.targets).all(|(entry, targets)| {
-            let is_ready = |&server: &MetadataServerId| {
-                entry.has_member(server)
-                    && self.may_keep(entry, server)
-                    && self.environment.is_eligible(server)
+            let is_ready = |&server: &MetadataServerId| match entry.has_member(server) {
+                true if !self.may_keep(entry, server) => false,
+                true if is_evacuated(server) => server != entry.leader,
+                true => self.environment.is_eligible(server),
+                false => is_evacuated(server),
             };
-            entry.members.len() == targets.len()
-                && targets.len() <= self.map.replica_count
+            entry.members.len() == targets.len().min(self.map.replica_count)
+                && entry.members.iter().all(|member| targets.contains(&member.server))
                 && targets.iter().all(is_ready)
         })
+    }
+
+    /// Makes the search balance the state after the return of all evacuated servers, whose substitutes
+    /// are last. An evacuation alone then causes no move, and its end undoes none.
+    fn ignore_evacuations(&mut self, weights: GroupWeights) {
+        let targets = self.targets.iter().map(|it| &it[..it.len().min(self.map.replica_count)]);
+        self.distribution =
+            Distribution::from_targets(self.map, weights, MetadataServerSet::EMPTY, targets);
+    }
+
+    /// Returns the indexes of the groups without a standby, which would rejoin during a move.
+    fn list_movable_groups(&self) -> Vec<usize> {
+        let indexes = 0..self.targets.len();
+        indexes.filter(|&index| self.targets[index].len() <= self.map.replica_count).collect()
     }
 
     /// Makes the moves that need no copy. Returns whether there was one.
     fn reorder_targets(&mut self) -> bool {
         let mut has_moved = false;
-        for index in 0..self.targets.len() {
+        for index in self.list_movable_groups() {
             has_moved |= self.update_targets(index, |plan| {
                 plan.distribution.find_better_targets(&plan.targets[index], &[], false)
             });
@@ -326,7 +344,7 @@ impl<'a> Plan<'a> {
     fn replace_targets(&mut self) -> bool {
         let mut candidates = self.candidates.clone();
         let mut has_moved = false;
-        for index in 0..self.targets.len() {
+        for index in self.list_movable_groups() {
             let previous = self.targets[index].clone();
             has_moved |= self.update_targets(index, |plan| {
                 plan.distribution.find_better_targets(&previous, &candidates, false)

@@ -227,7 +227,14 @@ impl Replicator {
             &mut self.environment;
         self.next_tick_time = *now + settings.tick_interval;
         health.update_state(*now, disk, map, settings);
-        health.set_yielding(connectivity.update_report(*now, health, map, settings));
+        let evacuated_servers = evacuations.list_evacuated_servers();
+        health.set_yielding(connectivity.update_report(
+            *now,
+            health,
+            evacuated_servers,
+            map,
+            settings,
+        ));
         let backoffs = health.update_stability(*now, settings);
         let new_stage = evacuations.update_own_stage(*now, health, map, settings);
         let log_count = self.replicas.iter().filter_map(Replica::get_log).count();
@@ -675,6 +682,12 @@ impl Replicator {
         }
         let slowness = self.find_outlier(*server).map_or(Slowness::Recovered, Slowness::Outlier);
         self.is_evacuated(*server).then_some(slowness)
+    }
+
+    /// Returns the servers through one of which this one should connect to `peer`. It is usually empty.
+    pub fn list_relays(&self, peer: MetadataServerId) -> varve_proto::MetadataServerSet {
+        let Environment { connectivity, now, map, settings, .. } = &self.environment;
+        connectivity.list_relays(peer, *now, map, settings)
     }
 
     /// For fault injection: makes this server count as much slower than its peers.

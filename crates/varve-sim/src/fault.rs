@@ -25,6 +25,8 @@ pub enum Fault {
     PauseServer(MetadataServerId),
     ResumeServer(MetadataServerId),
     SetStalls(MetadataServerId, Option<Stalls>),
+    /// Makes the process count as much slower than its peers, although it is not.
+    SetOutlier(MetadataServerId, bool),
     SetDiskLatency(MetadataServerId, Duration),
     SetDiskSpace(MetadataServerId, DiskSpace),
     /// Sets whether the next fsync of the log fails, and loses the pages that it was to write.
@@ -89,6 +91,10 @@ impl Cluster {
             }
             Fault::FailShard(id, shard) => {
                 servers[id.to_index()].handle_event(ServerEvent::FailShard(shard), environment);
+            }
+            Fault::SetOutlier(id, is_outlier) => {
+                servers[id.to_index()]
+                    .handle_event(ServerEvent::SetOutlier(is_outlier), environment);
             }
             Fault::RequestCheckpoint(id) => {
                 servers[id.to_index()].handle_event(ServerEvent::RequestCheckpoint, environment);

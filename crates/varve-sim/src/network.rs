@@ -40,6 +40,9 @@ struct Socket {
     is_open: bool,
     /// `Some` between two metadata servers.
     traffic: Option<PeerTraffic>,
+    /// The faults of the direct link do not apply.
+    is_tunneled: bool,
+    has_sent_frame: bool,
     /// Packets for this socket, with their arrival times, which never decrease.
     inbound: VecDeque<(SimulatedTime, Packet)>,
     /// The send time of the last frame for this socket, and when it last took one. Frames of one
@@ -99,7 +102,22 @@ impl Network {
     }
 
     fn get_inbound_link(&self, socket: SocketId) -> Link {
+        if self.sockets[socket.0].is_tunneled {
+            return Link::default();
+        }
         self.links[self.get_link_index(self.get_remote_machine(socket), self.get_machine(socket))]
+    }
+
+    /// Returns whether both servers run, and can exchange all packets.
+    pub(crate) fn is_link_intact(&self, first: MetadataServerId, second: MetadataServerId) -> bool {
+        [[first, second], [second, first]].into_iter().all(|servers| {
+            let [source, destination] = servers.map(Machine::Server);
+            let link = self.links[self.get_link_index(source, destination)];
+            let mut sockets = self.get_open_sockets(source).iter();
+            !link.is_blocked
+                && link.max_frame_bytes.is_none()
+                && sockets.any(|socket| self.sockets[socket.0].has_sent_frame)
+        })
     }
 
     pub(crate) fn get_machine(&self, socket: SocketId) -> Machine {
@@ -137,6 +155,8 @@ impl Network {
                 machine,
                 is_open: true,
                 traffic: None,
+                is_tunneled: false,
+                has_sent_frame: false,
                 inbound: VecDeque::new(),
                 send_time: SimulatedTime::NEVER,
                 receive_time: SimulatedTime::NEVER,
@@ -152,11 +172,13 @@ impl Network {
         source: MetadataServerId,
         destination: MetadataServerId,
         traffic: PeerTraffic,
+        is_tunneled: bool,
         scheduler: &mut Scheduler,
     ) -> SocketId {
         let socket = self.connect(Machine::Server(source), Machine::Server(destination), scheduler);
         for end in [socket, socket.get_remote()] {
             self.sockets[end.0].traffic = Some(traffic);
+            self.sockets[end.0].is_tunneled = is_tunneled;
         }
         socket
     }
@@ -185,6 +207,7 @@ impl Network {
             }
             return;
         }
+        self.sockets[from.0].has_sent_frame |= matches!(packet, Packet::Frame(_));
         let mut delay = Duration::ZERO;
         if let (Some(capacity), Packet::Frame(frame)) = (&mut self.capacity, &packet) {
             let receiver = &mut self.sockets[socket.0];

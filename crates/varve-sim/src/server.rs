@@ -3,6 +3,7 @@
 mod connections;
 mod event_loop;
 mod jobs;
+mod peer_paths;
 mod process;
 mod stalls;
 

@@ -19,5 +19,8 @@ pub(super) fn describe_client(client: &AwaitedClient) -> String {
     };
     let inodes = Vec::from_iter(client.inodes.iter().map(|inode| inode.0.to_string())).join(", ");
     let seconds = client.wait_milliseconds / 1000;
-    format!("node {name} is unresponsive: calls on inodes {inodes} have waited {seconds} s for it")
+    format!(
+        "node {name} is unresponsive: calls on inodes {inodes} have waited {seconds} s for it; \
+         if it runs, check its links and the free space for its writes"
+    )
 }

@@ -52,6 +52,7 @@ async fn server_stops_reading_from_a_client_that_reads_no_status_replies() {
     let table = connector.get_server_table();
     let connection = table.connect_server(
         get_data_server(0),
+        varve_net::NetworkPath::Direct,
         Purpose::Data,
         varve_proto::ClientId(1),
         30 * SHORT_TIMEOUT,
@@ -119,7 +120,7 @@ async fn buffered_writes_outlast_another_clusters_server_at_their_address() {
 }
 
 /// Is killed when it is dropped.
-struct ServerProcess(std::process::Child);
+pub(crate) struct ServerProcess(pub(crate) std::process::Child);
 
 impl Drop for ServerProcess {
     fn drop(&mut self) {
@@ -155,6 +156,7 @@ async fn writes_succeed_while_connections_fill_the_open_file_limit() {
     while let Ok(connection) = table
         .connect_server(
             get_data_server(0),
+            varve_net::NetworkPath::Direct,
             Purpose::Data,
             varve_proto::ClientId(1),
             30 * SHORT_TIMEOUT,

@@ -3,6 +3,7 @@
 mod administration;
 mod checks;
 mod failed_moves;
+mod fallback_paths;
 mod faults;
 mod hidden_damage;
 mod load;

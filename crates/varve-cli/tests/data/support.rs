@@ -10,7 +10,7 @@ use varve_net::ServerAddress;
 
 pub(crate) const MIB: usize = 1 << 20;
 /// Long enough for a loaded machine. Calls that are expected to fail use `SHORT_TIMEOUT`.
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const SHORT_OPEN_LEASE_TERM_SECONDS: u16 = 3;
 

@@ -319,6 +319,11 @@ impl Engine {
         self.dispatcher.lock().router.get_leader(shard)
     }
 
+    /// Returns false if this client needs no connection to `server`, as after a failover.
+    pub(crate) fn is_leader(&self, server: MetadataServerId) -> bool {
+        self.dispatcher.lock().router.is_leader(server)
+    }
+
     /// Returns the [`Error::NotApplied`] of a call that `shard` has blocked.
     pub(crate) fn create_error(&self, shard: ShardId, cause: Cause) -> Error {
         Error::NotApplied { server: self.get_leader(shard), shard, cause }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use varve_proto::{
     ChangeOutput, CloneMethod, CopyVersions, DataChange, DataEpoch, DataState, Errno,
-    FileGeneration, InlineContents, MonotonicTime, Sharing, Timestamp, WriteSummary,
+    FileGeneration, InlineContents, MonotonicTime, Query, Sharing, Timestamp, WriteSummary,
 };
 
 use super::open_file::OpenFile;
@@ -29,11 +29,29 @@ pub(super) async fn flush_batches(file: Arc<OpenFile>) {
             file.state.lock().flush_queue.start_attempt();
             let Err(error) = batch.flush_writes().await else { break };
             let delay = if is_transient(&error) { RETRY_DELAY } else { REFUSAL_RETRY_DELAY };
-            file.state.lock().flush_queue.record_stall(error);
+            let lacks_space = error == Errno::ENOSPC;
+            file.state.lock().flush_queue.record_stall(error, file.get_time());
             file.progress.notify_waiters();
-            file.service.engine.sleep(delay).await;
+            let retry_time = file.get_time() + delay;
+            if lacks_space {
+                Box::pin(report_lasting_refusal(&file, retry_time)).await;
+            }
+            file.service.engine.sleep_until(retry_time).await;
         }
         file.state.lock().flush_queue.finish_writes(batch.last_write);
+    }
+}
+
+/// Ends other clients' waits for a flush that has been refused for the open lease term. A report after
+/// `deadline` could fail calls that have started after the return of the space.
+async fn report_lasting_refusal(file: &OpenFile, deadline: MonotonicTime) {
+    let start_time = file.state.lock().flush_queue.get_refusal_start_time();
+    if start_time.is_some_and(|time| file.get_time() - time >= file.service.get_open_lease_term())
+        && file.client.get_active_version() >= 6
+    {
+        let query = Query::ReportRefusedFlush { inode: file.inode, holder: file.service.holder };
+        // The next attempt repeats it.
+        let _ = file.client.query_until(query, deadline).await;
     }
 }
 

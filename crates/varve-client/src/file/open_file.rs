@@ -164,8 +164,13 @@ impl OpenFile {
             self.ensure_open_lease(client).await?;
             return Ok(None);
         } else if self.state.lock().is_lease_ending() {
-            self.wait_for_release(client).await.map_err(Error::into_not_applied)?;
-            return Ok(None);
+            let result = self.wait_for_release(client).await;
+            if result.is_err() && self.state.lock().may_read_refused_writes(intent) {
+                // `get_access_mode` needs a state that has not expired.
+                self.refresh_state(client).await?;
+                return Ok(None);
+            }
+            return result.map(|()| None).map_err(Error::into_not_applied);
         }
         let start = self.start_query();
         let keeps_appending = intent.is_write() && self.keeps_appending(&self.state.lock());

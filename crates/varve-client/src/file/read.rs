@@ -8,9 +8,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use tokio::sync::RwLockReadGuard;
+use varve_proto::limits::add_open_lease_margins;
 use varve_proto::{
-    Credentials, DataState, FileIntent, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES, Sharing,
-    WriteSummary,
+    Credentials, DataCopy, DataState, Errno, FileIntent, MonotonicTime, ObjectRange,
+    STRIPE_UNIT_BYTES, Sharing, WriteSummary,
 };
 
 use super::open_file::OpenFile;
@@ -315,6 +316,7 @@ impl OpenFile {
             let owner_shard = self.get_owner_shard(client);
             owner_shard.check_deadline(deadline)?;
             if delay == MAX_APPEND_POLL_DELAY {
+                self.check_append_wait(&data)?;
                 // The reply may ask this client to finish the appends.
                 let (intent, wait) = (FileIntent::Stat, HolderWait::Skip);
                 let reply = query_file_use(owner_shard, intent, true, wait, deadline).await;
@@ -323,6 +325,30 @@ impl OpenFile {
             self.service.engine.sleep(delay).await;
             delay = (2 * delay).min(MAX_APPEND_POLL_DELAY);
         }
+    }
+
+    /// Gives `ENOSPC` if the first pending append of `data` has outlasted a dead client's, and lacks space.
+    /// Its client keeps renewing it, because later appends have returned.
+    fn check_append_wait(&self, data: &DataState) -> Result<(), Error> {
+        let appends = data.lease.pending_appends.iter();
+        let Some(&append) = appends.min_by_key(|append| append.start) else { return Ok(()) };
+        let start_time = {
+            let awaited_append = &mut self.state.lock().awaited_append;
+            awaited_append.take_if(|(earlier_append, _)| *earlier_append != append);
+            awaited_append.get_or_insert((append, self.get_time())).1
+        };
+        let is_full = |(_, copy): (usize, &DataCopy)| {
+            let status = self.service.engine.get_status(copy.server);
+            status.is_ok_and(|status| {
+                status.free_bytes < STRIPE_UNIT_BYTES
+                    || (status.total_inode_count > 0 && status.free_inode_count == 0)
+            })
+        };
+        let term = add_open_lease_margins(self.service.get_open_lease_term());
+        let has_failed = self.get_time() - start_time >= term
+            && data.layout.list_copies().any(is_full)
+            && self.find_unreachable_server(data).is_none();
+        if has_failed { Err(Errno::ENOSPC.into()) } else { Ok(()) }
     }
 
     /// Returns `None` if it must be repeated.

@@ -227,7 +227,24 @@ impl<'a> SharedWrite<'a> {
             self.file.repeated_write_count.fetch_add(1, Relaxed);
         }
         self.file.expire_state();
-        self.file.gain_write_access(self.client, self.deadline).await
+        self.wait_for_space(|| self.file.gain_write_access(self.client, self.deadline)).await
+    }
+
+    /// Repeats a `step` that gives `ENOSPC` for another client's writes, if an earlier attempt of this
+    /// write may have been applied.
+    async fn wait_for_space<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        step: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        loop {
+            match step().await {
+                Err(error) if error == Errno::ENOSPC && !self.unit_writes.is_empty() => {
+                    self.file.service.engine.sleep(SPACE_RETRY_DELAY).await;
+                    self.file.get_owner_shard(self.client).check_deadline(self.deadline)?;
+                }
+                result => return result,
+            }
+        }
     }
 
     /// If the file has become immutable, the end of its write-sharing has fenced the earlier attempts at
@@ -262,7 +279,8 @@ impl<'a> SharedWrite<'a> {
         let owner_shard = self.file.get_owner_shard(self.client);
         loop {
             // A read makes the copies of its unit equal, so the answer survives the loss of the primary.
-            self.file.read_range(self.client, offset..offset + 1, None).await?;
+            self.wait_for_space(|| self.file.read_range(self.client, offset..offset + 1, None))
+                .await?;
             let data = self.file.refresh_state(self.client).await?;
             let io = StripeIo::new(owner_shard, &data, self.deadline);
             if let Some(ids) = io.list_write_ids(offset).await? {

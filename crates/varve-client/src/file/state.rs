@@ -94,6 +94,8 @@ pub(super) struct State {
     pub(super) is_linkable: bool,
     pub(super) blocks: FileBlocks,
     pub(super) append_streak: AppendStreak,
+    /// The pending append that reads have last waited for, and since when.
+    pub(super) awaited_append: Option<(varve_proto::PendingAppend, MonotonicTime)>,
     /// The value of `LockOwners::has_any_lock`, whose mutex cannot be locked after this one.
     pub(super) has_locks: bool,
     /// How many of the client's files have become stale while they had locks.
@@ -150,6 +152,7 @@ impl State {
             unsynced_mark: None,
             read_ahead: ReadAheadUnits::default(),
             append_streak: AppendStreak::default(),
+            awaited_append: None,
             has_locks: false,
             lock_loss_count: Arc::default(),
             holder,
@@ -285,6 +288,19 @@ impl State {
         self.flush_queue.has_requested_writes() || self.is_lease_ending()
     }
 
+    /// Returns whether `intent` is a read, and the lease's release waits for a flush that servers refuse.
+    /// No request that ends the lease has been sent then.
+    pub(super) fn may_read_refused_writes(&self, intent: FileIntent) -> bool {
+        matches!(intent, FileIntent::ReadBelow { .. })
+            && self.flush_queue.get_refusal_start_time().is_some()
+            && self.lease.as_ref().is_some_and(|lease| {
+                lease.get_end() == Some(LeaseEnd::Release)
+                    && lease.get_generation() == self.get_data().lease.generation
+                    && lease.get_batch().is_some()
+                    && !lease.is_committing
+            })
+    }
+
     /// Returns how this client may act on `intent`, or `None` if it must ask the owner shard.
     pub(super) fn get_access_mode(
         &self,
@@ -296,8 +312,9 @@ impl State {
         }
         let data = self.get_data();
         if let Some(lease) = &self.lease {
-            let is_usable =
-                lease.get_end().is_none() && lease.get_generation() == data.lease.generation;
+            let is_usable = lease.get_end().is_none()
+                && lease.get_generation() == data.lease.generation
+                || self.may_read_refused_writes(intent);
             return is_usable.then_some(AccessMode::Exclusive);
         }
         match data.lease.sharing {

@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use varve_net::{
-    ConnectError, Connection, DelayedAck, Hello, Purpose, ServerIdentity, ServerTable,
+    ConnectError, Connection, DelayedAck, Hello, NetworkPath, Purpose, ServerIdentity, ServerTable,
     append_frame_with, read_tcp_info,
 };
+use varve_proto::codec::encode_value;
 use varve_proto::{ChannelHeader, SectionKind};
 
+use super::{PathMonitor, PathUse};
 use crate::engine::{ConnectionId, Disconnection, Engine};
 
 /// A write takes no further frame once it has this size.
@@ -30,11 +31,30 @@ pub(super) async fn run_socket(
     id: ConnectionId,
     engine: Arc<Engine>,
     servers: Arc<ServerTable>,
+    paths: Arc<PathMonitor>,
     sends_directly: bool,
 ) {
+    let (path_use, path_change) = paths.start_attempt(id.server.into());
+    let cause = tokio::select! {
+        biased;
+        cause = run_connection(id, &engine, &servers, path_use, sends_directly) => cause,
+        reason = path_change => Disconnection::Failed(reason.to_string().into()),
+    };
+    tracing::debug!(server = id.server.0, ?cause, "metadata connection ended");
+    engine.handle_disconnected(id, cause);
+}
+
+async fn run_connection(
+    id: ConnectionId,
+    engine: &Arc<Engine>,
+    servers: &ServerTable,
+    mut path_use: PathUse,
+    sends_directly: bool,
+) -> Disconnection {
     // Boxed, so that the handshake's state is freed when it ends.
-    let cause = match Box::pin(connect_server(id, &engine, &servers)).await {
+    match Box::pin(connect_server(id, engine, servers, path_use.path)).await {
         Ok(connection) => {
+            path_use.record_connection();
             servers.record_open_lease_term(connection.open_lease_term);
             let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
             let pump = Arc::new(Mutex::new(Pump {
@@ -59,20 +79,19 @@ pub(super) async fn run_socket(
             engine.raise_server_count(servers.get_config().metadata_servers.len());
             cause
         }
-    };
-    tracing::debug!(server = id.server.0, ?cause, "metadata connection ended");
-    engine.handle_disconnected(id, cause);
+    }
 }
 
 async fn connect_server(
     id: ConnectionId,
     engine: &Engine,
     servers: &ServerTable,
+    path: NetworkPath,
 ) -> Result<Connection, Disconnection> {
     let address = servers.find_address(id.server.into()).await;
     let address = address.map_err(|error| Disconnection::Failed(error.to_string().into()))?;
     let attempt = async {
-        let socket = TcpStream::connect(&address).await?;
+        let socket = servers.connect_socket(id.server.into(), path).await?;
         engine.handle_accepted(id);
         let expected = ServerIdentity::new(servers.get_file_config(), id.server);
         let has_replicas = servers.get_file_config().replica_count > 1;
@@ -84,6 +103,10 @@ async fn connect_server(
         let mut connection =
             Connection::start_monitored_connection(socket, credentials, hello, client, timeout)
                 .await?;
+        if let NetworkPath::Tunnel(_) = path {
+            let header = ChannelHeader::from_kind(SectionKind::Tunnel);
+            connection.write_frame(&header.encode_section(&encode_value(&client))).await?;
+        }
         if connection.wire_version > engine.get_active_version() {
             let header = ChannelHeader::from_kind(SectionKind::ActiveVersion);
             connection.write_frame(&header.encode_section(&[])).await?;

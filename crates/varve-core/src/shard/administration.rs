@@ -54,10 +54,7 @@ impl ShardStateMachine {
             unsettled_count: engine.unsettled_count,
             locked_key_count: database.locks.get_locked_key_count() as u64,
             unreachable_peers: unreachable.iter().collect(),
-            awaited_clients: self
-                .context
-                .awaited_clients
-                .list_clients(now.monotonic, self.context.settings.lease_term),
+            awaited_clients: self.context.awaited_clients.list_clients(now.monotonic),
             leased_key_count: leases.get_key_count() as u64,
             data_repair: database.namespace.data_repair,
             snapshot_history: database.namespace.get_history_size(),

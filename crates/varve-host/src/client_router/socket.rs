@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use varve_core::{LeaseTimer, ProtocolError};
 use varve_proto::codec::append_encoded;
 use varve_proto::{
-    ChannelHeader, MapSummary, MetadataServerId, MonotonicTime, RelayedRenewal, Renewal,
+    ChannelHeader, ClientId, MapSummary, MetadataServerId, MonotonicTime, RelayedRenewal, Renewal,
     RenewalRequest, SectionKind, ShardId, ShardSet, TimerRenewal,
 };
 
@@ -33,6 +33,8 @@ pub(super) struct ClientSocket {
     /// The client runs on another machine.
     pub(super) is_remote: bool,
     pub(super) has_reported_stall: bool,
+    /// Present if the connection passes through another server.
+    pub(super) tunneled_client: Option<ClientId>,
     /// The client has requested the active version.
     pub(super) is_following_version: bool,
     pub(super) channels: SmallVec<[Channel; 4]>,
@@ -56,6 +58,7 @@ impl ClientSocket {
             is_administrator,
             is_remote,
             has_reported_stall: false,
+            tunneled_client: None,
             is_following_version: false,
             channels: SmallVec::new(),
             blocked_shards: ShardSet::EMPTY,

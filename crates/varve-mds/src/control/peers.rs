@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use varve_net::{
-    ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, ServerIdentity,
+    ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, NetworkPath, Purpose, ServerIdentity,
     set_connection_timeout,
 };
 use varve_proto::{MetadataServerId, MetadataServerSet, PeerTraffic};
@@ -48,6 +48,7 @@ pub(super) struct PeerLink {
     first_attempt_time: OnceLock<Instant>,
     /// Whether there has been a TCP connection in either direction.
     has_answered: AtomicBool,
+    path: watch::Sender<NetworkPath>,
 }
 
 impl PeerLink {
@@ -111,6 +112,10 @@ impl Control {
         Ok(())
     }
 
+    pub(super) fn get_peer_path(&self, peer: MetadataServerId) -> &watch::Sender<NetworkPath> {
+        &self.links[peer.to_index()].path
+    }
+
     fn get_peer_timeout(&self) -> Duration {
         self.servers.get_file_config().get_lease_term() * TIMEOUT_TERM_COUNT
     }
@@ -134,12 +139,16 @@ impl Control {
         let mut last_cause = String::new();
         loop {
             let retry_timer = sleep(DIAL_INTERVAL);
+            let mut paths = self.get_peer_path(peer).subscribe();
             let socket = tokio::select! {
                 socket = self.connect_socket(peer) => socket,
                 // The peer is up now, but the pending SYN may have been lost.
                 () = request.notified() => self.connect_socket(peer).await,
             };
-            let connection = self.perform_handshake(peer, traffic, socket).await;
+            let connection = tokio::select! {
+                connection = self.perform_handshake(peer, traffic, socket) => connection,
+                _ = paths.changed() => continue,
+            };
             match connection
                 .and_then(|connection| Ok(self.transfer_connection(peer, traffic, connection)?))
             {
@@ -152,7 +161,11 @@ impl Control {
                             request.notified().await;
                         }
                     };
-                    tokio::select! { _ = lifetime => {}, () = wait_for_request => {} }
+                    tokio::select! {
+                        _ = lifetime => {}
+                        () = wait_for_request => {}
+                        _ = paths.changed() => {}
+                    }
                 }
                 Err(error) => report_failure(peer, &error, &mut last_cause),
             }
@@ -184,11 +197,11 @@ impl Control {
         // A lost peer may have been replaced at another address.
         let servers = self.servers.clone();
         tokio::spawn(async move { servers.reload_addresses().await });
-        let config = self.servers.get_config();
-        let address = &config.metadata_servers[peer.to_index()].address;
         let link = &self.links[peer.to_index()];
         link.first_attempt_time.get_or_init(Instant::now);
-        let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        let path = *link.path.borrow();
+        let attempt = self.servers.connect_socket(peer.into(), path);
+        let socket = timeout(TCP_CONNECT_TIMEOUT, attempt).await??;
         link.has_answered.store(true, Relaxed);
         set_connection_timeout(&socket, self.get_peer_timeout())?;
         Ok(socket)

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::Connectivity;
-use crate::health::Health;
 use crate::{ClusterMap, GroupEntry};
 
 /// Bounds the search of one tick. Two broken links need at most a few attempts.
@@ -17,10 +16,10 @@ impl Connectivity {
     pub(super) fn choose_yielding_servers(
         &self,
         servers: MetadataServerSet,
-        health: &Health,
+        get_rank: &impl Fn(MetadataServerId) -> (bool, bool),
         map: &ClusterMap,
     ) -> MetadataServerSet {
-        let first_choice = self.cover_broken_links(servers, MetadataServerSet::EMPTY, health);
+        let first_choice = self.cover_broken_links(servers, MetadataServerSet::EMPTY, get_rank);
         let Some(first_choice) = first_choice.filter(|choice| !choice.is_empty()) else {
             return MetadataServerSet::EMPTY;
         };
@@ -45,7 +44,7 @@ impl Connectivity {
             });
             attempts.extend(candidates.filter_map(|server| {
                 let exempt_servers = exempt_servers | server.into();
-                Some((exempt_servers, self.cover_broken_links(servers, exempt_servers, health)?))
+                Some((exempt_servers, self.cover_broken_links(servers, exempt_servers, get_rank)?))
             }));
         }
         best.1
@@ -85,13 +84,13 @@ impl Connectivity {
     }
 
     /// Returns one end of each broken link between `servers`, or `None` if both ends of one are in
-    /// `exempt_servers`. The server with the most broken links goes first, then one that already
-    /// yields, then the higher index.
+    /// `exempt_servers`. The server with the most broken links goes first, then the one with the
+    /// highest rank, then the higher index.
     fn cover_broken_links(
         &self,
         servers: MetadataServerSet,
         exempt_servers: MetadataServerSet,
-        health: &Health,
+        get_rank: &impl Fn(MetadataServerId) -> (bool, bool),
     ) -> Option<MetadataServerSet> {
         let mut remaining: MetadataServerSet = (servers.iter())
             .filter(|&server| exempt_servers.iter().all(|other| self.has_link(other, server)))
@@ -109,7 +108,7 @@ impl Connectivity {
             }
             match broken_link_counts
                 .into_iter()
-                .max_by_key(|&(server, count)| (count, health.is_server_yielding(server), server))
+                .max_by_key(|&(server, count)| (count, get_rank(server), server))
             {
                 Some((server, _)) => remaining.remove(server),
                 None => return Some(servers - remaining),

@@ -49,6 +49,17 @@ impl Distribution {
         weights: GroupWeights,
         evacuated_servers: MetadataServerSet,
     ) -> Self {
+        let targets = map.groups.iter().map(|entry| &entry.targets[..]);
+        Self::from_targets(map, weights, evacuated_servers, targets)
+    }
+
+    /// Like [`Self::new`], with one list of `targets` for each group in place of those in `map`.
+    pub(super) fn from_targets<'a>(
+        map: &ClusterMap,
+        weights: GroupWeights,
+        evacuated_servers: MetadataServerSet,
+        targets: impl Iterator<Item = &'a [MetadataServerId]>,
+    ) -> Self {
         let counts = vec![0; map.servers.len()];
         let servers = map.iterate_servers();
         let mut distribution = Self {
@@ -59,8 +70,8 @@ impl Distribution {
             weights,
             evacuated_servers,
         };
-        for (index, entry) in map.groups.iter().enumerate() {
-            distribution.add_targets(index, &entry.targets);
+        for (index, group_targets) in targets.enumerate() {
+            distribution.add_targets(index, group_targets);
         }
         distribution
     }

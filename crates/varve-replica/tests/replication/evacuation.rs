@@ -368,6 +368,50 @@ fn substitute_of_a_restarted_server_does_not_displace_the_only_server_of_a_domai
 }
 
 #[test]
+fn added_server_gets_its_share_during_an_evacuation() {
+    // The outlier has no substitute, or stands by.
+    for domains in ["aacbb", "abcdef"] {
+        let mut cluster = Cluster::with_groups(domains.len(), 4 * domains.len(), 3, 1);
+        cluster.failure_domains = domains.chars().map(|name| Some(name.into())).collect();
+        let mut cluster = start_servers(cluster);
+        set_outlier(&mut cluster, SERVER, true);
+        run_with_all_copies(&mut cluster, 15 * SECOND);
+        let was_member = is_member(&cluster, SERVER);
+        let added_server = MetadataServerId(domains.len() as u8);
+        cluster.add_server();
+        cluster.failure_domains[domains.len()] = Some("a".into());
+        cluster.start_server(added_server);
+        for _ in 0..4000 {
+            cluster.run_for(SECOND / 100);
+            assert_eq!(is_member(&cluster, SERVER), was_member, "{domains}");
+            assert_eq!(count_led_groups(&cluster, SERVER), 0, "{domains}");
+        }
+        let map = cluster.get_map();
+        let copy_count = map.groups.iter().filter(|it| it.has_member(added_server)).count();
+        assert!(copy_count >= 5, "{domains}: {}", cluster.format_state());
+        assert!(count_led_groups(&cluster, added_server) >= 2, "{domains}");
+        set_outlier(&mut cluster, SERVER, false);
+        run_with_all_copies(&mut cluster, 40 * SECOND);
+        assert_no_surplus_stores(&mut cluster);
+    }
+}
+
+#[test]
+fn evacuated_end_of_a_broken_link_yields() {
+    let mut cluster = start_cluster(6);
+    evacuate_server(&mut cluster);
+    let expected_groups = cluster.get_map().groups.clone();
+    cluster.split_network(&[SERVER], &[MetadataServerId(4)]);
+    run_with_all_copies(&mut cluster, 20 * SECOND);
+    for (entry, expected_entry) in cluster.get_map().groups.iter().zip(&expected_groups) {
+        assert_eq!(
+            (entry.leader, &entry.members),
+            (expected_entry.leader, &expected_entry.members)
+        );
+    }
+}
+
+#[test]
 fn any_server_can_be_drained_during_an_evacuation() {
     for drained_server in (0..6).map(MetadataServerId) {
         let mut cluster = start_servers(Cluster::new(6, 3, 1));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use varve_host::{Endpoint, Host as Server};
 use varve_proto::{MetadataServerId, PeerTraffic};
 
+use super::peer_paths::PeerPaths;
 use super::{Host, ServerEvent};
 use crate::environment::Environment;
 use crate::network::{Packet, SocketId};
@@ -28,6 +29,7 @@ pub(super) struct Connections {
     clients: BTreeMap<SocketId, varve_host::SocketId>,
     client_sockets: BTreeMap<varve_host::SocketId, SocketId>,
     ready_endpoints: Vec<Endpoint>,
+    paths: PeerPaths,
 }
 
 impl Connections {
@@ -40,6 +42,7 @@ impl Connections {
             clients: BTreeMap::new(),
             client_sockets: BTreeMap::new(),
             ready_endpoints: Vec::new(),
+            paths: PeerPaths::default(),
         };
         for index in 0..environment.config.server_count {
             for traffic in PeerTraffic::ALL {
@@ -59,7 +62,23 @@ impl Connections {
         let Environment { scheduler, network, .. } = environment;
         let state = &mut self.peers[peer.to_index()][traffic as usize];
         if peer < host.id && state.socket.is_none() {
-            state.socket = Some(network.connect_peer(host.id, peer, traffic, scheduler));
+            let is_tunneled = self.paths.is_tunneled(peer);
+            state.socket =
+                Some(network.connect_peer(host.id, peer, traffic, is_tunneled, scheduler));
+        }
+    }
+
+    /// Replaces the connections whose path has changed.
+    pub(super) fn update_paths(
+        &mut self,
+        server: &mut Server,
+        host: &Host,
+        environment: &mut Environment,
+    ) {
+        for peer in self.paths.update_paths(host.id, server.get_replicator(), environment).iter() {
+            for traffic in PeerTraffic::ALL {
+                self.disconnect_peer(peer, traffic, server, host, environment);
+            }
         }
     }
 

@@ -46,6 +46,7 @@ pub(crate) enum ServerEvent {
     UpdateDiskSpace,
     RequestCheckpoint,
     FailShard(ShardId),
+    SetOutlier(bool),
 }
 
 /// A shard's output may wait for the end of a pacing delay, as if it ran on another thread.
@@ -222,6 +223,7 @@ impl Process {
             // `finish_iteration` runs the tick if it is due.
             ServerEvent::Tick if environment.scheduler.get_time() >= self.tick_time => {
                 self.tick_time = SimulatedTime::NEVER;
+                self.connections.update_paths(&mut self.server, host, environment);
             }
             ServerEvent::Tick | ServerEvent::RunIteration => {}
             ServerEvent::SendOutput => {
@@ -245,6 +247,9 @@ impl Process {
                     let cause = "simulated panic".into();
                     self.server.handle_job_result(JobResult::ShardFailed { leadership, cause });
                 }
+            }
+            ServerEvent::SetOutlier(is_outlier) => {
+                self.server.update_replicator(|it| it.set_simulated_outlier(is_outlier))
             }
             ServerEvent::RequestCheckpoint => {
                 for &leadership in self.shards.keys() {

@@ -1,11 +1,13 @@
 //! Several failures at once, among them broken links between metadata servers.
 
+mod sweep;
+
 use std::time::Duration;
 
 use varve_proto::{
     Change, DirectoryHandle, LayoutRequest, MetadataServerId, NewFile, ShardId, ShardSet,
 };
-use varve_sim::{Cluster, ClusterConfig, Fault};
+use varve_sim::{Cluster, ClusterConfig, Fault, Stalls};
 
 use self::Failure::*;
 use self::Loss::*;
@@ -25,6 +27,10 @@ enum Failure {
     DeadServer(u8),
     /// It pauses four times, and then gets no copies for 24 s.
     FlappingServer(u8),
+    /// It is evacuated, and remains a member until its substitutes have their copies.
+    SlowServer(u8),
+    /// Each of its pauses is too short to count as a failure.
+    PausingServer(u8),
     /// From the first server to the second.
     OneWay(Loss, u8, u8),
     TwoWay(Loss, u8, u8),
@@ -48,6 +54,14 @@ impl Failure {
                     cluster.apply_fault(Fault::ResumeServer(MetadataServerId(index)));
                 }
                 return;
+            }
+            PausingServer(index) => {
+                let stalls = Some(Stalls::from_millis(350, 2000));
+                return cluster.apply_fault(Fault::SetStalls(MetadataServerId(index), stalls));
+            }
+            SlowServer(index) => {
+                cluster.apply_fault(Fault::SetOutlier(MetadataServerId(index), true));
+                return cluster.run_for(SECOND * 7);
             }
             OneWay(loss, source, destination) => (loss, vec![(source, destination)]),
             TwoWay(loss, first, second) => (loss, vec![(first, second), (second, first)]),
@@ -74,6 +88,8 @@ struct Case {
     has_light_load: bool,
     /// Otherwise a full copy takes over a minute, as with real amounts of data.
     has_fast_copies: bool,
+    /// Version 5 has no tunnels, which could hide a wrong choice of the servers that yield.
+    active_versions: &'static [u32],
 }
 
 impl Case {
@@ -84,12 +100,23 @@ impl Case {
             delay: Duration::ZERO,
             has_light_load: false,
             has_fast_copies: false,
+            active_versions: &[5, 6],
         }
     }
 
-    fn start_cluster(&self) -> (Cluster, DirectoryHandle) {
+    fn draw_timing(server_count: u8, failures: &[Failure], random: &mut fastrand::Rng) -> Self {
+        Self {
+            server_count,
+            delay: MILLISECOND * [0, 0, 400, 10_000][random.usize(..4)],
+            has_light_load: random.bool(),
+            ..Self::new(failures)
+        }
+    }
+
+    fn start_cluster(&self, active_version: u32) -> (Cluster, DirectoryHandle) {
         let mut config = ClusterConfig {
             replica_count: 3,
+            active_version,
             shards_per_server: if self.server_count > 6 { 1 } else { 4 },
             is_tracing: std::env::var_os("VARVE_TRACE").is_some(),
             ..ClusterConfig::new(self.server_count.into(), 1)
@@ -111,13 +138,18 @@ impl Case {
 
     /// Returns whether all shards serve within `SERVICE_TIMEOUT` of the last failure, and keep serving.
     fn keeps_serving(&self) -> bool {
-        let (mut cluster, parent) = self.start_cluster();
+        self.active_versions.iter().all(|&version| self.run_failures(version).is_some())
+    }
+
+    /// Returns the cluster if it has kept serving.
+    fn run_failures(&self, active_version: u32) -> Option<Cluster> {
+        let (mut cluster, parent) = self.start_cluster(active_version);
         for (index, failure) in self.failures.iter().enumerate() {
             cluster.run_for(self.delay * u32::from(index > 0));
             failure.inject_failure(&mut cluster);
         }
         // The later rounds follow the replacement of voters, and the end of the first backoffs.
-        (0..6).all(|round| {
+        let has_served = (0..6).all(|round| {
             let large_shards = match (self.has_light_load, round) {
                 (false, _) => cluster.get_all_shards(),
                 (true, 0) => ShardId(1).into(),
@@ -126,7 +158,8 @@ impl Case {
             let has_served = change_all_shards(&mut cluster, parent, large_shards);
             cluster.run_for(SECOND * 2);
             has_served
-        })
+        });
+        has_served.then_some(cluster)
     }
 }
 
@@ -153,6 +186,10 @@ fn change_all_shards(
     let tasks = Vec::from_iter(changes.map(|change| cluster.spawn_change(change)));
     cluster.run_until(SERVICE_TIMEOUT, |_| tasks.iter().all(|task| task.is_finished()))
         && tasks.iter().all(|task| cluster.finish_task(task).is_ok())
+}
+
+fn has_two_copies(cluster: &Cluster) -> bool {
+    cluster.get_map().groups.iter().all(|entry| entry.members.len() >= 2)
 }
 
 fn list_link_failures(server_count: u8) -> Vec<Failure> {
@@ -183,12 +220,7 @@ fn draw_case(server_count: u8, seed: u64) -> Case {
         };
         candidates[random.usize(..candidates.len())]
     });
-    Case {
-        server_count,
-        delay: MILLISECOND * [0, 0, 400, 10_000][random.usize(..4)],
-        has_light_load: random.bool(),
-        ..Case::new(&failures)
-    }
+    Case::draw_timing(server_count, &failures, &mut random)
 }
 
 #[test]
@@ -230,10 +262,32 @@ fn sole_members_at_both_ends_of_a_link_need_no_copy() {
     let case = Case::new(&[TwoWay(All, 0, 5), Inbound(All, 1)]);
     let case = Case { delay: MILLISECOND * 400, has_light_load: true, ..case };
     assert!(Case { has_fast_copies: true, ..case.clone() }.keeps_serving());
-    varve_cluster::testing::expect_failure("links-3", || {
-        anyhow::ensure!(case.keeps_serving(), "changes wait for a full copy");
-        Ok(())
-    });
+    assert!(Case { active_versions: &[6], ..case }.keeps_serving());
+}
+
+#[test]
+fn four_servers_serve_beside_a_broken_link_and_a_dead_server() {
+    let case = Case { server_count: 4, active_versions: &[6], ..Case::new(&[]) };
+    assert!(
+        Case { failures: vec![TwoWay(All, 0, 2), DeadServer(1)], ..case.clone() }.keeps_serving()
+    );
+    // Only the end with the lower index lacks a quorum.
+    let failures = vec![OneWay(All, 2, 1), DeadServer(3)];
+    assert!(Case { failures, delay: SECOND * 10, has_light_load: true, ..case }.keeps_serving());
+}
+
+#[test]
+fn broken_link_beside_a_dead_server_leaves_no_shard_with_one_copy() {
+    let cluster = Case::new(&[TwoWay(All, 0, 1), DeadServer(2)]).run_failures(6).unwrap();
+    assert!(has_two_copies(&cluster));
+}
+
+#[test]
+fn end_of_a_broken_link_yields_although_one_end_keeps_pausing() {
+    for index in [0, 5] {
+        let case = Case::new(&[PausingServer(index), TwoWay(All, 0, 5)]);
+        assert!(Case { delay: SECOND * 4, ..case }.keeps_serving(), "server {index}");
+    }
 }
 
 #[test]
@@ -263,7 +317,7 @@ fn server_that_loses_large_packets_removes_no_healthy_follower() {
 
 fn check_random_cases(server_count: u8, case_count: u64) {
     let cases = (0..case_count).map(|seed| draw_case(server_count, seed));
-    // A few cases need a copy: see `sole_members_at_both_ends_of_a_link_need_no_copy`.
+    // In version 5, a few cases need a copy: see `sole_members_at_both_ends_of_a_link_need_no_copy`.
     let cases = cases.map(|case| Case { has_fast_copies: true, ..case });
     let failed_cases = Vec::from_iter(cases.filter(|case| !case.keeps_serving()));
     assert!(failed_cases.is_empty(), "{failed_cases:?}");
@@ -272,14 +326,6 @@ fn check_random_cases(server_count: u8, case_count: u64) {
 #[test]
 fn shards_serve_after_two_random_failures() {
     for (server_count, case_count) in [(4, 4), (6, 6), (16, 2)] {
-        check_random_cases(server_count, case_count);
-    }
-}
-
-#[test]
-#[ignore = "takes half an hour"]
-fn shards_serve_after_two_random_failures_in_many_cases() {
-    for (server_count, case_count) in [(4, 300), (6, 1500), (16, 200)] {
         check_random_cases(server_count, case_count);
     }
 }

@@ -6,7 +6,10 @@ use varve_client::{File, OpenOptions};
 use varve_proto::{DataServerId, Errno, QuotaId, STRIPE_UNIT_BYTES, Sharing, Space};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
-use crate::file_support::{create_config, open_on_both_clients, open_shared_file, read_data_state};
+use crate::file_support::{
+    OPEN_LEASE_TERM, create_config, open_on_both_clients, open_shared_file, read_data_state,
+    start_with_short_open_lease_term,
+};
 use crate::support::{MILLISECOND, SECOND};
 
 const SERVER: DataServerId = DataServerId(0);
@@ -238,7 +241,10 @@ fn restarts_do_not_increase_the_withheld_space() {
 /// Returns a write-shared file of two stripes with `LOG_SIZE` bytes, and the server of its first
 /// stripe, whose disk another program has filled.
 fn open_log_with_full_first_stripe(seed: u64) -> (Cluster, [Rc<File>; 2], DataServerId) {
-    let mut cluster = Cluster::start_cluster(create_config(seed, 2, 1));
+    fill_first_stripe_of_log(Cluster::start_cluster(create_config(seed, 2, 1)))
+}
+
+fn fill_first_stripe_of_log(mut cluster: Cluster) -> (Cluster, [Rc<File>; 2], DataServerId) {
     cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
     let files = open_on_both_clients(&mut cluster);
     for index in [0, 1, 0, 1] {
@@ -273,6 +279,27 @@ fn shared_write_without_space_leaves_no_hole_before_a_later_append() {
         assert!(!bytes.contains(&0), "seed {seed}: {result:?} has left a hole");
         assert_eq!(result, Ok(()));
     }
+}
+
+#[test]
+fn read_ends_while_a_shared_append_lacks_space() {
+    let (mut cluster, files, full_server) =
+        fill_first_stripe_of_log(start_with_short_open_lease_term(2, 1));
+    let [first_file, second_file] = files.clone();
+    let append =
+        cluster.spawn_task(0, async move |_| first_file.append(&[2; FIRST_UNIT_REST]).await);
+    cluster.run_for(50 * MILLISECOND);
+    cluster.run_task(1, async move |_| second_file.append(b"end").await.unwrap());
+    let reader = files[1].clone();
+    let read = cluster.spawn_task(1, async move |_| reader.read_at(0, 2 << 20).await);
+    assert!(!cluster.run_until(OPEN_LEASE_TERM, |_| read.is_finished()));
+    assert!(cluster.run_until(10 * SECOND, |_| read.is_finished()));
+    assert_eq!(cluster.finish_task(&read), Err(Errno::ENOSPC.into()));
+
+    cluster.apply_fault(Fault::DataServer(full_server, DataFault::SetFull(false)));
+    assert_eq!(cluster.finish_task(&append), Ok(LOG_SIZE));
+    let bytes = cluster.run_task(1, async move |_| files[1].read_at(0, 2 << 20).await.unwrap());
+    assert!(bytes.ends_with(b"end") && !bytes.contains(&0));
 }
 
 #[test]

@@ -44,6 +44,7 @@ mod progress;
 mod purge;
 mod quotas;
 mod races;
+mod refused_flushes;
 mod regressions;
 mod removal_batches;
 mod renewals;

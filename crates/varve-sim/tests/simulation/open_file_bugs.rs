@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use varve_client::File;
 use varve_cluster::testing::expect_failure;
-use varve_proto::{DataServerId, MAX_STORED_APPEND_BYTES, STRIPE_UNIT_BYTES};
-use varve_sim::{Cluster, DataFault, Fault};
+use varve_proto::MAX_STORED_APPEND_BYTES;
+use varve_sim::{Cluster, Fault};
 
 use crate::dead_appenders::{append_after_reservation, open_log};
 use crate::file_support::{OPEN_LEASE_TERM, open_shared_file};
@@ -21,30 +21,6 @@ fn check_read_ends(cluster: &mut Cluster, file: Rc<File>, timeout: Duration) -> 
         "the read waits for over {timeout:?}"
     );
     Ok(())
-}
-
-#[test]
-fn read_ends_while_another_clients_buffered_write_lacks_space() {
-    let (mut cluster, [file, reader]) = open_shared_file();
-    let writer = file.clone();
-    cluster.run_task(0, async move |_| writer.write_at(STRIPE_UNIT_BYTES, b"kept").await.unwrap());
-    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(true)));
-    expect_failure("files-26", || check_read_ends(&mut cluster, reader, 20 * SECOND));
-}
-
-#[test]
-fn writer_reads_its_file_while_its_recalled_write_lacks_space() {
-    let (mut cluster, [file, reader]) = open_shared_file();
-    let writer = file.clone();
-    cluster.run_task(0, async move |_| writer.write_at(STRIPE_UNIT_BYTES, b"kept").await.unwrap());
-    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(true)));
-    cluster.spawn_task(1, async move |_| reader.read_at(0, 100).await);
-    cluster.run_for(SECOND);
-    let result = cluster.run_task(0, async move |_| file.read_at(STRIPE_UNIT_BYTES, 4).await);
-    expect_failure("files-26", || {
-        ensure!(result.as_deref() == Ok(&b"kept"[..]), "the read gives {result:?}");
-        Ok(())
-    });
 }
 
 #[test]

@@ -96,17 +96,3 @@ fn leader_that_receives_no_large_packet_of_any_machine_is_replaced() {
     create_links(&mut cluster, parent, &[0]);
     assert!(create_links(&mut cluster, parent, &[0]));
 }
-
-#[test]
-fn large_request_ends_while_only_its_clients_path_loses_large_packets() {
-    let (mut cluster, parent) = start_replicated_cluster();
-    let (source, destination) = (Machine::Client(0), get_machine(FAULTY_SERVER));
-    cluster.apply_fault(Fault::SetMaxFrameBytes { source, destination, byte_count: Some(1400) });
-    varve_cluster::testing::expect_failure("data-37", || {
-        anyhow::ensure!(
-            (0..3).any(|_| create_links(&mut cluster, parent, &[0])),
-            "each call times out"
-        );
-        Ok(())
-    });
-}

@@ -7,10 +7,10 @@ use varve_client::{ClientOptions, Connector, OpenOptions};
 
 use super::*;
 
-const MAX_PACKET_BYTES: u32 = 4000;
+pub(super) const MAX_PACKET_BYTES: u32 = 4000;
 
 /// Makes the kernel drop the packets above `MAX_PACKET_BYTES` that arrive for `socket`.
-fn drop_large_packets(socket: &TcpStream) {
+pub(super) fn drop_large_packets(socket: &TcpStream) {
     let create_instruction =
         |code: u32, jt, k| libc::sock_filter { code: code as u16, jt, jf: 0, k };
     let mut instructions = [

@@ -6,6 +6,7 @@ use varve_proto::{Credentials, DataEpoch, MonotonicTime, WriteSummary};
 
 use super::ErrorSequence;
 use crate::Error;
+use crate::file::protocol::retry::is_transient;
 
 /// Acknowledged shared writes that the inode lacks.
 #[derive(Debug, Clone, Default)]
@@ -60,6 +61,8 @@ pub(crate) struct FlushQueue {
     last_attempt: u64,
     /// The attempt that ended in the latest stall.
     stalled_attempt: u64,
+    /// Since when servers have refused each attempt of the present batch, as for a lack of space.
+    refusal_start_time: Option<MonotonicTime>,
 }
 
 impl FlushQueue {
@@ -91,7 +94,13 @@ impl FlushQueue {
         self.last_attempt += 1;
     }
 
-    pub(crate) fn record_stall(&mut self, error: Error) {
+    pub(crate) fn get_refusal_start_time(&self) -> Option<MonotonicTime> {
+        self.refusal_start_time
+    }
+
+    pub(crate) fn record_stall(&mut self, error: Error, now: MonotonicTime) {
+        self.refusal_start_time =
+            (!is_transient(&error)).then(|| self.refusal_start_time.unwrap_or(now));
         self.stalled_attempt = self.last_attempt;
         self.stalls.record_error(error);
     }
@@ -192,5 +201,6 @@ impl FlushQueue {
             "write {last_write} finished out of order"
         );
         self.finished_write = last_write;
+        self.refusal_start_time = None;
     }
 }
