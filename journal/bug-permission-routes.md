@@ -13,6 +13,7 @@
 | `--admin` tree commands passed a mount that was moved into a private directory | Squashed root could not make the kernel look it up | That lookup is repeated as the directory's owner and group | `administrator_stops_at_a_mount_*` |
 | A revoked ACL came back through `O_PATH`, a FIFO, `..` and a bind mount | The kernel cached the list of an inode that was not open | Each reply with a list follows a notification. A regular file counts as open meanwhile, so that `ClosedFiles` trusts no discarded reply | the three `*_the_acl_that_another_node_has_set` |
 | `varve mv -T d d` succeeded for a directory | Only files were compared | It is refused, as by `mv` | `mv_and_ln_never_lose_a_source` |
+| `varve mv` and `ln -f` gave `ELOOP` or `ENOTDIR` for a destination that is a broken symbolic link | Only `ENOENT` counted as "no directory" | In a mount, the link is replaced. From the cluster's root the error stays, because an absolute link may name a directory on a mount | `broken_link_in_a_mount_is_replaced` |
 
 **Cost**, not timed. A general lookup, `mkdir` or GETATTR of a directory reads the lease cache once more, and without a lease the GETATTR reads the stack again. Requests that leases answer are unchanged.
 A check of a directory with an ACL by another user writes one notification. So does `getxattr` of a file's ACL, which also reads the stack.

@@ -26,8 +26,12 @@ After a failover, a dead node's allowance lasts for one more open lease term.
 ## A write that starved for its allowance
 
 With the fix, 3 of 7,200 new file seeds made no progress (4060000002935, 5065000002985, 5065000003137). Each write to a contended inline file took the exclusive lease and asked for its allowance, and the recall ended that lease first.
-The slower reply made that more likely. A simulator from before the fix also stalls on a quota seed, 5060000002959, whose cause I did not read.
-From its second lease on, such a write now delays the recall for up to 500 ms, as an append on a full disk already did. Test: `append_to_an_inline_file_gets_its_allowance_beside_another_writer`.
+The slower reply made that more likely.
+From its second lease on, such a write now delays the recall for up to 500 ms, as an append on a full disk already did. `seeds_in_which_a_write_starved_for_its_allowance_pass` runs those seeds, which fail without that.
+No scripted test shows it: 400 runs of three contending clients with random latencies all ended without the fix.
+
+Seed 5060000002959 stalled in the same way at 5b56a05f and before it, without any allowance: three nodes punched one file, and a recall ended each page lease before its pages were held.
+The same delay in `acquire_page_lease` should fix it. Later commits changed that seed, and 4,000 punch seeds found no other, so that untested change is not landed.
 
 Seed 3065000002998 fails the checker's bound of two loss reports for each expiry, with three. It is not examined.
 

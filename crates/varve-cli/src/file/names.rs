@@ -8,7 +8,7 @@ use varve_client::{Client, Error, PathChange, Symlinks};
 use varve_proto::{Change, Errno, FileKind, LinkSource, NewFile, Node};
 
 use super::change_runner::{ChangeArgs, StepRunner};
-use super::{find_node, ignore_errno, ignore_unresolvable};
+use super::{find_node, has_errno, ignore_errno, ignore_unresolvable};
 use crate::operand::{CLUSTER_PREFIX, ClusterPath, Operand, OperandResolver, OutsideCluster};
 
 const SAME_FILE_MESSAGE: &str =
@@ -71,21 +71,35 @@ impl Operands {
             ensure!(self.sources.len() == 1, "-T takes one source");
             return resolver.resolve_entry(client, &self.destination).await;
         }
-        let destination = match resolver.resolve_inode(client, &self.destination, symlinks).await {
+        let find_destination = async {
+            let resolved = resolver.resolve_inode(client, &self.destination, symlinks).await?;
+            let node = find_node(client, &resolved.path, symlinks).await?;
+            if node.is_none() && symlinks == Symlinks::Follow {
+                resolved.check_dangling_link(client).await?;
+            }
+            anyhow::Ok(node.map(|node| (resolved, node)))
+        };
+        let is_link_in_mount = async || {
+            let entry = resolver.resolve_inode(client, &self.destination, Symlinks::NoFollow);
+            let Ok(entry) = entry.await else { return false };
+            let node = entry.path.resolve_node(client, Symlinks::NoFollow).await;
+            entry.is_mounted() && matches!(node, Ok(Node::File(it)) if it.kind == FileKind::Symlink)
+        };
+        let result = find_destination.await;
+        let is_unresolvable =
+            has_errno(&result, Errno::ELOOP) || has_errno(&result, Errno::ENOTDIR);
+        let destination = match result {
             // A link to a file of another file system is replaced like any other link.
             Err(error)
                 if error.downcast_ref().is_some_and(|OutsideCluster(path)| !path.is_dir()) =>
             {
                 None
             }
-            result => {
-                let resolved = result?;
-                let node = find_node(client, &resolved.path, symlinks).await?;
-                if node.is_none() && symlinks == Symlinks::Follow {
-                    resolved.check_dangling_link(client).await?;
-                }
-                node.map(|node| (resolved, node))
+            // From the cluster's root, an absolute link may fail although it names a directory on a mount.
+            Err(_) if is_unresolvable && self.sources.len() == 1 && is_link_in_mount().await => {
+                None
             }
+            result => result?,
         };
         match destination {
             Some((directory, Node::Directory(_))) => {

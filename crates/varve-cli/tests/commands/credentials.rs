@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use varve_client::{Client, OpenOptions};
 use varve_cluster::ClusterSpecification;
-use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
+use varve_cluster::testing::{CommandOutput, TestCluster, expect_failure, wait_until};
 use varve_proto::{LockClass, LockMode, LockRequest};
 
 use crate::support::{ClimateLoad, PROGRAM};
@@ -173,6 +173,21 @@ fn closed_client_that_is_not_dropped_does_not_block_a_rotation() {
     cluster.run_successfully(["credentials", "rotate"]);
     cluster.run_successfully(["credentials", "rotate", "--finish"]);
     drop(client);
+}
+
+#[test]
+fn rotation_replaces_the_key_of_saved_requests() {
+    let cluster = start_cluster();
+    let path = cluster.get_directory().join("client.pem");
+    let read_key = || varve_net::CredentialFile::load_file(&path).unwrap().request_key;
+    let previous_key = read_key();
+    cluster.run_successfully(["credentials", "rotate"]);
+    cluster.run_successfully(["credentials", "rotate", "--finish"]);
+    let key = read_key();
+    expect_failure("request-key", || {
+        anyhow::ensure!(key != previous_key, "{path:?} has the previous request key");
+        Ok(())
+    });
 }
 
 #[test]

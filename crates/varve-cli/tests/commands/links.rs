@@ -27,6 +27,25 @@ fn forced_symbolic_link_never_replaces_the_file_that_its_source_names() {
 }
 
 #[test]
+fn broken_link_in_a_mount_is_replaced() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    for command in ["ln -f", "mv"] {
+        for target in ["link/name", "output/keep/name"] {
+            fs::write(mount.join("source"), "source").unwrap();
+            symlink(target, mount.join("link")).unwrap();
+            run_in_directory(&cluster, &mount, &format!("{command} source link")).expect_success();
+            assert_eq!(fs::read_to_string(mount.join("link")).unwrap(), "source");
+            fs::remove_file(mount.join("link")).unwrap();
+        }
+        fs::write(mount.join("source"), "source").unwrap();
+        for destination in ["output/keep/", "output/keep/name"] {
+            run_in_directory(&cluster, &mount, &format!("{command} source {destination}"))
+                .expect_failure(1, &["ENOTDIR"]);
+        }
+    }
+}
+
+#[test]
 fn link_that_was_made_on_a_mount_never_replaces_its_target() {
     let Some((cluster, mount)) = start_mounted_cluster() else { return };
     symlink(mount.join("output/keep"), mount.join("absolute")).unwrap();

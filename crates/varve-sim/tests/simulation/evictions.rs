@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{Error, File};
+use varve_cluster::testing::expect_failure;
 use varve_proto::{
     DataServerId, Errno, LockClass, LockMode, LockRequest, MetadataServerId, ShardId,
 };
@@ -179,6 +180,32 @@ fn data_server_refuses_the_overwrite_of_a_file_that_nobody_has_used_since() {
     cluster.apply_fault(Fault::DataServer(DataServerId(0), eviction));
     cluster.run_for(10 * SECOND);
     assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+late");
+}
+
+#[test]
+fn write_after_an_eviction_is_refused_by_a_data_server_that_has_missed_it() {
+    let (mut cluster, files) = lock_and_buffer(1);
+    let (file, writer) = (files[0].clone(), files[0].clone());
+    cluster.run_task(0, async move |_| {
+        // Only the first overwrite under a lease needs the shard.
+        file.write_at(0, b"first").await.unwrap();
+        file.sync().await.unwrap();
+    });
+    set_metadata_links_blocked(&mut cluster, true);
+    evict_client(&mut cluster, &files);
+    cluster.run_for(EVICTION_TIME);
+    let write = cluster.spawn_task(0, async move |_| {
+        writer.write_at(0, b"stale").await?;
+        writer.sync().await
+    });
+    cluster.run_for(10 * SECOND);
+    let bytes = read_bytes(&mut cluster, &files, 1);
+    set_metadata_links_blocked(&mut cluster, false);
+    assert!(cluster.finish_task(&write).is_err());
+    expect_failure("evicted-write", || {
+        anyhow::ensure!(bytes == b"first+late", "the file has {}", bytes.escape_ascii());
+        Ok(())
+    });
 }
 
 #[test]

@@ -17,8 +17,7 @@ use varve_sim::{
 };
 
 use crate::file_support::{
-    OPEN_LEASE_TERM, check_seeds, create_config, create_shared_file, open_on_both_clients,
-    start_with_short_open_lease_term,
+    OPEN_LEASE_TERM, check_seeds, open_on_both_clients, start_with_short_open_lease_term,
 };
 use crate::support::*;
 
@@ -705,25 +704,12 @@ fn allowance_of_buffered_writes_counts_after_a_failover_or_restart() {
     }
 }
 
+/// In each, recalls ended the leases of one write before its allowance arrived. That needs exact timing.
 #[test]
-fn append_to_an_inline_file_gets_its_allowance_beside_another_writer() {
-    let config = ClusterConfig { inline_file_bytes: 300, ..create_config(1, 1, 1) };
-    let (mut cluster, [appender, writer]) = create_shared_file(Cluster::start_cluster(config));
-    set_limits(&mut cluster, ROOT_USER, Some(MIB), None);
-    let append = Rc::new(cluster.spawn_task(0, async move |_| {
-        for _ in 0..10 {
-            appender.append(b"x").await.unwrap();
-            appender.sync().await.unwrap();
-        }
-    }));
-    let other_task = append.clone();
-    cluster.spawn_task(1, async move |_| {
-        while !other_task.is_finished() {
-            writer.write_at(0, b"y").await.unwrap();
-            writer.sync().await.unwrap();
-        }
-    });
-    assert!(cluster.run_until(5 * SECOND, |_| append.is_finished()), "the appends starve");
+fn seeds_in_which_a_write_starved_for_its_allowance_pass() {
+    for seed in [4_060_000_002_935, 5_065_000_002_985, 5_065_000_003_137, 5_060_000_002_483] {
+        check_seeds(seed, 1, &[]);
+    }
 }
 
 #[test]
