@@ -5,7 +5,6 @@ use std::num::NonZeroUsize;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use itertools::Itertools;
 use serde_json::{Value, json};
 use varve_client::{Client, DiffError, DiffPaths, Error, SnapshotChange, SnapshotChangeKind};
 use varve_proto::{Errno, MAX_SNAPSHOT_COUNT, Snapshot, SnapshotName};
@@ -17,8 +16,7 @@ use crate::text::{
 
 /// The memory of each of the two sorts of a comparison.
 const SORT_BYTES: usize = 48 << 20;
-/// Changes that are printed with one write.
-const PRINTED_CHANGE_COUNT: usize = 4096;
+const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 /// How long a rotation waits for the space of the snapshots that it has deleted.
 const SPACE_TIMEOUT: Duration = Duration::from_secs(30);
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -239,19 +237,18 @@ fn print_changes(
     is_json: bool,
 ) -> Result<()> {
     let [start, end] = if is_json { ["{\"changes\":[", "]}\n"] } else { [""; 2] };
-    write_stdout(start)?;
-    let texts = changes.enumerate().map(|(index, change)| {
-        match (change.map_err(DiffError::from)?, is_json) {
-            (change, true) => {
-                Ok(format!("{}{}", if index > 0 { "," } else { "" }, encode_change(&change)))
-            }
-            (change, false) => Ok(format_change(&change)),
+    let mut text = start.to_owned();
+    for (index, change) in changes.enumerate() {
+        let change = change.map_err(DiffError::from)?;
+        text += &match is_json {
+            true => format!("{}{}", if index > 0 { "," } else { "" }, encode_change(&change)),
+            false => format_change(&change),
+        };
+        if text.len() >= OUTPUT_BUFFER_BYTES {
+            write_stdout(std::mem::take(&mut text))?;
         }
-    });
-    for chunk in &texts.chunks(PRINTED_CHANGE_COUNT) {
-        write_stdout(chunk.collect::<Result<String>>()?)?;
     }
-    write_stdout(end)
+    write_stdout(text + end)
 }
 
 pub(crate) fn run_snapshot(command: SnapshotCommand) -> Result<()> {

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use varve_client::{Client, Error};
 use varve_proto::{
     DEFAULT_ACL_XATTR, DirectoryEntry, DirectoryHandle, Errno, FileHandle, InodeId, Name, NewFile,
-    Node,
+    Node, STRIPE_UNIT_BYTES,
 };
 
 use super::contents::{check_unchanged, create_copy, is_equal_copy};
@@ -36,6 +36,8 @@ use crate::tree::{Directory, TreeWalker, create_progress_bar};
 
 /// Files in progress. Each holds up to two descriptors, as does a directory.
 const MAX_FILE_COUNT: usize = 768;
+/// The sum of the first chunks of the files in progress, each of which holds a chunk in memory.
+const MAX_CHUNK_BYTES: usize = 64 << 20;
 /// Directories that are copied concurrently. The parent of a further one waits for it.
 const MAX_DIRECTORY_TASK_COUNT: usize = 512;
 
@@ -59,6 +61,7 @@ pub(super) struct Importer {
     task_count: AtomicUsize,
     file_permits: Arc<Semaphore>,
     directory_permits: Arc<Semaphore>,
+    byte_permits: Semaphore,
     linked_files: Mutex<FxHashMap<SourceIdentity, LinkedCopy>>,
     /// Old copies with several names that belong to a source. No second source may keep them.
     claimed_inodes: Mutex<FxHashSet<InodeId>>,
@@ -89,6 +92,7 @@ impl Importer {
             directory_permits: Arc::new(Semaphore::new(
                 (descriptor_limit / 16).min(MAX_DIRECTORY_TASK_COUNT),
             )),
+            byte_permits: Semaphore::new(MAX_CHUNK_BYTES),
             linked_files: Mutex::default(),
             claimed_inodes: Mutex::default(),
             changed_ownership_count: AtomicUsize::new(0),
@@ -257,6 +261,8 @@ impl Importer {
         source: &Source,
         target: &Target,
     ) -> anyhow::Result<(FileHandle, Omissions)> {
+        let _permits =
+            self.byte_permits.acquire_many(source.size.min(STRIPE_UNIT_BYTES) as u32).await?;
         if let Some(attributes) = target.read_old_attributes(client).await?
             && let Node::File(file) = attributes.node
             && is_equal_copy(client, source, &attributes, self.options.quick).await?

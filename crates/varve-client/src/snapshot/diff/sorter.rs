@@ -10,10 +10,10 @@ use std::sync::Arc;
 use itertools::{Either, Itertools};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::codec::{append_encoded, decode_next};
 
-/// Values that are read from the file at once.
-const BLOCK_VALUE_COUNT: usize = 256;
+/// A block ends with the value that reaches this size. The merge holds one block of each run.
+const BLOCK_BYTES: usize = 32 << 10;
 
 pub(super) struct Sorter<T> {
     compare: fn(&T, &T) -> Ordering,
@@ -38,12 +38,16 @@ impl Spill {
             Some(spill) => spill,
             None => Self { file: tempfile::tempfile()?.into(), size: 0, runs: Vec::new() },
         };
-        let mut blocks = Vec::new();
-        for block in values.chunks(BLOCK_VALUE_COUNT) {
-            let (bytes, offset) = (encode_value(block), spill.size);
-            spill.file.write_all_at(&bytes, offset)?;
-            spill.size += bytes.len() as u64;
-            blocks.push(offset..spill.size);
+        let (mut blocks, mut bytes) = (Vec::new(), Vec::new());
+        for (index, value) in values.iter().enumerate() {
+            append_encoded(value, &mut bytes);
+            if bytes.len() >= BLOCK_BYTES || index + 1 == values.len() {
+                let offset = spill.size;
+                spill.file.write_all_at(&bytes, offset)?;
+                spill.size += bytes.len() as u64;
+                blocks.push(offset..spill.size);
+                bytes.clear();
+            }
         }
         spill.runs.push(blocks);
         Ok(Some(spill))
@@ -53,7 +57,10 @@ impl Spill {
 fn read_block<T: DeserializeOwned>(file: &File, offsets: Range<u64>) -> io::Result<Vec<T>> {
     let mut bytes = vec![0; (offsets.end - offsets.start) as usize];
     file.read_exact_at(&mut bytes, offsets.start)?;
-    decode_value(&bytes).map_err(io::Error::other)
+    let mut input = &bytes[..];
+    let decode_value =
+        || (!input.is_empty()).then(|| decode_next(&mut input).map_err(io::Error::other));
+    std::iter::from_fn(decode_value).collect()
 }
 
 impl<T: Serialize + DeserializeOwned> Sorter<T> {
