@@ -117,6 +117,8 @@ pub(crate) struct Membership {
     /// The time and the request count of the last rate sample.
     rate_sample: (MonotonicTime, u64),
     slow_sample_count: u32,
+    /// The peers that have answered a stat or a rank request after its timeout.
+    slow_callees: varve_txn::SlowPeers,
 }
 
 impl Membership {
@@ -141,6 +143,7 @@ impl Membership {
             next_usage_update: MonotonicTime::default(),
             rate_sample: Default::default(),
             slow_sample_count: 0,
+            slow_callees: Default::default(),
         }
     }
 
@@ -201,6 +204,20 @@ impl Membership {
         } else {
             MonotonicTime::default()
         }
+    }
+
+    pub(crate) fn record_late_response(&mut self, peer: ShardId, now: MonotonicTime) {
+        self.slow_callees.record_late_response(peer, self.request_timeout, now);
+    }
+
+    /// Returns the deadline of a call to `peer`. It is later than `timeout` after a late response.
+    pub(crate) fn compute_call_deadline(
+        &self,
+        peer: ShardId,
+        timeout: Duration,
+        now: MonotonicTime,
+    ) -> MonotonicTime {
+        now + self.slow_callees.extend_timeout(timeout, peer.into(), now)
     }
 
     pub(crate) fn get_usage(&self, shard: ShardId) -> Usage {

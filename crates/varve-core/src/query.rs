@@ -492,6 +492,7 @@ impl Reads {
     pub(crate) fn handle_attributes_response(
         &mut self,
         context: &mut Context,
+        peer: ShardId,
         waiter: WaiterId,
         result: Result<Attributes, ReadFailure>,
     ) {
@@ -499,6 +500,8 @@ impl Reads {
             context.tasks.take_task(waiter, |task| matches!(task, Task::RemoteStat(_)))
         {
             self.finish_remote_stat(context, *stat, Some(result));
+        } else {
+            context.membership.record_late_response(peer, context.now.monotonic);
         }
     }
 
@@ -575,7 +578,9 @@ fn start_remote_stat(context: &mut Context, task: QueryTask, node: Node, locks: 
         );
     }
     // The owner shard times out first, because it knows better which shard blocks the read.
-    let deadline = context.now.monotonic + context.settings.request_timeout * 5 / 4;
+    let timeout = context.settings.request_timeout * 5 / 4;
+    let deadline =
+        context.membership.compute_call_deadline(owner_shard, timeout, context.now.monotonic);
     let lease_client = task.origin.find_lease_client(context);
     let stat = RemoteStat { task, owner_shard, watch: context.database.start_watch(locks) };
     let tag = context.tasks.suspend_task(Task::RemoteStat(Box::new(stat)), deadline).0;

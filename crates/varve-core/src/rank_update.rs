@@ -61,7 +61,8 @@ impl RankUpdateTask {
                 return self.cancel_update(context, coordinator);
             }
             // Each call has its own timeout, so that a deep tree cannot exhaust the request's.
-            let deadline = context.now.monotonic + context.settings.request_timeout;
+            let (timeout, now) = (context.settings.request_timeout, context.now.monotonic);
+            let deadline = context.membership.compute_call_deadline(callee, timeout, now);
             let tag = context.tasks.suspend_task(Task::RankUpdate(Box::new(self)), deadline).0;
             let message = PeerMessage::RankRequest { tag, request };
             return context.outbox.send_to_peers(callee, &message, SendPolicy::Immediate);

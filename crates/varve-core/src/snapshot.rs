@@ -1,7 +1,8 @@
 //! Snapshots of the file system.
 //!
 //! This file has the state that each shard logs. `cut` is a shard's part in a cut, `driver` and
-//! `catalog` are what `CATALOG_SHARD` adds, `read` serves queries, and `cleanup` frees rows.
+//! `catalog` are what `CATALOG_SHARD` adds, `delegate` takes over steps 1 and 2 after a failed cut,
+//! `read` serves queries, and `cleanup` frees rows.
 //!
 //! Each shard is in an *epoch*. Snapshot *k* holds the transactions of epochs 0 to *k*. Shard 0 keeps
 //! the *catalog* of names, sends copies to all shards, and drives each cut:
@@ -26,6 +27,7 @@
 mod catalog;
 mod cleanup;
 mod cut;
+mod delegate;
 mod diff;
 mod driver;
 mod read;
@@ -75,7 +77,7 @@ pub enum SnapshotRecord {
 /// An `attempt` identifies one cut of one incarnation of the driver.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotMessage {
-    /// The receiver enters `epoch`, unless it is further. It reports to an `attempt`.
+    /// The receiver enters `epoch`, unless it is further. With an `attempt`, it reports to the sender.
     Marker {
         epoch: SnapshotEpoch,
         attempt: Option<u64>,
@@ -95,6 +97,12 @@ pub enum SnapshotMessage {
     },
     /// The sender's durable catalog, without pending snapshots.
     Catalog(Catalog),
+    /// From version 6 on: the receiver sends `shards` the markers and the release.
+    Delegate {
+        epoch: SnapshotEpoch,
+        attempt: u64,
+        shards: ShardSet,
+    },
 }
 
 #[derive(Default)]
@@ -111,6 +119,7 @@ pub(crate) struct Snapshots {
     required_position: LogPosition,
     cut: cut::Cut,
     driver: driver::Driver,
+    delegation: Option<delegate::Delegation>,
     cleanup: cleanup::Cleanup,
     late_writes: read::LateWriteCache,
 }
@@ -221,9 +230,17 @@ pub(crate) fn handle_snapshot_message(
     message: SnapshotMessage,
 ) {
     match message {
-        SnapshotMessage::Marker { epoch, attempt } => cut::handle_marker(context, epoch, attempt),
+        SnapshotMessage::Marker { epoch, attempt } => {
+            cut::handle_marker(context, peer, epoch, attempt)
+        }
         SnapshotMessage::Release { attempt } => cut::handle_release(context, attempt),
         SnapshotMessage::Cancel { attempt } => cut::handle_cancellation(context, attempt),
+        SnapshotMessage::Delegate { epoch, attempt, shards } => {
+            delegate::start_delegation(context, epoch, attempt, shards)
+        }
+        SnapshotMessage::Report { attempt, state, shard_count } if context.id != CATALOG_SHARD => {
+            delegate::handle_report(context, peer, attempt, state, shard_count)
+        }
         SnapshotMessage::Report { attempt, state, shard_count } => {
             driver::handle_report(context, peer, attempt, state, shard_count)
         }

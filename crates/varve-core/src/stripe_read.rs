@@ -94,7 +94,9 @@ impl StripeReads {
     ) {
         let timeout = match request.operation {
             StripeOperation::Probe => context.settings.prepare_timeout,
-            StripeOperation::Freeze { timeout } => timeout.min(context.settings.request_timeout),
+            StripeOperation::Freeze { timeout } => {
+                timeout.min(context.settings.request_timeout * 5)
+            }
             StripeOperation::Collect { .. } => Duration::ZERO,
         };
         self.run_stripe_task(
@@ -125,6 +127,10 @@ impl StripeReads {
             if context.now.monotonic >= deadline {
                 let shard = find_stripe_blocker(context, directory.inode);
                 return send_stripe_response(context, &task, StripeResponse::Busy { shard });
+            }
+            if is_freeze && conflict.held_mode == LockMode::Commute {
+                // The usual reservation ends early if the holders are slow, and those can overlap.
+                context.database.locks.reserve_key(conflict.key, deadline);
             }
             return context.wait_for_lock(Task::Stripe(Box::new(task)), &conflict, deadline);
         }

@@ -113,7 +113,7 @@ impl<P> Engine<P> {
             transaction.awaited = header.get_voters();
         }
         if is_live {
-            transaction.is_created_here = is_coordinator;
+            (transaction.is_created_here, transaction.prepare_time) = (is_coordinator, now);
             (transaction.wait_start, transaction.deadline) = (now, MonotonicTime::NEVER);
         }
         transaction.proof
@@ -176,6 +176,12 @@ impl<P> Engine<P> {
         effects: &mut impl Effects,
     ) {
         let id = TransactionId { coordinator: self.shard, sequence };
+        if let Some(&mut Transaction { is_created_here: true, prepare_time, .. }) =
+            self.get_transaction(id)
+        {
+            let timeout = self.settings.decision_timeout;
+            self.slow_voters.record_response(sender, self.now - prepare_time, timeout, self.now);
+        }
         let Some(transaction) = self.mark_prepared(sender, id) else { return };
         // A vote also shows that this shard's own append is durable.
         if !transaction.awaited.is_empty() {

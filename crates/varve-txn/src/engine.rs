@@ -10,14 +10,12 @@ use crate::coverage::record_mark;
 use crate::late_vote::{Proof, Reservation, VotePart};
 use crate::proposer::{Promise, Proposer};
 use crate::settlement::{SettlementPublisher, Watermark};
+use crate::slow_peers::{SLOW_PEER_FACTOR, SlowPeers};
 use crate::timeout::DecisionTimeout;
 use crate::{
     Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, PrefetchStage, SendPolicy,
     SlabMap, Topology,
 };
-
-/// A transaction whose peers still answer others waits for up to this multiple of the timeout.
-const SLOW_PEER_FACTOR: u32 = 5;
 
 /// Timeouts and bounds. They affect progress, never correctness.
 #[derive(Debug, Clone)]
@@ -117,6 +115,8 @@ pub(crate) struct Transaction<P> {
     pub(crate) proof: Proof,
     /// This incarnation coordinates the transaction, so it knows whether it replied.
     pub(crate) is_created_here: bool,
+    /// When this incarnation prepared it. It applies only with `is_created_here`.
+    pub(crate) prepare_time: MonotonicTime,
     /// Since when it has waited for its outcome or confirmations. It is overdue one timeout later,
     /// by the timeout of that moment. `NEVER` once only `deadline` applies.
     pub(crate) wait_start: MonotonicTime,
@@ -134,6 +134,7 @@ impl<P> Transaction<P> {
             vote_parts: [ShardSet::EMPTY; 2],
             proof: Proof::default(),
             is_created_here: false,
+            prepare_time: MonotonicTime::NEVER,
             wait_start: MonotonicTime::NEVER,
             deadline,
             recovery: None,
@@ -162,6 +163,8 @@ pub struct Engine<P> {
     pub(crate) now: MonotonicTime,
     pub(crate) random: fastrand::Rng,
     pub(crate) timeout: DecisionTimeout,
+    /// By the latency of their votes, also on transactions that have timed out.
+    pub(crate) slow_voters: SlowPeers,
     pub(crate) next_sequence: u64,
     pub(crate) reservation: Reservation,
     pub(crate) tables: Vec<CoordinatorTable<P>>,
@@ -193,6 +196,7 @@ impl<P> Engine<P> {
             shard,
             incarnation: 0,
             timeout: DecisionTimeout::new(settings.decision_timeout),
+            slow_voters: SlowPeers::default(),
             recovery_budget: settings.recovery_message_count,
             settings,
             now: MonotonicTime::default(),
@@ -495,8 +499,13 @@ impl<P> Engine<P> {
             timeout + self.settings.retry_interval * (2 + u32::from(shard.0 % 4));
         let is_answering = |peer: &ShardId| now - self.progress_times[peer.to_index()] < timeout;
         let answering_peers: ShardSet = self.reachable.iter().filter(is_answering).collect();
+        let slow_voters = self.slow_voters.list_shards(now) & self.reachable;
+        self.send_keepalives(slow_voters, effects);
         self.advance_transactions(effects, |id, transaction| {
             let (peers, timeout) = match id.coordinator == shard {
+                true if transaction.wait_start <= now => {
+                    (transaction.awaited - slow_voters, timeout)
+                }
                 true => (transaction.awaited, timeout),
                 false => (id.coordinator.into(), participant_timeout),
             };
@@ -504,6 +513,29 @@ impl<P> Engine<P> {
                 && (!answering_peers.contains_all(peers)
                     || transaction.get_due_time(timeout * SLOW_PEER_FACTOR) <= now)
         });
+    }
+
+    /// Keeps the participants from recovering the transactions that wait for `slow_voters`, which
+    /// would abort them.
+    fn send_keepalives(&self, slow_voters: ShardSet, effects: &mut impl Effects) {
+        if slow_voters.is_empty() {
+            return;
+        }
+        let mut participants = ShardSet::EMPTY;
+        for (_, transaction) in self.tables[self.shard.to_index()].transactions.iter() {
+            if let Phase::Prepared { header, .. } = &transaction.phase
+                && self.now - transaction.wait_start >= self.settings.decision_timeout / 2
+                && transaction.recovery.is_none()
+                && !(transaction.awaited & slow_voters).is_empty()
+            {
+                participants = participants | (header.get_voters() & self.reachable);
+            }
+        }
+        if !participants.is_empty() {
+            record_mark("waited_for_slow_voter");
+            let message = EngineMessage::create_keepalive();
+            effects.send_engine_message(participants, message, SendPolicy::Immediate);
+        }
     }
 
     /// Recovers the selected undecided transactions and resends the outcomes of decided ones.

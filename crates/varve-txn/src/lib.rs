@@ -14,6 +14,7 @@ mod message;
 mod proposer;
 mod settlement;
 mod slab_map;
+mod slow_peers;
 mod timeout;
 mod topology;
 
@@ -23,4 +24,5 @@ pub use message::{
     Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy, SettledRange,
 };
 pub use slab_map::{PrefetchStage, SlabMap, prefetch_value};
+pub use slow_peers::SlowPeers;
 pub use topology::Topology;

@@ -304,6 +304,13 @@ impl LockTable {
         contention.reserved_until = contention.reserved_until.max(reserved_until);
     }
 
+    /// Keeps new holders of the locked `key` out until `reserved_until`.
+    pub fn reserve_key(&mut self, key: LockKey, reserved_until: MonotonicTime) {
+        let lock = self.locks.get_mut(&key).expect("only a locked key is reserved");
+        let contention = lock.contention.get_or_insert_default();
+        contention.reserved_until = contention.reserved_until.max(reserved_until);
+    }
+
     pub fn remove_waiter(&mut self, key: LockKey, waiter: WaiterId) {
         let remove_from = |queue: &mut VecDeque<Waiter>| {
             queue.binary_search_by_key(&waiter, |other| other.id).map(|index| queue.remove(index))

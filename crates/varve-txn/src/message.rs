@@ -143,6 +143,11 @@ impl EngineMessage {
     pub(crate) fn create_poll(id: TransactionId) -> Self {
         Self::Query { id, ballot: Ballot::default(), is_witness: false }
     }
+
+    /// Returns a vote on no transaction, which shows only that its sender is running.
+    pub(crate) fn create_keepalive() -> Self {
+        Self::Appended { sequence: 0 }
+    }
 }
 
 /// A log record of the protocol, other than the transaction record itself.

@@ -3,7 +3,7 @@
 //! A restarted shard loads its checkpoint, replays its log, locks the keys of the transactions without
 //! an outcome, and serves every other key. The same procedure settles a transaction when a participant
 //! is down or has a new leader, or when the transaction is older than both 1 s and ten times the recent
-//! commit latency. That age is five times as high while its peers answer other transactions. Any
+//! commit latency. That age is five times as high while its peers answer other transactions, or are slow voters. Any
 //! participant may run it; after a coordinator's death they take turns, and ask the first for the
 //! outcome. A shard starts or repeats it with at most about 8,192 messages per 40 ms, the most overdue
 //! transactions first, so that recovery cannot overload a cluster that is already behind.

@@ -104,7 +104,7 @@ impl PeerInput {
                 relay_attributes_grant(context, WaiterId(tag), &update)
             }
             PeerMessage::AttributesResponse { tag, result } => {
-                executor.reads.handle_attributes_response(context, WaiterId(tag), result)
+                executor.reads.handle_attributes_response(context, peer, WaiterId(tag), result)
             }
             PeerMessage::StripeRequest { tag, request } => {
                 let Reads { stripes, listings, .. } = &mut executor.reads;
@@ -131,6 +131,8 @@ impl PeerInput {
                     context.tasks.take_task(WaiterId(tag), is_expected)
                 {
                     task.handle_response(context, &mut executor.coordinator, response);
+                } else {
+                    context.membership.record_late_response(peer, context.now.monotonic);
                 }
             }
         }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{CATALOG_SHARD, MonotonicTime, SnapshotEpoch};
+use varve_proto::{CATALOG_SHARD, MonotonicTime, ShardId, SnapshotEpoch};
 use varve_txn::coverage::record_mark;
 use varve_txn::{SendPolicy, WaiterId};
 
@@ -53,14 +53,14 @@ fn get_state(context: &Context, attempt: u64) -> CutState {
     current.map_or(CutState::Failed, |(_, state)| state)
 }
 
-fn send_report(context: &mut Context, attempt: u64) {
+fn send_report(context: &mut Context, receiver: ShardId, attempt: u64) {
     let (state, shard_count) =
         (get_state(context, attempt), context.membership.get_all_shards().len());
     let policy =
         if state == CutState::Sealed { SendPolicy::AfterSync } else { SendPolicy::Immediate };
     send_message(
         context,
-        CATALOG_SHARD,
+        receiver,
         SnapshotMessage::Report { attempt, state, shard_count },
         policy,
     );
@@ -114,7 +114,12 @@ pub(crate) fn accept_record_epoch(context: &mut Context, record: &TransactionRec
     true
 }
 
-pub(super) fn handle_marker(context: &mut Context, epoch: SnapshotEpoch, attempt: Option<u64>) {
+pub(super) fn handle_marker(
+    context: &mut Context,
+    sender: ShardId,
+    epoch: SnapshotEpoch,
+    attempt: Option<u64>,
+) {
     enter_epoch(context, epoch);
     let Some(attempt) = attempt else { return };
     let own_epoch = context.database.namespace.get_snapshot_epoch();
@@ -124,12 +129,12 @@ pub(super) fn handle_marker(context: &mut Context, epoch: SnapshotEpoch, attempt
     } else if context.snapshots.cut.hold.is_some() {
         context.snapshots.cut.attempt = Some((attempt, CutState::Holding));
     }
-    send_report(context, attempt);
+    send_report(context, sender, attempt);
 }
 
 pub(super) fn handle_release(context: &mut Context, attempt: u64) {
     if get_state(context, attempt) != CutState::Holding {
-        return send_report(context, attempt);
+        return send_report(context, CATALOG_SHARD, attempt);
     }
     end_hold(context);
     context.snapshots.cut.attempt = Some((attempt, CutState::Released));
@@ -158,5 +163,5 @@ pub(super) fn try_seal(context: &mut Context) {
         context.snapshots.cut.seal_time = Some(now + SEAL_POLL_INTERVAL);
         return;
     }
-    send_report(context, attempt);
+    send_report(context, CATALOG_SHARD, attempt);
 }

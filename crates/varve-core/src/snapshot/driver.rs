@@ -1,7 +1,8 @@
 //! Makes a cut for each pending snapshot, on `CATALOG_SHARD`.
 //!
 //! An attempt is volatile. It starts only while all shards are reachable, and any failure leads to
-//! a new one with a later epoch. So every complete snapshot is of one instant.
+//! a new one with a later epoch. So every complete snapshot is of one instant. After a failure, the
+//! servers take turns to collect the holds, until one has no slow link.
 
 use std::time::Duration;
 
@@ -34,7 +35,7 @@ struct Attempt {
     /// The shards that have not reported `awaited_state`.
     awaited_shards: ShardSet,
     awaited_state: CutState,
-    /// For the state `Holding`, whose reports are not repeated.
+    /// For the states `Holding` and, from a delegate, `Released`, whose reports are not repeated.
     hold_deadline: MonotonicTime,
 }
 
@@ -44,6 +45,8 @@ pub(super) struct Driver {
     /// `None` while there is no work.
     pub(super) deadline: Option<MonotonicTime>,
     failure_count: u32,
+    /// The shards of the servers that have had their turn since the last success.
+    tried_shards: ShardSet,
     /// The queries that wait for a change of the catalog. Some may have resumed.
     waiters: Vec<WaiterId>,
 }
@@ -109,18 +112,41 @@ fn start_attempt(context: &mut Context, snapshot_id: Option<u64>) {
         return record_mark("snapshot_waited_for_shard");
     }
     let (id, shards) = (context.tasks.allocate_id().0, context.membership.get_all_shards());
+    let collector = choose_collector(context, shards);
+    let (awaited_shards, awaited_state) = match collector {
+        CATALOG_SHARD => (shards, CutState::Holding),
+        _ => (collector.into(), CutState::Released),
+    };
     context.snapshots.driver.attempt = Some(Attempt {
         id,
         snapshot_id,
         epoch,
         time: context.now.wall,
         shards,
-        awaited_shards: shards,
-        awaited_state: CutState::Holding,
+        awaited_shards,
+        awaited_state,
         hold_deadline: context.now.monotonic + context.settings.request_timeout,
     });
-    let marker = SnapshotMessage::Marker { epoch: epoch.get_next(), attempt: Some(id) };
-    send_message(context, shards, marker, SendPolicy::Immediate);
+    let message = match collector {
+        CATALOG_SHARD => SnapshotMessage::Marker { epoch: epoch.get_next(), attempt: Some(id) },
+        _ => SnapshotMessage::Delegate { epoch: epoch.get_next(), attempt: id, shards },
+    };
+    send_message(context, awaited_shards, message, SendPolicy::Immediate);
+}
+
+/// Returns the shard that sends the next attempt's markers and release.
+fn choose_collector(context: &mut Context, shards: ShardSet) -> ShardId {
+    let driver = &mut context.snapshots.driver;
+    if driver.failure_count == 0
+        || context.active_version < 6
+        || driver.tried_shards.contains_all(shards)
+    {
+        driver.tried_shards = ShardSet::EMPTY;
+    }
+    let collector = (shards - driver.tried_shards).get_first().unwrap_or(CATALOG_SHARD);
+    let colocated_shards = context.database.engine.get_topology().get_colocated(collector);
+    driver.tried_shards = driver.tried_shards | colocated_shards | collector.into();
+    collector
 }
 
 fn fail_attempt(context: &mut Context) {

@@ -11,14 +11,14 @@ use varve_sim::Cluster;
 use crate::support::*;
 
 /// Tasks on client 1 that repeat an operation without pause.
-struct Load {
+pub(crate) struct Load {
     /// For each task, the count of its completed operations.
     counts: Vec<Rc<Cell<u64>>>,
 }
 
 impl Load {
     /// `operation` receives a name that no other call uses.
-    fn start_tasks(
+    pub(crate) fn start_tasks(
         cluster: &mut Cluster,
         task_count: usize,
         operation: impl AsyncFn(&Client, String) -> Result<(), Error> + Copy + 'static,
@@ -37,7 +37,7 @@ impl Load {
     }
 
     /// Returns how many operations each task completes in `duration`.
-    fn count_operations(&self, cluster: &mut Cluster, duration: Duration) -> Vec<u64> {
+    pub(crate) fn count_operations(&self, cluster: &mut Cluster, duration: Duration) -> Vec<u64> {
         let start_counts: Vec<u64> = self.counts.iter().map(|count| count.get()).collect();
         cluster.run_for(duration);
         self.counts.iter().zip(start_counts).map(|(count, start)| count.get() - start).collect()
@@ -50,7 +50,7 @@ async fn wait_for_round_trip(client: &Client) -> Result<(), Error> {
 }
 
 /// Keeps multi-server transactions pending on every stripe of `directory`.
-fn start_writers(cluster: &mut Cluster, directory: DirectoryHandle) -> Load {
+pub(crate) fn start_writers(cluster: &mut Cluster, directory: DirectoryHandle) -> Load {
     Load::start_tasks(cluster, 32, async move |client, name| {
         let name = create_name(&name);
         client.mkdir_at(directory, name.clone(), 0o755, LayoutRequest::StripeCount(2)).await?;

@@ -1,5 +1,7 @@
 //! Which servers count as much slower than their peers.
 
+mod slow_links;
+
 use std::ops::Range;
 use std::time::Duration;
 
