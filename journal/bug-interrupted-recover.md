@@ -20,7 +20,7 @@ A second recovery left half-applied operations in 2 of 6 runs under load. Earlie
 
 **What remains.**
 
-- Between the rollbacks of several shards, an interruption still makes the intact copies of the others count as old: they may have transactions in doubt for which the first has lost its promises.
+- Between the rollbacks of several shards, a server's failure, or before format 6 an interruption, still makes the intact copies of the others count as old: they may have transactions in doubt for which the first has lost its promises.
   The repeated command takes the longest log and the true outcomes. Only a transaction of the shard that has lost changes can then be half applied.
 - A change whose record the copy lacks stays applied on the other shards, as it must in a lossy recovery.
 - A forgotten outcome is inferred. An unlink whose inode is on the copy aborts, because a rename would have left the same keys, and a wrong commit would destroy the file. It reappears in `/lost+found`.
@@ -39,3 +39,19 @@ Letting the command assign those outcomes: a slow survivor or a returning copy c
 That made administration seed 1250000000041 hang once: its phase requested a recovery, and cut the power without waiting for the shard, as the command does. `simulation/rollback.rs` covers that crash.
 An undecided transaction that the copy lacks now aborts, although a client may have been told of it. It used to be half applied.
 Otherwise only in `recover`: each shard replays its log once, and each participant of a transaction in doubt again for every 1,024 of them.
+
+## The restarts of several shards (operator-5)
+
+The command sent each shard's rollback and forced recovery in turn. If it ended between two, the first shard had aborted a transaction that the second's old copy lacked, and the repeated command then took the second's intact copy, which had committed it.
+
+It now sends all of them to the first source, as `AdminRequest::RestartShards` (format 6). That server gives each source its rollback, then forces the first recovery, and only if that is accepted, the others. It finishes without the command.
+So an interruption leaves all shards restarted or none. A source that is unreachable at the start also changes nothing, in both formats.
+
+| Rejected by reading | Why |
+|---|---|
+| The first shard keeps the transaction undecided until the second restarts | An intact copy has usually forgotten it, and the protocol has no answer for that. The command would have to assign outcomes to a serving shard |
+| One change of the map for all shards | The rollbacks are in memory, so a source's crash leaves the same state |
+| The repeated command takes the same old copy | It drops acknowledged changes that a surviving log has |
+
+**Still open:** a server that fails during those requests, intact copies that take over between the plan and them, and the separate step for empty shards when no shard serves.
+**Cost:** the first source must reach the others. **Test:** `recovery_of_several_shards_finishes_without_its_command` cuts the command off directly after its first such request.

@@ -177,7 +177,7 @@ impl AccessControl {
     }
 
     /// Retired authorities stay trusted, so that the hello exchange can name the cause of its refusal.
-    pub(crate) fn get_server_config(&self) -> io::Result<Arc<ServerConfig>> {
+    pub fn get_server_config(&self) -> io::Result<Arc<ServerConfig>> {
         let (file, list) = (self.credentials.get_file(), self.get_list());
         let (mut cached, authority_count) = (self.server_config.lock(), list.authorities.len());
         if let Some(cached) = &*cached

@@ -24,6 +24,8 @@ use crate::{
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(50);
 const LEADER_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Bound on each of the two exchanges of a [`ShardRestart`].
+const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Delays the frames between the faulty server and some of its peers. Connections stay open and
 /// lose nothing: a changed delay also applies to the frames that are waiting.
@@ -74,6 +76,19 @@ pub enum AdminRequest {
     /// From format 6: an encoded `varve_scan::InspectionRequest` for this server's replica of the shard.
     /// Answered by `Maintenance`.
     InspectReplica(ShardId, ByteBuf),
+    /// From format 6: the server runs [`restart_shards`] to its end, even if the connection ends.
+    RestartShards(Vec<ShardRestart>),
+}
+
+/// The forced recovery of `shard` from a copy on `server` that lacks changes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRestart {
+    pub server: MetadataServerId,
+    pub shard: ShardId,
+    /// For [`AdminRequest::PrepareRollback`].
+    pub rollback: ByteBuf,
+    /// For [`AdminRequest::Replication`].
+    pub request: ByteBuf,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +174,55 @@ impl AdminConnection {
             response => Ok(response),
         }
     }
+}
+
+impl ShardRestart {
+    async fn run_exchange<T>(
+        &self,
+        exchange: impl Future<Output = Result<T, ConnectError>>,
+    ) -> io::Result<T> {
+        let result = timeout(RESTART_TIMEOUT, exchange).await;
+        result.unwrap_or_else(|elapsed| Err(ConnectError::Io(elapsed.into()))).map_err(|error| {
+            let Self { server, shard, .. } = self;
+            io::Error::other(format!(
+                "metadata server {server} has not confirmed the recovery of shard {shard}: {error}"
+            ))
+        })
+    }
+}
+
+/// Restarts no shard unless all servers have their rollbacks, and the first accepts its request. That shard
+/// refuses the present copies of the others, so all other requests are then sent, whichever of them fails.
+pub async fn restart_shards(
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+    restarts: &[ShardRestart],
+) -> io::Result<()> {
+    let mut requests = Vec::new();
+    for restart in restarts {
+        let prepare_rollback = async {
+            let mut connection =
+                AdminConnection::connect_server(config, credentials, restart.server).await?;
+            let request = AdminRequest::PrepareRollback(restart.shard, restart.rollback.clone());
+            connection.send_request(&request).await?;
+            Ok(connection)
+        };
+        let mut connection = restart.run_exchange(prepare_rollback).await?;
+        // On the same connection, because a restart of the server forgets the rollback.
+        requests.push(restart.run_exchange(async move {
+            let request = AdminRequest::Replication(restart.request.clone());
+            Ok(connection.send_request(&request).await.map(drop)?)
+        }));
+    }
+    let mut requests = requests.into_iter();
+    if let Some(request) = requests.next() {
+        request.await?;
+    }
+    let mut result = Ok(());
+    for request in requests {
+        result = result.and(request.await);
+    }
+    result
 }
 
 pub(crate) async fn connect_listed_server(

@@ -1,9 +1,9 @@
 //! The restart of shards from copies that lack changes, for `varve recover`.
 //!
 //! Nothing changes before the first shard's entry in the cluster map does. That shard refuses all present
-//! copies of the others, so a command that is interrupted after it must be repeated. That loses nothing
-//! more: it then takes the longest log. Before format 6, the serving shards first refuse those copies, and
-//! decide their transactions without them.
+//! copies of the others, so one server restarts them all, even if the command ends. If a server fails during
+//! that, the command must be repeated, and then takes the longest log. Before format 6, the command restarts
+//! the shards itself, and the serving shards first refuse those copies and decide their transactions without them.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -11,7 +11,7 @@ use std::fmt::Write;
 use anyhow::Context;
 use varve_core::{Action, Replacement, Rollback, RollbackOutcomes, TransactionRecord};
 use varve_fsck::{decide_in_doubt, retire_disk, settle_without_shards};
-use varve_net::{AdminConnection, AdminRequest, ClusterId};
+use varve_net::{AdminConnection, AdminRequest, ClusterId, ShardRestart, restart_shards};
 use varve_proto::ShardSet;
 use varve_proto::codec::encode_value;
 use varve_replica::ClusterMap;
@@ -59,29 +59,35 @@ pub(super) async fn roll_back_shards(
     let aborted = decisions.iter().filter(|(_, decision)| !decision.is_committed);
     write_stdout(String::from_iter(aborted.filter_map(|(record, _)| describe_abort(record))))?;
 
-    for recovery in recoveries {
+    let restarts = Vec::from_iter(recoveries.iter().map(|recovery| {
         let Recovery { shard, server, .. } = **recovery;
         let outcomes = RollbackOutcomes::select_for_shard(shard, &decisions);
         let first_sequence =
             first_sequences.get(&shard).copied().unwrap_or(Replacement::SEQUENCE_GAP);
         let replacement = Replacement { incarnation, first_sequence };
         let rollback = Rollback { replacement, fenced_shards: down_shards, outcomes };
-        // On one connection, because a restart of the server forgets the rollback.
-        let send_requests = async {
-            let mut connection =
-                AdminConnection::connect_server(&config, &operator.credentials, server).await?;
-            let request = AdminRequest::PrepareRollback(shard, rollback.encode().into());
-            connection.send_request(&request).await?;
-            let request =
-                AdminRequest::Replication(encode_value(&recovery.create_request()).into());
-            anyhow::Ok(connection.send_request(&request).await?)
-        };
-        let result = tokio::time::timeout(MAP_CHANGE_TIMEOUT, send_requests).await;
-        result.unwrap_or_else(|timeout| Err(timeout.into())).with_context(|| {
-            format!("metadata server {server} has not confirmed the recovery of shard {shard}: run the command again")
-        })?;
-    }
+        let request = encode_value(&recovery.create_request()).into();
+        ShardRestart { server, shard, rollback: rollback.encode().into(), request }
+    }));
+    let result = match map.active_version {
+        6.. => delegate_restarts(operator, restarts).await,
+        _ => restart_shards(&config, &operator.credentials, &restarts).await.map_err(Into::into),
+    };
+    result.context("the recovery has not finished: run the command again")?;
     wait_for_leaders(operator, recoveries).await
+}
+
+/// Has the first source carry out all `restarts`, so that the end of this process cannot separate them.
+async fn delegate_restarts(operator: &Operator, restarts: Vec<ShardRestart>) -> anyhow::Result<()> {
+    let server = restarts[0].server;
+    let send_request = async {
+        let mut connection =
+            AdminConnection::connect_server(&operator.config, &operator.credentials, server)
+                .await?;
+        anyhow::Ok(connection.send_request(&AdminRequest::RestartShards(restarts)).await?)
+    };
+    let result = tokio::time::timeout(MAP_CHANGE_TIMEOUT, send_request).await;
+    result.with_context(|| format!("metadata server {server} has not replied"))?.map(drop)
 }
 
 /// Returns `None` for a transaction that changes nothing that users see.

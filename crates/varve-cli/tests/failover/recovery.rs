@@ -1,12 +1,18 @@
 //! `varve recover`: unresponsive members, and rejected, damaged or old copies.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use varve_cluster::testing::{TestCluster, expect_failure, wait_until};
 use varve_cluster::{ClusterSpecification, LocalCluster, Redundancy, Signal};
-use varve_net::Faults;
+use varve_net::{AdminRequest, FRAME_HEADER_BYTES, Faults, ServerKind};
+use varve_proto::codec::decode_value;
 use varve_proto::{MetadataServerId, MetadataServerSet, ShardId};
-use varve_replica::GroupEntry;
+use varve_replica::{GroupEntry, ReplicationRequest};
 
 use crate::damaged_stores::{assert_files_exist, create_files, find_table, flip_bit, is_healthy};
+use crate::support::tls_proxy::TlsProxy;
 use crate::support::*;
 
 #[test]
@@ -447,6 +453,44 @@ fn recovery_aborts_an_undecided_transaction_that_its_copy_lacks() {
 fn recovery_that_ends_before_its_change_of_the_map_refuses_no_intact_copy() {
     let cluster = interrupt_recovery(false);
     assert_eq!(cluster.run_successfully(["ls", "--timeout", "120", "/directory"]), "later\n");
+}
+
+/// The command loses all its connections directly after its first request that restarts a shard.
+#[test]
+fn recovery_of_several_shards_finishes_without_its_command() {
+    let cluster = start_specified_cluster(ClusterSpecification {
+        metadata_server_count: 6,
+        replica_count: 3,
+        shard_count: Some(18),
+        ..Default::default()
+    });
+    wait_for_redundancy(&cluster, "all copies exist", Redundancy::is_settled);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    lose_quorum_of_first_shard(&cluster, |_| MetadataServerSet::EMPTY);
+
+    let is_restarted = Arc::new(AtomicBool::new(false));
+    let is_cut = is_restarted.clone();
+    let proxy = TlsProxy::start(&cluster, ServerKind::Metadata, move |chunk| {
+        let is_restart = match chunk.bytes.get(FRAME_HEADER_BYTES..).map(decode_value) {
+            Some(Ok(AdminRequest::RestartShards(_))) => true,
+            Some(Ok(AdminRequest::Replication(request))) => {
+                matches!(decode_value(&request), Ok(ReplicationRequest::ForceRecovery { .. }))
+            }
+            _ => false,
+        };
+        !is_cut.fetch_or(is_restart && !chunk.is_reply, Relaxed)
+    });
+    let options = ["recover", "--accept-data-loss", "--config", proxy.get_config_path()];
+    wait_until("the command has restarted a shard", || {
+        let output = cluster.run_command(options);
+        println!("{output:?}");
+        assert_ne!(output.exit_code, Some(0));
+        is_restarted.load(Relaxed)
+    });
+    wait_for_redundancy(&cluster, "all shards serve", Redundancy::is_serving);
+    let groups = fetch_redundancy(&cluster).map.groups;
+    assert!(groups.iter().filter(|entry| entry.recovery_epoch.0 > 0).count() >= 2);
+    assert_eq!(cluster.run_successfully(["ls", "--timeout", "120", "/directory"]), "");
 }
 
 #[test]

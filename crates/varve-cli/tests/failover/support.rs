@@ -1,5 +1,7 @@
 //! A replicated cluster, and a load in which no call may fail.
 
+pub(crate) mod tls_proxy;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use varve_core::{Rollback, ShardStateMachine};
 use varve_host::Host;
-use varve_net::{AdminRequest, AdminResponse, Connection};
+use varve_net::{AdminRequest, AdminResponse, Connection, restart_shards};
 use varve_proto::ShardId;
 use varve_proto::codec::{decode_value, encode_value};
 
@@ -149,6 +149,12 @@ impl Control {
             AdminRequest::PrepareRollback(shard, rollback) => {
                 let rollback = Rollback::decode(&rollback)?;
                 self.call_host(move |host| host.prepare_rollback(shard, rollback)).await?;
+                Ok(AdminResponse::Done)
+            }
+            AdminRequest::RestartShards(restarts) => {
+                let (config, credentials) =
+                    (self.servers.get_config(), self.servers.get_credentials());
+                restart_shards(&config, credentials, &restarts).await?;
                 Ok(AdminResponse::Done)
             }
             AdminRequest::InspectReplica(shard, request) => {
