@@ -132,19 +132,28 @@ impl Operator<'_> {
     }
 
     /// Returns the merge of `settings` with those of the servers, once half of the data servers that
-    /// are expected to run have it.
+    /// are expected to run have it. Connections also end on a healthy cluster, as in a rotation.
     async fn publish_settings(&self, mut settings: DataSettings) -> Result<DataSettings> {
         let objects = ObjectClient::new(self.client);
         settings = objects.exchange_settings(&settings).await?;
+        let start_time = Instant::now();
+        let mut notice_time = Some(start_time + ANNOUNCEMENT_TIME);
         loop {
             objects.exchange_settings(&settings).await?;
             let result = self.check_quorum(&settings).await;
             let latest_settings = objects.exchange_settings(&settings).await?;
-            if latest_settings == settings {
-                return result.map(|()| settings);
+            if latest_settings != settings {
+                // Another command has made a change meanwhile.
+                settings = latest_settings;
+                continue;
             }
-            // Another command has made a change meanwhile.
-            settings = latest_settings;
+            let Err(error) = result else { return Ok(settings) };
+            if start_time.elapsed() >= self.args.timeout || self.config.data_servers.is_empty() {
+                return Err(error);
+            } else if notice_time.take_if(|time| Instant::now() >= *time).is_some() {
+                print_diagnostic(format_args!("varve: waiting, because {error}"));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -124,15 +124,22 @@ pub(crate) fn run_status(args: StatusArgs) -> anyhow::Result<()> {
 
 async fn collect_report(connector: &Connector, client: &Client) -> Report {
     let table = connector.get_server_table();
-    let (statuses, (data_statuses, redundancy)) =
+    let (statuses, (known_version, (mut data_statuses, redundancy))) =
         futures::join!(client.get_cluster_status(), async {
             // The refresh reveals data servers that the cluster file lacks.
             let _ =
                 tokio::time::timeout(REFRESH_TIMEOUT, table.refresh_config(Duration::ZERO)).await;
             let config = table.get_config();
             let redundancy = Redundancy::fetch_reports(&config, table.get_credentials());
-            futures::join!(client.get_data_server_statuses(), redundancy)
+            (
+                client.get_active_version(),
+                futures::join!(client.get_data_server_statuses(), redundancy),
+            )
         });
+    if client.get_active_version() > known_version {
+        // A data server that lacks this version counts as down.
+        data_statuses = client.get_data_server_statuses().await;
+    }
     let config = table.get_config();
     let data = DataRedundancy::wait_for_scans(client, &config, &statuses, &data_statuses).await;
     let unresponsive_nodes = awaited_clients::merge_clients(statuses.iter().flatten());

@@ -17,7 +17,9 @@ use varve_net::{
     BulkFrame, ConnectError, Purpose, ServerAddress, ServerTable, TlsStream, read_bulk_frame,
     read_tcp_info, write_bulk_frames,
 };
-use varve_proto::{ClientId, DataRequest, DataServerId, HEARTBEAT_TAG, MonotonicTime, Timestamp};
+use varve_proto::{
+    ClientId, DataRequest, DataServerId, HEARTBEAT_TAG, MonotonicTime, Timestamp, WIRE_VERSIONS,
+};
 
 use crate::data_engine::{DataConnectionId, DataDriver, DataEngine, DataEngineConfig};
 use crate::engine::{Clock, Disconnection, Engine};
@@ -144,16 +146,18 @@ impl DataDriver for TokioDriver {
                     Ok(connection) => {
                         path_use.record_connection();
                         servers.record_open_lease_term(connection.open_lease_term);
-                        ConnectError::Io(
-                            transfer_frames(
-                                &engine,
-                                id,
-                                connection.stream,
-                                &path_use,
-                                frame_receiver,
-                            )
-                            .await,
-                        )
+                        let version = connection.wire_version;
+                        let check_version = || check_wire_version(version, &metadata_engine);
+                        let stream = connection.stream;
+                        let transfer = transfer_frames(
+                            &engine,
+                            id,
+                            stream,
+                            &path_use,
+                            frame_receiver,
+                            check_version,
+                        );
+                        ConnectError::Io(transfer.await)
                     }
                     Err(error) => error,
                 }
@@ -225,13 +229,28 @@ async fn run_timer(engine: Weak<DataEngine>, tick_requests: Arc<Notify>) {
     }
 }
 
-/// Moves frames between `stream` and `engine` until the connection fails.
+/// A server that has missed `varve upgrade finalize` counts as down. It decodes neither the requests of the
+/// active version nor the access list, so it would also serve evicted clients.
+fn check_wire_version(wire_version: u32, metadata_engine: &Weak<Engine>) -> io::Result<()> {
+    if wire_version < WIRE_VERSIONS.max
+        && let Some(active_version) = metadata_engine.upgrade().map(|it| it.get_active_version())
+        && wire_version < active_version
+    {
+        return Err(io::Error::other(format!(
+            "it supports only format {wire_version}, but format {active_version} is active: upgrade it"
+        )));
+    }
+    Ok(())
+}
+
+/// Moves frames between `stream` and `engine` until the connection or `check_version` fails.
 async fn transfer_frames(
     engine: &Weak<DataEngine>,
     id: DataConnectionId,
     stream: TlsStream,
     path_use: &PathUse,
     frames: mpsc::UnboundedReceiver<BulkFrame>,
+    check_version: impl Fn() -> io::Result<()>,
 ) -> io::Error {
     let socket = stream.get_ref().0.as_raw_fd();
     let (reader, writer) = tokio::io::split(stream);
@@ -247,9 +266,11 @@ async fn transfer_frames(
     });
     let get_engine = || engine.upgrade().ok_or(io::ErrorKind::BrokenPipe);
     let read_replies = async {
+        check_version()?;
         get_engine()?.handle_connected(id);
         loop {
             let (tag, reply, payload) = read_bulk_frame(&mut reader).await?;
+            check_version()?;
             if tag == HEARTBEAT_TAG
                 && read_tcp_info(socket).tcpi_retransmits >= MAX_RETRANSMISSION_COUNT
             {

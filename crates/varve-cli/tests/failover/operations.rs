@@ -1,10 +1,19 @@
 //! The commands that operate a replicated cluster.
 
-use serde_json::json;
-use varve_cluster::testing::TestCluster;
-use varve_cluster::{ClusterSpecification, Redundancy};
-use varve_proto::MetadataServerId;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
+use serde_json::json;
+use varve_client::Client;
+use varve_cluster::testing::{TestCluster, wait_until};
+use varve_cluster::{ClusterSpecification, Redundancy};
+use varve_net::{FRAME_HEADER_BYTES, ServerKind};
+use varve_proto::{MetadataServerId, WIRE_VERSIONS};
+
+use crate::support::tls_proxy::TlsProxy;
 use crate::support::*;
 
 #[test]
@@ -164,4 +173,65 @@ fn shard_recovers_from_a_copy_that_lacks_changes_and_reuses_no_inode_number() {
     cluster.run_successfully(["fsck"]);
     cluster.run_successfully(["rm", "-r", "/scratch", "/archive"]);
     wait_until_healthy(&cluster);
+}
+
+/// A rotation of the credentials also ends all of a command's connections.
+#[test]
+fn data_command_waits_for_its_connections() {
+    let cluster = TestCluster::start(PROGRAM, 1, 2);
+    let is_cut = Arc::new(AtomicBool::new(true));
+    let filter_state = is_cut.clone();
+    let proxy = TlsProxy::start(&cluster, ServerKind::Data, move |_| !filter_state.load(Relaxed));
+    let arguments = ["set-data-replicas", "2", "--config", proxy.get_config_path(), "--timeout"];
+    let output = cluster.run_command(arguments.into_iter().chain(["1"]));
+    output.expect_failure(1, &["0 of 2 data servers have confirmed"]);
+
+    let mut command = cluster.create_command();
+    let mut process = command.args(arguments).arg("120").stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    let line = lines.next().unwrap().unwrap();
+    is_cut.store(false, Relaxed);
+    assert!(process.wait().unwrap().success(), "{line}");
+}
+
+/// As one that was removed during `upgrade finalize`, and is then readmitted.
+#[test]
+fn data_server_of_the_previous_release_is_down_after_finalize() {
+    let specification = ClusterSpecification {
+        metadata_server_count: 1,
+        data_server_count: 1,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(PROGRAM, specification);
+    cluster.keep_previous_format();
+    cluster.start_all().unwrap();
+    let proxy = TlsProxy::start(&cluster, ServerKind::Data, |chunk| {
+        let versions = [WIRE_VERSIONS.max, WIRE_VERSIONS.min].map(u32::to_le_bytes);
+        if chunk.is_reply
+            && let Some(payload) = chunk.bytes.get_mut(FRAME_HEADER_BYTES..)
+            && payload.starts_with(versions.as_flattened())
+        {
+            payload[..4].copy_from_slice(&versions[1]);
+        }
+        true
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let client = Client::from_cluster_file(proxy.get_config_path()).unwrap();
+    let is_up = || {
+        runtime.block_on(client.get_cluster_status());
+        runtime.block_on(client.get_data_server_statuses())[0].is_ok()
+    };
+    let check_status =
+        || cluster.run_command(["status", "--check", "--config", proxy.get_config_path()]);
+    wait_until("the server is up", is_up);
+    wait_until("the cluster is healthy", || check_status().exit_code == Some(0));
+
+    cluster.run_successfully(["upgrade", "finalize"]);
+    wait_until("the running client has closed its connection", || !is_up());
+    wait_until("`status` names the cause", || {
+        let output = check_status();
+        assert_eq!(output.exit_code, Some(1), "{output:?}");
+        output.stdout.contains("supports only format 5, but format 6 is active")
+    });
 }
