@@ -46,7 +46,7 @@ A later trial with 3,200 open files and 19,200 cached directories took 1.7 s. It
 
 - **The sync barrier**, which root's mounts have before Linux 6.18. Its second connection needs a gate, its loop device a handover without a close, and the loss reporter's unanswered WRITE an end. Such mounts refuse.
 - **Connections of commands and the library,** and **open files of snapshots,** delay a restart, and fail it after 60 s. They need a reconnection in the socket protocol, and snapshot readers that can be restored without a request.
-- **A failure after `execve`,** as when the cluster file vanishes after the check, is a crash.
+- **A failure after the release of the [standby](bug-restart-crashes-mount.md)** is a crash.
 - **Versions.** Only restarts into the same version have run. The state has internal types, so a release that changes one needs `#[serde(default)]` or a conversion, or else refuses.
 
 ## Subscriptions of closed files

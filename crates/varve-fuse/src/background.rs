@@ -6,6 +6,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::OnceLock;
@@ -14,6 +15,8 @@ use anyhow::{Context, anyhow};
 
 /// Marks a background process. It has the directory to which the paths of the command line are relative.
 const DIRECTORY_VARIABLE: &str = "VARVE_MOUNT_BACKGROUND";
+/// Marks the standby of a restart. It has the path of the installed binary.
+pub(crate) const STANDBY_VARIABLE: &str = "VARVE_MOUNT_STANDBY";
 /// Where `systemd-cat` and services connect.
 const JOURNAL_SOCKET_PATH: &str = "/run/systemd/journal/stdout";
 /// The identifier, no unit, the priority `info`, no level prefixes, and no forwarding to three other logs.
@@ -29,7 +32,8 @@ pub(crate) fn find_start_directory() -> Option<PathBuf> {
 /// returns the path that the binary had at the first call, which precedes any `chdir`.
 pub(crate) fn get_program_path() -> io::Result<&'static Path> {
     static PATHS: OnceLock<[PathBuf; 2]> = OnceLock::new();
-    let start_path = OsStr::from_bytes(rustix::param::linux_execfn().to_bytes());
+    let start_path = std::env::var_os(STANDBY_VARIABLE)
+        .unwrap_or(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()).into());
     let paths = [std::path::absolute(start_path)?, std::env::current_exe()?];
     let [start_path, resolved_path] = PATHS.get_or_init(|| paths);
     Ok(if start_path.exists() { start_path } else { resolved_path })
@@ -37,6 +41,11 @@ pub(crate) fn get_program_path() -> io::Result<&'static Path> {
 
 /// Returns this process's command line with another `subcommand`, for a background process.
 pub(crate) fn create_command(subcommand: &str) -> io::Result<Command> {
+    create_program_command(get_program_path()?, subcommand)
+}
+
+/// Like [`create_command`], for the binary at `program_path`.
+pub(crate) fn create_program_command(program_path: &Path, subcommand: &str) -> io::Result<Command> {
     let mut arguments = Vec::from_iter(std::env::args_os().skip(1));
     let is_value = |previous: &OsString| previous == "--config" || previous == "--timeout";
     let is_subcommand = |&index: &usize| {
@@ -47,7 +56,8 @@ pub(crate) fn create_command(subcommand: &str) -> io::Result<Command> {
     arguments[index] = subcommand.into();
     // Absolute paths need no working directory.
     let directory = find_start_directory().or(std::env::current_dir().ok()).unwrap_or("/".into());
-    let mut command = Command::new(get_program_path()?);
+    let mut command = Command::new(program_path);
+    command.arg0(get_program_path()?).env_remove(STANDBY_VARIABLE);
     command.args(arguments).env(DIRECTORY_VARIABLE, directory);
     command.stdin(Stdio::null()).stdout(Stdio::piped());
     Ok(command)

@@ -22,9 +22,10 @@ use crate::durability::Buffering;
 use crate::metrics::{retry_metrics, start_metrics};
 use crate::mount_point::is_disconnected_mount;
 use crate::page_cache::MappingMode;
-use crate::restart::CHECK_OUTPUT;
-use crate::restart::control::request_restart;
+use crate::restart::control::{STANDBY_CAUSE, request_restart};
 use crate::restart::saved_mount::SavedMount;
+use crate::restart::standby::{is_standby, wait_for_failure};
+use crate::restart::{CHECK_OUTPUT, STANDBY_OUTPUT};
 use crate::session::{Session, SessionOptions, join_session, start_snapshot_session};
 use crate::snapshots::SnapshotTrees;
 use crate::supervisor::{disable_oom_kill, find_replaced_path, supervise_mount};
@@ -163,15 +164,24 @@ pub fn run_state_check(mut args: MountArgs) -> anyhow::Result<()> {
     args.resolve_paths();
     let saved = SavedMount::read_state(std::io::stdin())?;
     let runtime = create_runtime("request", REQUEST_THREAD_COUNT)?;
-    let (client, _) = runtime.block_on(connect_client(&args, None))?;
+    let (client, _) = runtime.block_on(connect_client(&args, None, None))?;
     runtime.block_on(client.close());
     saved.negotiation.check_capabilities(&client, args.get_mapping_mode())?;
-    print!("{CHECK_OUTPUT}");
+    print!("{CHECK_OUTPUT}{STANDBY_OUTPUT}");
     Ok(())
 }
 
 fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
-    let (saved, config_path) = (SavedMount::read_inherited_state()?, args.get_config_path()?);
+    let (config_path, mut connector) = (args.get_config_path()?, None);
+    if is_standby() {
+        // The loss of these files may be what ends the new program.
+        connector = Some(Connector::from_cluster_file(config_path)?);
+        if !wait_for_failure()? {
+            return Ok(());
+        }
+        tracing::warn!("continuing with the old binary, because {STANDBY_CAUSE}");
+    }
+    let saved = SavedMount::read_inherited_state()?;
     let is_restart = saved.is_some();
     let is_root = rustix::process::geteuid().is_root();
     let replaces_mount = !is_restart
@@ -209,7 +219,7 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         }
     }
     let succession = saved.as_ref().map(|saved| saved.files.client.succession);
-    let (client, connector) = runtime.block_on(connect_client(args, succession))?;
+    let (client, connector) = runtime.block_on(connect_client(args, connector, succession))?;
     let is_read_only = args.is_read_only();
     let flags =
         [is_read_only.then_some(MountOption::RO), args.noexec.then_some(MountOption::NoExec)];
@@ -284,6 +294,7 @@ fn create_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<&'s
 /// Returns a client that has reached the root directory, or that continues another and has sent nothing.
 async fn connect_client(
     args: &MountArgs,
+    connector: Option<Connector>,
     succession: Option<Succession>,
 ) -> anyhow::Result<(Client, Connector)> {
     let unreachable_timeout = args.timeout.and_then(|Timeout(duration)| duration);
@@ -295,9 +306,11 @@ async fn connect_client(
         ..Default::default()
     };
     let data_runtime = create_runtime("data", DATA_THREAD_COUNT)?.handle().clone();
-    let connector = Connector::from_cluster_file(args.get_config_path()?)?
-        .with_data_runtime(data_runtime)
-        .with_direct_sends();
+    let connector = match connector {
+        Some(connector) => connector,
+        None => Connector::from_cluster_file(args.get_config_path()?)?,
+    };
+    let connector = connector.with_data_runtime(data_runtime).with_direct_sends();
     let client = connector.create_client(options);
     let root = Node::Directory(client.get_root());
     if succession.is_none() {

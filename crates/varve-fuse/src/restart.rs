@@ -3,19 +3,22 @@
 //!
 //! The process closes the [`gate`], lets its running requests end, flushes, and saves its state. It holds the
 //! locks of that state until `execve` has ended all threads. If anything is still busy, it serves on and tries again.
+//! If the new binary ends during its start, a [`standby`] continues the mount.
 
 pub(crate) mod connection;
 pub(crate) mod control;
 pub(crate) mod gate;
 pub(crate) mod lock_waits;
 pub(crate) mod saved_mount;
+pub(crate) mod standby;
 
 use std::fs::File;
 use std::io::{Read, Seek};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::process::Stdio;
+use std::path::Path;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -25,7 +28,8 @@ use varve_client::handover::Obstacle;
 use varve_proto::Node;
 
 use self::saved_mount::{STATE_VARIABLE, SavedMount, create_memory_file};
-use crate::background::{create_command, get_program_path};
+use self::standby::Standby;
+use crate::background::{create_command, create_program_command, get_program_path};
 use crate::command::TRANSITION_TIMEOUT;
 use crate::exit_watchdog::ExitWatchdog;
 use crate::file_system::FileSystem;
@@ -34,6 +38,8 @@ use crate::snapshots::SnapshotTrees;
 
 /// What `varve check-mount-state` prints after its success.
 pub(crate) const CHECK_OUTPUT: &str = "the state is usable\n";
+/// Follows it if the binary releases a standby, which 0.3.0 does not.
+pub(crate) const STANDBY_OUTPUT: &str = "a standby is supported\n";
 /// An attempt may wait for a request that its own pause holds back, so the first ones are short. But a parked
 /// session thread takes 100 ms to reach the gate.
 const MIN_PAUSE_TIMEOUT: Duration = Duration::from_millis(125);
@@ -62,8 +68,9 @@ fn read_program_version() -> anyhow::Result<(u64, i64, i64)> {
     Ok((metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
 }
 
-/// Lets the installed binary read `state` and reach the cluster, as another process and client.
-fn check_program(state: File) -> anyhow::Result<()> {
+/// Lets the installed binary read `state` and reach the cluster, as another process and client. Returns whether
+/// it supports a standby.
+fn check_program(state: File) -> anyhow::Result<bool> {
     let (path, mut output) = (get_program_path()?, create_memory_file()?);
     let mut command = create_command("check-mount-state")?;
     command.stdin(state).stdout(output.try_clone()?).stderr(output.try_clone()?);
@@ -81,7 +88,22 @@ fn check_program(state: File) -> anyhow::Result<()> {
         "{path:?} cannot take over ({status}): {}",
         text.trim_end()
     );
-    Ok(())
+    Ok(text.contains(STANDBY_OUTPUT))
+}
+
+/// Returns a command that continues from `state`, and a descriptor that it inherits.
+fn create_successor(program_path: &Path, state: &SavedMount) -> anyhow::Result<(Command, OwnedFd)> {
+    let state = rustix::io::dup(state.write_to_memory()?)?;
+    let mut command = create_program_command(program_path, "mount")?;
+    command.env(STATE_VARIABLE, state.as_raw_fd().to_string());
+    command.stdin(Stdio::inherit()).stdout(Stdio::inherit());
+    Ok((command, state))
+}
+
+fn start_standby(state: &SavedMount) -> anyhow::Result<Standby> {
+    // This path leads to the running binary even after its replacement.
+    let (command, _state) = create_successor(Path::new("/proc/self/exe"), state)?;
+    Standby::start_process(command).context("cannot start a second process of the old binary")
 }
 
 impl Restarter {
@@ -99,24 +121,27 @@ impl Restarter {
             "it is evicted, which only a new mount ends"
         );
         let version = read_program_version()?;
-        check_program(self.pause_mount(|state| state.write_to_memory())?)?;
+        let needs_standby = check_program(self.pause_mount(|state| state.write_to_memory())?)?;
         self.pause_mount(|state| {
             ensure!(read_program_version()? == version, "the binary has changed meanwhile");
-            self.execute_program(state)
+            self.execute_program(state, needs_standby)
         })
     }
 
-    fn execute_program(&self, mut state: SavedMount) -> anyhow::Result<std::convert::Infallible> {
+    fn execute_program(
+        &self,
+        mut state: SavedMount,
+        needs_standby: bool,
+    ) -> anyhow::Result<std::convert::Infallible> {
         let inode_directory = &self.file_system.files.page_cache.context.inode_directory;
         // These duplicates survive `execve`. The close of a cloned mount might wait for this process.
         let device = rustix::io::dup(&self.device)?;
         let cloned_mount = inode_directory.get_cloned_mount().map(rustix::io::dup).transpose()?;
         state.device = device.as_raw_fd();
         state.cloned_mount = cloned_mount.as_ref().map(AsRawFd::as_raw_fd);
-        let state = rustix::io::dup(state.write_to_memory()?)?;
-        let mut command = create_command("mount")?;
-        command.env(STATE_VARIABLE, state.as_raw_fd().to_string());
-        command.stdin(Stdio::inherit()).stdout(Stdio::inherit());
+        let standby = needs_standby.then(|| start_standby(&state)).transpose()?;
+        state.standby = standby.as_ref().map(Standby::save_standby);
+        let (mut command, _state) = create_successor(get_program_path()?, &state)?;
         let mut exit_watchdog = self.exit_watchdog.lock();
         if let Some(watchdog) = exit_watchdog.take() {
             watchdog.cancel_abort();
@@ -179,6 +204,7 @@ impl Restarter {
                 mount_path: self.mount_point.path.as_os_str().as_encoded_bytes().into(),
                 device_number: self.mount_point.device,
                 cloned_mount: None,
+                standby: None,
                 negotiation: connection::get_negotiation(),
                 has_catalog: self.has_catalog,
                 has_verified_symbols: crate::call_stack::is_verified(),

@@ -95,7 +95,9 @@ impl Session {
         verify_procfs()?;
         mapping_mode.check_privileges(is_shared)?;
         let classifier = Arc::new(StackClassifier);
-        let source = config_path.canonicalize()?;
+        // A mount that continues has its source already, and its cluster file may be gone.
+        let source =
+            if saved.is_some() { config_path.into() } else { config_path.canonicalize()? };
         let block_mount = saved.is_none().then(|| create_block_mount(&source, &options)).flatten();
         let durability = Durability::new(block_mount.as_ref(), buffering);
         let mut files = OpenFiles::new(client.clone(), durability, mapping_mode);
@@ -169,9 +171,6 @@ impl Session {
         let page_cache = &file_system.files.page_cache;
         page_cache.context.notifier.attach_mount(session.notifier(), session.as_fd().as_raw_fd());
         page_cache.context.inode_directory.attach_mount(mount_point.clone());
-        let exit_watchdog = ExitWatchdog::start(mount_point.device).inspect_err(|error| {
-            tracing::warn!(%error, "cannot use fusectl: a killed mount may need `umount -f` to exit");
-        });
         mount_point.raise_read_ahead();
         MOUNT_DEVICE.get_or_init(|| mount_point.device);
         file_system.namespace.attach_mount(mount_point.clone(), session.notifier());
@@ -182,7 +181,7 @@ impl Session {
             mount_point: mount_point.clone(),
             device: session.as_fd().try_clone_to_owned()?,
             runtime: Handle::current(),
-            exit_watchdog: exit_watchdog.ok().into(),
+            exit_watchdog: None.into(),
         }));
         let durability = &file_system.files.durability;
         let had_buffers = buffering != Buffering::Never || mapping_mode == MappingMode::Writable;
@@ -201,6 +200,13 @@ impl Session {
             let table = CrashTable::open_table(mount_point.device, predecessor, is_mappable)?;
             file_system.client.set_crash_record(Box::leak(Box::new(table)))?;
         }
+        if let Some(standby) = saved.as_ref().and_then(|saved| saved.standby) {
+            standby.release_standby()?;
+        }
+        let exit_watchdog = ExitWatchdog::start(mount_point.device).inspect_err(|error| {
+            tracing::warn!(%error, "cannot use fusectl: a killed mount may need `umount -f` to exit");
+        });
+        *restarter.exit_watchdog.lock() = exit_watchdog.ok();
         if let Some(saved) = saved {
             saved.restore_mount(restarter)?;
         }

@@ -11,7 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::io::retry_on_intr;
+use rustix::process::{
+    Pid, PidfdFlags, WaitOptions, getpid, pidfd_open, set_child_subreaper, wait,
+};
 
 use crate::background::{
     create_command, detach_process, open_log, start_process, try_start_process,
@@ -47,12 +50,15 @@ pub(crate) fn disable_oom_kill() -> std::io::Result<()> {
 pub(crate) fn supervise_mount(mount_point: &Path, log_path: Option<&Path>) -> anyhow::Result<()> {
     // The mount's process reports a failure.
     _ = disable_oom_kill();
+    set_child_subreaper(Some(getpid()))?;
     let mut process = start_process(&mut create_command("mount")?)?;
     let mut mount_point = MountPoint::new(&mount_point.canonicalize()?)?;
     detach_process(&open_log(log_path)?)?;
     let mut earliest_start_time = Instant::now();
     loop {
         let status = wait_for_exit(&mut process, mount_point.device)?;
+        // After a failed restart, one of the adopted processes continues the mount.
+        while retry_on_intr(|| wait(WaitOptions::empty())).is_ok() {}
         if !mount_point.is_attached() {
             return Ok(());
         }

@@ -82,7 +82,8 @@ impl ProxyServer {
         connector: Connector,
         write_listener: WriteListener,
     ) -> io::Result<Arc<Self>> {
-        let request_authority = RequestAuthority::load_key(connector.get_cluster_config())?;
+        let request_authority =
+            RequestAuthority::get_or_load_key(&client, connector.get_cluster_config())?;
         let (users, directory_grants) = Default::default();
         Ok(Arc::new(Self {
             client,

@@ -32,6 +32,14 @@ pub(crate) fn remove_signature(credentials: &Credentials) -> Credentials {
 pub struct RequestAuthority(hmac::Key);
 
 impl RequestAuthority {
+    /// Reads no file if `client` has the key.
+    pub fn get_or_load_key(
+        client: &crate::Client,
+        config: &ClusterConfig,
+    ) -> std::io::Result<Self> {
+        client.shared.request_authority.get().cloned().map_or_else(|| Self::load_key(config), Ok)
+    }
+
     /// Takes the key from the client credentials.
     pub fn load_key(config: &ClusterConfig) -> std::io::Result<Self> {
         let file = CredentialFile::load_file(&config.get_credentials_path(Role::Client));

@@ -13,6 +13,7 @@ use rustix::io::Errno as SystemErrno;
 use varve_proto::Errno;
 
 use super::Restarter;
+use super::standby::is_standby;
 use crate::caller::Caller;
 
 const START_XATTR_NAME: &str = "system.varve.restart";
@@ -20,6 +21,7 @@ const STATUS_XATTR_NAME: &str = "system.varve.restart_status";
 /// Any other status is the cause of a failure.
 const RUNNING: &str = "running";
 const FINISHED: &str = "finished";
+pub(crate) const STANDBY_CAUSE: &str = "the new binary has ended during its start";
 const MAX_STATUS_CHARACTER_COUNT: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -28,7 +30,7 @@ static RESTARTER: OnceLock<&'static Restarter> = OnceLock::new();
 static STATUS: Mutex<String> = Mutex::new(String::new());
 
 pub(crate) fn enable_restarts(restarter: &'static Restarter) {
-    *STATUS.lock() = FINISHED.into();
+    *STATUS.lock() = if is_standby() { STANDBY_CAUSE } else { FINISHED }.into();
     RESTARTER.get_or_init(|| restarter);
 }
 

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::Restarter;
 use super::connection::Negotiation;
 use super::lock_waits::LockWait;
+use super::standby::SavedStandby;
 use crate::directory::SavedDirectories;
 use crate::file::SavedFiles;
 use crate::file_system::FileSystem;
@@ -34,6 +35,8 @@ pub(crate) struct SavedMount {
     pub(crate) mount_path: Vec<u8>,
     pub(crate) device_number: (u32, u32),
     pub(super) cloned_mount: Option<RawFd>,
+    #[serde(default)]
+    pub(crate) standby: Option<SavedStandby>,
     pub(crate) negotiation: Negotiation,
     pub(crate) has_catalog: bool,
     pub(super) has_verified_symbols: bool,
