@@ -251,3 +251,7 @@ Stricter. It allowed an excess of a sixteenth of the limit, and now [requires th
 ### Expected failures of names-7, -20 and -26
 
 They now require the right result. `access_to_a_directory_is_granted_without_kernel_stacks` became `access_to_a_directory_is_checked_without_kernel_stacks`, with more cases.
+
+### `grow` in `placement.rs`'s test of failure domains
+
+It grew a cluster that had never started, which [`grow` now refuses](bug-small-command-errors.md). The test starts the cluster first. Its assertions are the same.

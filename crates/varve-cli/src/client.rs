@@ -13,6 +13,8 @@ use itertools::Itertools;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{RwLock, RwLockReadGuard};
+use tracing::instrument::WithSubscriber;
+use tracing::subscriber::NoSubscriber;
 use varve_client::{Client, ClientOptions, Connector, MountConnector};
 use varve_cluster::{MountTableEntry, read_visible_mounts};
 use varve_net::{ClusterConfig, Role};
@@ -237,9 +239,11 @@ impl ClientArgs {
                 interruption = wait_for_interruption => Err(interruption.into()),
             };
             // Only a failed or interrupted command has buffered writes, and it does not wait for them.
+            // The client's warnings about their loss would blame a server for that timeout.
             let close_client =
                 async |worker: &Worker| worker.client.with_timeout(Duration::ZERO).close().await;
-            futures::future::join_all(workers.iter().map(close_client)).await;
+            let closes = futures::future::join_all(workers.iter().map(close_client));
+            closes.with_subscriber(NoSubscriber::new()).await;
             result
         });
         // A pending name resolution must not delay the exit.

@@ -10,7 +10,6 @@ use varve_net::{
 };
 use varve_proto::MetadataServerId;
 
-use crate::replication::is_refusing;
 use crate::setup::create_entry;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -54,16 +53,11 @@ async fn check_file_is_current(path: &Path, config: &ClusterConfig) -> anyhow::R
     // Addresses come from one server's memory. All servers report a count, and it is durable.
     let statuses = connector.create_client(ClientOptions::default()).get_cluster_status().await;
     let status_count = statuses.len();
-    if statuses.iter().all(Result::is_err) {
-        let servers = (0..).map(MetadataServerId).zip(&config.metadata_servers);
-        for (server, _) in servers.filter(|(_, entry)| !entry.is_removed) {
-            ensure!(
-                is_refusing(config, server).await,
-                "cannot check that {} is current: no shard responds, and metadata server {server} is not known to be stopped",
-                path.display()
-            );
-        }
-    }
+    ensure!(
+        statuses.iter().any(Result::is_ok),
+        "cannot check that {} is current, because no shard responds: start the cluster first",
+        path.display()
+    );
     ensure!(
         config.replica_count == 1
             || *running != *config

@@ -15,8 +15,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, bail, ensure};
-use rustix::fs::{Mode, OFlags, open};
+use rustix::fs::{CWD, Mode, OFlags, open};
 use serde::Serialize;
+use varve_client::proxy::read_file_identity;
 use varve_client::{Client, Error, Symlinks};
 use varve_cluster::{MountTableEntry, read_visible_mounts};
 use varve_proto::{Errno, FileKind, Node};
@@ -63,9 +64,15 @@ impl fmt::Display for Operand {
 /// Without operands, adds `.` if the working directory is in a mount, and otherwise `/`.
 pub(crate) fn apply_default_operand(operands: &mut Vec<Operand>) -> anyhow::Result<()> {
     if operands.is_empty() {
-        let directory = std::env::current_dir().unwrap_or_default();
-        let is_mounted = find_containing_mount(&read_visible_mounts()?, &directory)
-            .is_some_and(|mount| mount.config_path.is_some());
+        let mounts = read_visible_mounts()?;
+        let is_mounted = match std::env::current_dir() {
+            Ok(directory) => find_containing_mount(&mounts, &directory)
+                .is_some_and(|mount| mount.config_path.is_some()),
+            // It is removed. If it gives no answer either, `.` reports that.
+            Err(_) => read_file_identity(CWD, Path::new("")).map_or(true, |status| {
+                mounts.iter().any(|it| it.id == status.stx_mnt_id && it.config_path.is_some())
+            }),
+        };
         operands.push(OsString::from(if is_mounted { "." } else { "/" }).into());
     }
     Ok(())

@@ -156,6 +156,18 @@ fn grow_refuses_an_outdated_file_after_the_revocation_of_the_shared_credentials(
 }
 
 #[test]
+fn grow_refuses_an_outdated_file_while_the_cluster_is_stopped() {
+    let cluster = TestCluster::start(VARVE, 1, 1);
+    let old_config = cluster.load_config().unwrap();
+    cluster.grow_cluster(1, 2).unwrap();
+    cluster.stop_all().unwrap();
+    old_config.save_file(&cluster.get_config_path()).unwrap();
+    (cluster.run_command(["grow", "--data-servers", "127.0.0.1:1"]))
+        .expect_failure(1, &["start the cluster first"]);
+    assert_eq!(cluster.load_config().unwrap(), old_config);
+}
+
+#[test]
 fn running_client_stores_new_files_on_an_added_data_server() {
     let (cluster, runtime) = (TestCluster::start(VARVE, 1, 1), Runtime::new().unwrap());
     let [writer, reader] = [(); 2].map(|()| create_client(&runtime, &cluster.get_config_path()));

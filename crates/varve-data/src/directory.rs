@@ -18,7 +18,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use varve_log::server_directory::{
-    create_empty_directory, create_file, lock_directory, sync_directory,
+    create_empty_directory, create_file, lock_empty_directory, sync_directory,
 };
 use varve_log::{DirectoryStorage, LogHeader, format_log};
 use varve_net::{ClusterConfig, ClusterId};
@@ -118,8 +118,7 @@ fn create_files(
     server: DataServerId,
     directory: &Path,
 ) -> anyhow::Result<()> {
-    create_empty_directory(directory)?;
-    let _lock = lock_directory(directory)?;
+    let _lock = lock_empty_directory(directory)?;
     for name in [OBJECTS_DIRECTORY_NAME, JOURNAL_DIRECTORY_NAME] {
         create_empty_directory(&directory.join(name))?;
     }

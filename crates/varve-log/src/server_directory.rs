@@ -35,6 +35,15 @@ pub fn create_empty_directory(path: &Path) -> io::Result<()> {
     sync_directory(&path.join(".."))
 }
 
+/// Like [`create_empty_directory`], and keeps `path` empty for the caller until the returned file is dropped.
+pub fn lock_empty_directory(path: &Path) -> io::Result<File> {
+    create_empty_directory(path)?;
+    let lock = lock_directory(path)?;
+    // The previous holder of the lock may have filled it.
+    create_empty_directory(path)?;
+    Ok(lock)
+}
+
 /// Durably creates the file `name`, which must not exist, in `directory`.
 pub fn create_file(directory: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
     let path = directory.join(name);
@@ -89,6 +98,24 @@ pub fn lock_directory(path: &Path) -> io::Result<File> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn directory_that_is_filled_during_the_wait_for_its_lock_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let lock = lock_empty_directory(path).unwrap();
+        fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+        std::thread::scope(|scope| {
+            let second_format = scope.spawn(|| lock_empty_directory(path));
+            // It restores the mode after it has found the directory empty.
+            while path.metadata().unwrap().permissions().mode() & 0o777 != PRIVATE_MODE {
+                std::thread::yield_now();
+            }
+            create_file(path, "identity.toml", b"").unwrap();
+            drop(lock);
+            second_format.join().unwrap().unwrap_err();
+        });
+    }
 
     #[test]
     fn negative_count_of_free_blocks_means_a_full_volume() {

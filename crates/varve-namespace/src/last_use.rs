@@ -67,6 +67,10 @@ impl Inode {
     fn is_unused(&self, since: Timestamp) -> bool {
         self.kind == FileKind::Regular && self.link_count > 0 && self.get_last_use() < since
     }
+
+    fn is_purgeable(&self, since: Timestamp) -> bool {
+        self.is_unused(since) && self.check_mutable().is_ok()
+    }
 }
 
 impl Namespace {
@@ -176,7 +180,7 @@ impl Namespace {
             let id = node.get_inode();
             let flag = match node {
                 Node::File(_) => (self.cache.find_unwritten_value(InodeKey(id)))
-                    .map(|inode| inode.is_some_and(|it| it.is_unused(since))),
+                    .map(|inode| inode.is_some_and(|it| it.is_purgeable(since))),
                 Node::Directory(_) => (self.cache.find_unwritten_value(StripeKey(id)))
                     .map(|stripe| stripe.is_some_and(|it| it.move_time < since)),
             };
@@ -211,7 +215,7 @@ impl UnusedSelection {
             let (is_directory, _, index) = reads[key_index];
             let flag = match is_directory {
                 true => decode_stored_value::<Stripe>(value).map(|it| it.move_time < since),
-                false => decode_stored_value::<Inode>(value).map(|it| it.is_unused(since)),
+                false => decode_stored_value::<Inode>(value).map(|it| it.is_purgeable(since)),
             };
             flags[index] = flag.map_err(|error| create_decode_error(keys[key_index], error))?;
             Ok(())

@@ -296,10 +296,11 @@ impl<'a> Walk<'a> {
         self.check_same_directory(&mount.mount_point)
     }
 
-    /// Fails as the kernel would at a `..` that follows a file or a missing name.
+    /// Fails as the kernel would at a `..` that follows a file, a missing name or an unsearchable directory.
     async fn check_directory(&self) -> Result<(), Error> {
         if let Some(path) = &self.get_level().cluster_path {
             path.resolve_directory(self.client).await?;
+            path.join_name(b"..").resolve_directory(self.client).await?;
         }
         Ok(())
     }

@@ -101,11 +101,20 @@ impl Purger {
         parent: &Directory,
         batch: &[(usize, &Name)],
     ) -> Result<(), Error> {
+        self.check_dry_removal(client, parent).await?;
         if !self.is_dry_run {
             parent.remove_files(client, batch, Some(self.selector.criteria.since)).await?;
         }
         self.record_removals(parent, batch.iter().map(|(_, name)| name.as_bytes()));
         Ok(())
+    }
+
+    /// Gives a dry run the error of a removal of, or from, an immutable `directory`.
+    async fn check_dry_removal(&self, client: &Client, directory: &Directory) -> Result<(), Error> {
+        match self.is_dry_run && client.is_immutable(Node::Directory(directory.handle)).await? {
+            true => Err(Errno::EPERM.into()),
+            false => Ok(()),
+        }
     }
 
     /// Removes the files among `entries` whose verdict is `Unused`, and corrects those verdicts.
@@ -222,6 +231,8 @@ impl Visitor for Purger {
             Ok(false) | Err(Error::Errno(Errno::ENOTEMPTY | Errno::ESTALE)) => return Ok(false),
             result => result?,
         };
+        self.check_dry_removal(client, parent).await?;
+        self.check_dry_removal(client, directory).await?;
         self.record_removals(parent, [&[name.as_bytes(), b"/"].concat()[..]].into_iter());
         Ok(true)
     }

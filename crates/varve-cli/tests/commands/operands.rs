@@ -122,6 +122,25 @@ fn moved_working_directory_is_not_confused_with_its_successor() {
     assert_eq!(run_line(&cluster, "ls /project").expect_success(), "output\n");
 }
 
+#[test]
+fn removed_working_directory_is_not_taken_for_the_root() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    let run_in_removed_directory = |directory: PathBuf, subcommand| {
+        fs::create_dir(&directory).unwrap();
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"rmdir "$PWD" && exec "$0" "$1""#, PROGRAM, subcommand]);
+        command.env("VARVE_CONFIG", cluster.get_config_path());
+        CommandOutput::capture(command.current_dir(directory))
+    };
+    for subcommand in ["ls", "du"] {
+        let output = run_in_removed_directory(mount.join("removed"), subcommand);
+        output.expect_failure(1, &["the working directory has no path"]);
+        assert_eq!(output.stdout, "");
+    }
+    let output = run_in_removed_directory(cluster.get_scratch_path("local"), "ls");
+    assert_eq!(sort_lines(&output.expect_success()), ["output", "project"]);
+}
+
 /// Returns whether the process `pid` has a TCP connection to `port`.
 fn has_connection(pid: u32, port: &str) -> bool {
     let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();

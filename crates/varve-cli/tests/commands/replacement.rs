@@ -182,3 +182,14 @@ fn parents_of_a_directory_are_made_at_most_once_with_a_request_file() {
     run_line(&cluster, &line).expect_failure(1, &["ENOENT"]);
     assert_eq!(run_line(&cluster, "ls /").expect_success(), "archive\n");
 }
+
+#[test]
+fn copy_beyond_a_quota_reports_only_that() {
+    let cluster = TestCluster::start(PROGRAM, 1, 1);
+    let source = cluster.get_scratch_path("source");
+    fs::write(&source, vec![1; 40 << 20]).unwrap();
+    let run_as_root = |line: &str| CommandOutput::capture(&mut create_root_command(&cluster, line));
+    run_as_root("quota set --user 0 --bytes 10M").expect_success();
+    let output = run_as_root(&format!("cp {} varve:/copy", source.display()));
+    assert_eq!(output.stderr, "varve: varve:/copy: Disk quota exceeded (EDQUOT)\n");
+}

@@ -52,6 +52,27 @@ fn purge_removes_what_its_dry_run_lists_and_the_directories_that_it_empties() {
 }
 
 #[test]
+fn dry_run_lists_nothing_that_an_immutable_flag_protects() {
+    let cluster = TestCluster::start(PROGRAM, 3, 1);
+    let run_as_root = |line: &str| CommandOutput::capture(&mut create_root_command(&cluster, line));
+    run_lines(
+        &cluster,
+        &[
+            "mkdir -p /scratch/a /scratch/sealed/inner",
+            "touch /scratch/a/kept /scratch/a/old /scratch/sealed/kept /scratch/sealed/inner/old",
+        ],
+    );
+    run_as_root("chattr +i /scratch/a/kept /scratch/sealed").expect_success();
+    for line in [&format!("{PURGE_LINE} --dry-run"), PURGE_LINE] {
+        let output = run_line(&cluster, line);
+        output.expect_failure(1, &["sealed/kept': Operation not permitted"]);
+        assert!(!output.stderr.contains("a/kept"), "{}", output.stderr);
+        let expected = ["a/old", "sealed/inner/old"].map(|path| format!("varve:/scratch/{path}"));
+        assert_eq!(sort_lines(&output.stdout), expected, "{line}");
+    }
+}
+
+#[test]
 fn purge_empties_large_and_many_directories() {
     let cluster = TestCluster::start(PROGRAM, 3, 1);
     run_lines(&cluster, &["mkdir /scratch", "mkdir --stripe-count 3 /scratch/wide"]);

@@ -21,6 +21,9 @@ fn init_and_grow_take_a_domain_after_each_address() {
         &address(0, "@rack-1"),
         &address(1, ""),
     ]);
+    let servers = cluster.list_servers().unwrap();
+    servers.iter().for_each(|server| cluster.format_server(*server).unwrap());
+    cluster.start_all().unwrap();
     cluster
         .run_command(["grow", "--data-servers", &address(2, "@")])
         .expect_failure(1, &["failure domain \"\" is not"]);

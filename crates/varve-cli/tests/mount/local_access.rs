@@ -201,6 +201,19 @@ fn relative_operand_needs_no_search_permission_above_it() {
 }
 
 #[test]
+fn parent_of_an_unsearchable_directory_is_not_reached_through_it() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let program = env!("CARGO_BIN_EXE_varve");
+    mounts.run_script(&format!(
+        r#"install {program} "$LOCAL"; mkdir -m 777 shared; mkdir -m 700 shared/private; touch shared/file"#
+    ));
+    for line in ["rm shared/private/../file", "ls shared/private/.."] {
+        expect_denial(&mounts, NON_MEMBER, &format!("$LOCAL/varve {line}"), "Permission denied");
+    }
+    mounts.run_script("$LOCAL/varve rm shared/private/../file");
+}
+
+#[test]
 fn command_is_retryable_while_its_mount_has_crashed() {
     let Some(mounts) = start_accessible_mounts() else { return };
     let script = format!(
