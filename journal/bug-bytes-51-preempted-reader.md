@@ -80,4 +80,10 @@ So both together are right in the model, and no `read` failed or hung. They were
 - Each write on a node that has the file open for reading would need the exclusive lease. One `tail -f` beside an appender would end the write-sharing of a log at each record.
 - A real mount sees the end of an admitted read only by polling its thread, and such a read can be waiting for a page fault on another file.
 
-The triage's proposal for the unknown thread was not tried.
+## The unknown thread
+
+One more proposal was examined by reading, and not built: evict the last page with `POSIX_FADV_DONTNEED`, which spares a page that a reader has, and wait for the runnable threads of the openers' cgroups only if that fails.
+
+- The call reports no result, and an absent page proves nothing. The kernel drops referenced pages by itself, before a local write sends its request and after each reply with a new time.
+  So each append beside a reader on the same node would wait for the whole cgroup, which takes 10 to 20 ms if any of its threads computes.
+- A descriptor also leaves its cgroup, with a moved process or over a socket.

@@ -18,3 +18,13 @@ A `stat` during the call can see the larger size, and a read on the same node it
 **Tests.** `holes::refused_allocation_changes_nothing`, and `holes::allocation_takes_space_until_it_is_punched`. That one relied on the bug to fill the disks, and now fills them with writes.
 
 **Cost.** One request for the allowance instead of one for each 64 MiB.
+
+## The modification time after `ENOSPC` (open)
+
+ext4 changes it too. On a loop device of 32 MiB under Linux 7.3, a `posix_fallocate` of 1 GiB gave `ENOSPC`, set the time to the present, and also left a size of 25 MB.
+Two fixes were considered by reading, and neither was built:
+
+| Option | Problem |
+|---|---|
+| `UndoExtension` restores the earlier time | Another node's `utimes` needs no lease, and the next batch erases its trace (`time_floor`). The rollback would then undo a call that has succeeded |
+| The batches carry no time, and a last change sets it | A crash or timeout leaves a larger file with its old time, which `make` and incremental copies would miss |

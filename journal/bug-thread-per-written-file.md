@@ -16,6 +16,6 @@ Such a call waits for a running request or system call, so those bound the furth
 | Reads of callers' memory and state, walks after a move | One for each running request or moved directory |
 | Path hints | They have 16 permits of their own |
 
-**Tests.** `many_files::*`, and `blocked_calls_return_their_permits`. The tester's scripts give 47 threads, and no error in 1,444 calls.
+**Tests.** `many_files::*`, and `blocked_calls_return_their_permits`. The tester's scripts give 47 threads, and no error in 1,444 calls. With 10,000 files, the mount had at most 45 threads and 59 descriptors.
 
 **Cost.** A semaphore and a timer for each such call. If 16 calls block together, the next waits 5 ms. In the tester's script the mount made 260,000 writes in 15 CPU seconds instead of 54,000 in 35, in one run each on a loaded machine.

@@ -255,3 +255,6 @@ They now require the right result. `access_to_a_directory_is_granted_without_ker
 ### `grow` in `placement.rs`'s test of failure domains
 
 It grew a cluster that had never started, which [`grow` now refuses](bug-small-command-errors.md). The test starts the cluster first. Its assertions are the same.
+### `ETXTBSY` across nodes
+
+`running_program_is_protected_only_on_its_own_mount` asserted [the defect](bug-running-program-is-overwritten.md). `running_programs::another_mount_changes_a_program_only_after_its_exit` replaces it, and also checks the refusal on the program's own mount.

@@ -22,7 +22,7 @@ and the cases that only cost time, as of 184bbd76.
 | Has no notification that lowers a size | The mount calls `statx` on itself. After it has been detached, it can do so only if its type is `fuseblk`, or if it runs as root and has had an open file ever since. Otherwise the kernel learns of other nodes' truncations only from programs' own `stat` and `lseek`, and `sendfile`, page faults and older descriptors' reads in the last page of such a file may give `EIO` |
 | Discards each lower size during a truncation | A truncation gives `EINTR`, and changes nothing, if a read needs such a size because another node's truncation has just overtaken a write on this node. Repeat the call |
 | Splits writes after 256 pages or buffers (`fs.fuse.max_pages_limit`), and omits a call's own flags | Only an append is atomic beyond that. It returns a short count if another node writes while its buffer's page faults take over 4 s, or, with unknown flags, while a mount that has the file open is slow to confirm it. See also unknown flags |
-| Protects a running program only on its own node | Another node can overwrite it |
+| Protects a running program only on its own node | The file's shard [protects it from the others](bug-running-program-is-overwritten.md) |
 | Checks `access`, watches, FIFOs and sockets by itself | The mount applies root squash to them, but not to a directory if it cannot read kernel stacks. With `io_uring` or `openat2`, squashed root opens a FIFO only if it may both read and write it |
 | Discards a reply that another has overtaken | After a change of a directory's permissions, the mount looks it up itself before the next check. If it cannot, as when it is detached or covered, a check that overlaps other calls on that directory may use the old permissions. After an outage, that check gives `ESTALE` instead, and the kernel repeats its path walk once |
 | Implements FIFOs, sockets, `inotify` and locks on directories by itself | They act within one mount |

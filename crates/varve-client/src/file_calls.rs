@@ -134,6 +134,13 @@ impl Client {
         self.get_data_service()?.watch_contents(self, inode).await
     }
 
+    /// Gives `ETXTBSY` if this client has `inode` open for execution. It precedes an open for writing that
+    /// a mount's kernel does not see.
+    #[doc(hidden)]
+    pub async fn check_own_executions(&self, inode: InodeId) -> Result<(), Error> {
+        self.get_data_service()?.check_own_executions(inode).await
+    }
+
     /// Commits this client's buffered writes to `inode`, if there are any.
     pub async fn sync_file(&self, inode: InodeId) -> Result<(), Error> {
         self.get_data_service()?.sync_file(self, inode).await

@@ -5,8 +5,8 @@
 
 use varve_namespace::{Namespace, ReadError, get_entry_lock, get_inode_lock, get_position_lock};
 use varve_proto::{
-    Attributes, ClientId, Credentials, DirectoryHandle, Errno, FileHandle, FileKind, LeaseScope,
-    MonotonicTime, Name, Node, Query, QueryOutput, Refusal, ShardId, ShardMessage,
+    Attributes, ClientId, Credentials, DirectoryHandle, Errno, FileHandle, FileHold, FileKind,
+    LeaseScope, MonotonicTime, Name, Node, Query, QueryOutput, Refusal, ShardId, ShardMessage,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockMode, LockSet, SendPolicy, WaiterId};
@@ -323,7 +323,10 @@ impl Reads {
                 return answer_catalog_request(context, task, request);
             }
             // The shard's next leader must have the subscriptions.
-            Ok(QueryStep::Done(output)) if let Query::SetSubscriptions { .. } = task.query => {
+            Ok(QueryStep::Done(output))
+                if let Query::SetSubscriptions { .. }
+                | Query::HoldFile { hold: FileHold::Claim(..), .. } = task.query =>
+            {
                 return task.send_result(context, Ok(output), SendPolicy::AfterSync);
             }
             Ok(QueryStep::Done(QueryOutput::FileUse(file_use))) => {
@@ -424,6 +427,12 @@ impl Reads {
                 crate::purge::record_renewal(context, inodes);
                 self.recalls.resend_notices(context, *holder);
                 QueryOutput::Done
+            }
+            &Query::HoldFile { inode, holder, hold: FileHold::Claim(claim, action) } => {
+                let (origin, key) = (task.origin, (inode, holder));
+                let output =
+                    self.subscriptions.run_claim_action(context, origin, key, claim, action);
+                return Ok(output?.map_or(QueryStep::Delegated, QueryStep::Done));
             }
             Query::HoldFile { inode, holder, hold } => {
                 context.database.namespace.hold_file(*inode, *holder, *hold)?

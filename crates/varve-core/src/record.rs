@@ -159,4 +159,11 @@ pub enum LogRecord {
     ClockHistory(crate::ClockHistory),
     /// Since version 6. The quota that writers may use without asking.
     QuotaReservations(varve_namespace::ReservationRecord),
+    /// Since version 6. The start or the end of the `claim` of `client`, which subscribes to `inode`.
+    FileClaim {
+        client: ClientId,
+        inode: varve_proto::InodeId,
+        claim: varve_proto::FileClaim,
+        is_added: bool,
+    },
 }

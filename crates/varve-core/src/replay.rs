@@ -222,6 +222,9 @@ impl Replay {
             LogRecord::Subscriptions { client, inodes, is_added } => {
                 self.context.subscription_log.apply_record(client, &inodes, is_added)
             }
+            LogRecord::FileClaim { client, inode, claim, is_added } => {
+                self.context.subscription_log.apply_claim((inode, client), claim, is_added)
+            }
             LogRecord::RecordingStart(time) => database.namespace.recording_start = Some(time),
             LogRecord::ClockHistory(history) => self.context.clock_recorder.history = history,
             LogRecord::Usage(record) => database.namespace.usage.load_record(record),

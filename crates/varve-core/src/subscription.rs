@@ -15,6 +15,7 @@
 //! same way, for directories too. A mount subscribes to one that stays open for 0.1 s. Until then it
 //! confirms no revocation of the directory's lease without subscribing first.
 
+mod claims;
 mod log;
 mod subscriber;
 
@@ -25,8 +26,8 @@ use std::time::Duration;
 use varve_namespace::ReadError;
 use varve_proto::limits::add_drift_margin;
 use varve_proto::{
-    Change, ClientId, DataChange, FileGeneration, Holdings, InodeId, MinSize, QueryOutput,
-    SUBSCRIPTION_TERM, Sharing,
+    Change, ClientId, DataChange, FileClaim, FileGeneration, Holdings, InodeId, MinSize,
+    QueryOutput, SUBSCRIPTION_TERM, Sharing,
 };
 use varve_txn::{SendPolicy, WaiterId};
 
@@ -44,7 +45,15 @@ fn get_subscriber_keys(inode: InodeId) -> RangeInclusive<(InodeId, ClientId)> {
     (inode, ClientId(0))..=(inode, ClientId(!0))
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PublicationKind {
+    Change,
+    /// It waits only for the holders of the claims that conflict with this one.
+    Recall(FileClaim),
+}
+
 struct Publication {
+    kind: PublicationKind,
     /// `None` between `QueryOutput::PublicationPending` and the next query.
     origin: Option<Origin>,
     publisher: ClientId,
@@ -109,7 +118,9 @@ impl Subscriptions {
                 for (key, publication) in
                     self.publications.range_mut((inode, 0)..=(inode, u64::MAX))
                 {
-                    if publication.publisher != holder {
+                    if publication.publisher != holder
+                        && publication.kind == PublicationKind::Change
+                    {
                         publication.pending_holders.insert(holder);
                         subscriber.require_confirmation(context, key.1, None);
                     }
@@ -140,8 +151,47 @@ impl Subscriptions {
         context.subscription_log.append_record(&mut context.outbox, holder, removed_inodes, false);
     }
 
-    /// Answers `Query::PublishChange`. A `pending_tag` of an earlier leader can match only a later
-    /// publication of the same client, which covers its change too.
+    /// Returns false unless `pending_tag` is that of a publication. A tag of an earlier leader can match only
+    /// a later publication of the same client and `kind`, which covers the earlier one too.
+    fn continue_publication(
+        &mut self,
+        context: &mut Context,
+        origin: Origin,
+        (inode, publisher): (InodeId, ClientId),
+        kind: PublicationKind,
+        pending_tag: Option<u64>,
+    ) -> bool {
+        if let Some(tag) = pending_tag
+            && let Some(publication) = self.publications.get_mut(&(inode, tag))
+            && (publication.publisher, publication.kind) == (publisher, kind)
+            && publication.origin.is_none()
+        {
+            publication.origin = Some(origin);
+            publication.deadline = compute_report_deadline(context);
+            self.resume_publication(context, (inode, tag));
+            return true;
+        }
+        false
+    }
+
+    /// Each of `pending_holders` must confirm the notice `tag`.
+    fn start_publication(
+        &mut self,
+        context: &mut Context,
+        origin: Origin,
+        (inode, publisher): (InodeId, ClientId),
+        kind: PublicationKind,
+        tag: u64,
+        pending_holders: BTreeSet<ClientId>,
+    ) {
+        let (origin, deadline) = (Some(origin), compute_report_deadline(context));
+        let publication =
+            Publication { kind, origin, publisher, pending_holders, deadline, timer: None };
+        self.publications.insert((inode, tag), publication);
+        self.resume_publication(context, (inode, tag));
+    }
+
+    /// Answers `Query::PublishChange`.
     pub(crate) fn publish_change(
         &mut self,
         context: &mut Context,
@@ -149,14 +199,8 @@ impl Subscriptions {
         (inode, publisher, min_size): (InodeId, ClientId, Option<MinSize>),
         pending_tag: Option<u64>,
     ) -> Result<(), ReadError> {
-        let deadline = compute_report_deadline(context);
-        if let Some(tag) = pending_tag
-            && let Some(publication) = self.publications.get_mut(&(inode, tag))
-            && publication.publisher == publisher
-            && publication.origin.is_none()
-        {
-            (publication.origin, publication.deadline) = (Some(origin), deadline);
-            self.resume_publication(context, (inode, tag));
+        let (key, kind) = ((inode, publisher), PublicationKind::Change);
+        if self.continue_publication(context, origin, key, kind, pending_tag) {
             return Ok(());
         }
         let data = match context.database.namespace.get_inode_by_id(inode) {
@@ -183,10 +227,7 @@ impl Subscriptions {
                 pending_holders.insert(holder);
             }
         }
-        let origin = Some(origin);
-        let publication = Publication { origin, publisher, pending_holders, deadline, timer: None };
-        self.publications.insert((inode, tag), publication);
-        self.resume_publication(context, (inode, tag));
+        self.start_publication(context, origin, key, kind, tag, pending_holders);
         Ok(())
     }
 

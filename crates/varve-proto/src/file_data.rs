@@ -279,7 +279,7 @@ impl FileIntent {
     }
 }
 
-/// What a running call asks the file's owner shard to wait for. The owner shard does not store it durably.
+/// What a running call asks the file's owner shard to wait for. The owner shard stores only a claim durably.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileHold {
     /// Extends the sender's pending append, which waits for `server`, by one open lease term. Gives
@@ -290,6 +290,8 @@ pub enum FileHold {
     DeferTruncations { duration: Duration, is_truncation: bool },
     /// From version 6 on. Holds nothing, and returns `StalledAppends`.
     ListStalledAppends,
+    /// From version 6 on.
+    Claim(crate::FileClaim, crate::ClaimAction),
 }
 
 /// The reply to `Query::UseFile`.

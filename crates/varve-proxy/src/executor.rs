@@ -174,6 +174,9 @@ impl<'a> Executor<'a> {
                     client.get_file_state(file.inode, ACCESS_EXECUTE).await?;
                     options = OpenOptions { read: true, execute: false, ..options };
                 }
+                if options.write || options.truncate {
+                    client.check_own_executions(file.inode).await?;
+                }
                 let write_guard =
                     self.files.begin_write(client, file.inode, options.truncate).await?;
                 let open = async {

@@ -35,18 +35,6 @@ print({os.lseek(descriptor, 0, os.SEEK_CUR) for descriptor in descriptors} == {1
 }
 
 #[test]
-fn running_program_is_protected_only_on_its_own_mount() {
-    let script = r#"
-import shutil, subprocess
-subprocess.run(["cp", shutil.which("cat"), f"{SECOND}/cat"], check=True)
-with subprocess.Popen([f"{FIRST}/cat"], stdin=subprocess.PIPE):
-    print(*(capture_errno(os.open, f"{root}/cat", os.O_WRONLY) for root in (FIRST, SECOND)))
-"#;
-    let Some(mounts) = MountedCluster::start() else { return };
-    assert_eq!(mounts.run_race(script), "ETXTBSY ok\n");
-}
-
-#[test]
 fn only_statx_without_synchronization_returns_placeholder_times() {
     let script = r#"
 import subprocess

@@ -56,6 +56,7 @@ mod request_order;
 mod resized_reads;
 mod restarts;
 mod root_squash;
+mod running_programs;
 mod small_disks;
 mod snapshots;
 mod socket_calls;

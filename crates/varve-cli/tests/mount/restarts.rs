@@ -360,3 +360,21 @@ assert read_file(f"{SECOND}/log") == b"".join(b"%08d" % value for value in range
 "#,
     );
 }
+
+#[test]
+fn restart_keeps_the_claims_in_use_and_releases_the_others() {
+    let script = r#"
+mount_cluster()
+reader = os.open("cat", os.O_RDONLY)
+with start_program(PATH):
+    restart_mount()
+    assert get_errno_name(open_program, SECOND) == "ETXTBSY"
+restart_mount()
+open_program(SECOND)
+with open("cat", "r+b"):
+    restart_mount()
+    assert get_errno_name(start_program, SECOND) == "ETXTBSY"
+start_program(SECOND).communicate()
+"#;
+    run_script(&[crate::running_programs::PROGRAM_SCRIPT, script].concat());
+}

@@ -451,7 +451,11 @@ impl<'a> CacheReader<'a> {
                 if extension.is_immutable && access & varve_proto::ACCESS_WRITE != 0 {
                     return Err(Errno::EPERM.into());
                 }
-                get_file_control(file).check_access(caller, *access)?;
+                let control = get_file_control(file);
+                let (access, claim_result) =
+                    varve_proto::split_file_access(*access, control.permissions.mode);
+                control.check_access(caller, access)?;
+                claim_result?;
                 QueryOutput::FileState(Box::new(state.clone()))
             }
             _ => return Err(Miss),

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{ClientId, Credentials, InodeId, MonotonicTime};
+use varve_proto::{ClientId, Credentials, FileClaim, InodeId, MonotonicTime};
 
 use super::lock::LockOwners;
 use super::open_file::OpenFile;
@@ -68,6 +68,8 @@ struct SavedFile {
     number: u64,
     initial_loss_count: u64,
     reported_loss_count: u64,
+    #[serde(default)]
+    has_claim: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,6 +111,7 @@ impl Client {
                 number: file.number,
                 initial_loss_count: file.initial_loss_count,
                 reported_loss_count: file.reported_loss_count.load(Relaxed),
+                has_claim: file.claim.is_some(),
             });
         }
         if service.list_files().iter().any(|it| !inode_indexes.contains_key(&Arc::as_ptr(it))) {
@@ -166,7 +169,10 @@ impl Client {
         service
             .insert_files(self, inodes.iter().filter(|it| !it.state.lock().open_lease.is_stale()));
         let restore_file = |file: SavedFile| {
+            let claim = if file.options.execute { FileClaim::Execute } else { FileClaim::Write };
+            let add_claim = || service.add_claim(self, inodes[file.inode_index].inode, claim);
             File::new(InProcessFile {
+                claim: (file.has_claim || file.options.execute).then(add_claim),
                 client: self.with_credentials(file.credentials),
                 shared: inodes[file.inode_index].clone(),
                 options: file.options,
@@ -194,6 +200,7 @@ impl Client {
         let subscription = service.add_subscription(self, inode);
         // The owner shard may have it, so its end needs a request.
         service.start_subscription(inode);
+        service.subscriptions.assume_claims(inode);
         service.subscriptions.assume_size_only(inode, service.allocate_sequence());
         Ok(subscription)
     }

@@ -86,6 +86,7 @@ pub(crate) struct InProcessFile {
     reported_loss_count: AtomicU64,
     read_pattern: Mutex<ReadPattern>,
     open_time: varve_proto::MonotonicTime,
+    claim: Option<subscription::ClaimGuard>,
 }
 
 impl Drop for InProcessFile {
@@ -119,6 +120,7 @@ impl InProcessFile {
             initial_loss_count,
             reported_loss_count,
             read_pattern: Mutex::default(),
+            claim: None,
         }
     }
 
@@ -328,6 +330,7 @@ impl FileBackend for InProcessFile {
 
     async fn close(mut self: Box<Self>) -> Result<(), Error> {
         self.stop_writing();
+        self.claim = None;
         let lock_release = self.get_file_locks().release_file_locks();
         self.flush().await?;
         lock_release.await?;

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use varve_proto::{
-    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, ContentState,
-    DataChange, DataPolicy, DirectoryHandle, Errno, FileGeneration, FileHandle, FileKind,
-    FileState, LayoutProposal, MonotonicTime, Name, NewFile, Node,
+    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WITHOUT_CLAIM, ACCESS_WRITE, Attributes, Change,
+    ChangeOutput, ContentState, DataChange, DataPolicy, DirectoryHandle, Errno, FileClaim,
+    FileGeneration, FileHandle, FileKind, FileState, LayoutProposal, MonotonicTime, Name, NewFile,
+    Node,
 };
 
 use super::InProcessFile;
@@ -14,6 +15,7 @@ use super::open_file::OpenFile;
 use super::protocol::owner_shard::OwnerShard;
 use super::protocol::placement::choose_layout;
 use super::state::LeasePeriod;
+use super::subscription::ClaimGuard;
 use crate::{Client, Error};
 
 /// How a file is opened.
@@ -46,7 +48,7 @@ pub(crate) async fn open_file(
     options: OpenOptions,
     link_time: Option<MonotonicTime>,
 ) -> Result<InProcessFile, Error> {
-    let shared = open_inode(client, file, options.get_access(), link_time).await?;
+    let (shared, claim) = open_and_claim(client, file, options.get_access(), link_time).await?;
     if options.write {
         let data = shared.get_data();
         let servers = data.layout.list_copies().map(|(_, copy)| copy.server);
@@ -56,11 +58,12 @@ pub(crate) async fn open_file(
         // A mount's caller holds no kernel lock in `open`, but would in its first `write`.
         Box::pin(shared.wait_for_unresponsive_holder(client)).await?;
     }
-    let file = InProcessFile::new(client.clone(), shared, options);
+    let mut file = InProcessFile::new(client.clone(), shared, options);
     if options.truncate {
         Box::pin(file.shared.truncate_file(client, 0)).await?;
         file.shared.finish_change(client).await?;
     }
+    file.claim = claim.filter(|_| options.write || options.execute);
     Ok(file)
 }
 
@@ -70,9 +73,29 @@ pub(crate) async fn truncate_file(
     file: FileHandle,
     size: u64,
 ) -> Result<(), Error> {
-    let file = open_inode(client, file, ACCESS_WRITE, None).await?;
+    let (file, _claim) = open_and_claim(client, file, ACCESS_WRITE, None).await?;
     file.truncate_file(client, size).await?;
     file.finish_change(client).await
+}
+
+/// Also acquires the claim that `access` needs.
+async fn open_and_claim(
+    client: &Client,
+    file: FileHandle,
+    access: u16,
+    link_time: Option<MonotonicTime>,
+) -> Result<(Arc<OpenFile>, Option<ClaimGuard>), Error> {
+    let may_need_claim = access & ACCESS_WRITE != 0 && client.get_active_version() >= 6;
+    let first_access = access | (ACCESS_WITHOUT_CLAIM * u16::from(may_need_claim));
+    let (shared, claim) = match open_inode(client, file, first_access, link_time).await {
+        Err(error) if error == Errno::ETXTBSY => {
+            (Box::pin(open_inode(client, file, access, link_time)).await?, FileClaim::Write)
+        }
+        Ok(shared) if access == ACCESS_EXECUTE => (shared, FileClaim::Execute),
+        result => return Ok((result?, None)),
+    };
+    let guard = Box::pin(shared.acquire_claim(client, claim)).await?;
+    Ok((shared, guard))
 }
 
 async fn open_inode(

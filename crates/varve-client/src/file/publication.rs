@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use varve_proto::{InodeId, MinSize, Query, QueryOutput, ShardId};
+use varve_proto::{InodeId, Query, QueryOutput, ShardId};
 
 use super::protocol::owner_shard::OwnerShard;
 use super::service::DataService;
@@ -17,17 +17,16 @@ pub(crate) enum ChangeKind {
     Owner,
 }
 
-/// Returns whether the file has a subscriber other than this client.
-async fn wait_for_subscribers(
+/// Runs a publication, whose query `create_query` returns for its pending tag. Returns whether the file has
+/// a subscriber other than this client.
+pub(super) async fn wait_for_confirmations(
     owner_shard: OwnerShard<'_>,
-    min_size: Option<MinSize>,
+    create_query: impl Fn(Option<u64>) -> Query,
 ) -> Result<bool, Error> {
-    let OwnerShard { client, inode, .. } = owner_shard;
+    let client = owner_shard.client;
     let (deadline, mut pending_tag) = (client.compute_deadline(), None);
     loop {
-        let query =
-            Query::PublishChange { inode, holder: owner_shard.get_holder(), min_size, pending_tag };
-        let result = client.query_until(query, deadline).await;
+        let result = client.query_until(create_query(pending_tag), deadline).await;
         if pending_tag.is_some() && result.is_err() {
             owner_shard.check_deadline(deadline)?;
         }
@@ -73,7 +72,10 @@ impl DataService {
         };
         let min_size = min_size.filter(|_| kind == ChangeKind::Contents);
         let owner_shard = OwnerShard { client, engine: &self.engine, inode };
-        let result = wait_for_subscribers(owner_shard, min_size).await;
+        let holder = owner_shard.get_holder();
+        let create_query =
+            |pending_tag| Query::PublishChange { inode, holder, min_size, pending_tag };
+        let result = wait_for_confirmations(owner_shard, create_query).await;
         let result =
             result.map_err(|error| client.convert_late_error(inode.get_owner_shard(), error));
         if let (false, Some(file)) = (result?, file) {

@@ -4,6 +4,7 @@
 //! A new subscription waits for the owner shard's log, which two rules avoid. A file's creator subscribes
 //! only when its exclusive lease ends. The subscription of an unchanged file outlasts its close.
 
+mod claim;
 mod notice;
 mod table;
 
@@ -20,6 +21,7 @@ use varve_proto::{
     SUBSCRIPTION_TERM, ShardId, Sharing,
 };
 
+pub(super) use self::claim::ClaimGuard;
 pub use self::notice::{ChangeListener, ChangeOutcome, FileChange};
 use self::table::{Entry, ShardEntries, Status};
 use super::open_file::OpenFile;
@@ -62,6 +64,13 @@ impl Subscriptions {
     /// Notes that the owner shard may omit notices of overwrites until it gets a later `sequence`.
     pub(super) fn assume_size_only(&self, inode: InodeId, sequence: u64) {
         self.update_entry(inode, |entry| entry.size_only_sequence = Some(sequence));
+    }
+
+    /// Notes that the owner shard may have any claim of this client on `inode`.
+    pub(super) fn assume_claims(&self, inode: InodeId) {
+        self.update_entry(inode, |entry| {
+            entry.claims.iter_mut().for_each(|it| it.may_be_stored = true)
+        });
     }
 
     pub(super) fn list_closed_files(&self) -> Vec<InodeId> {
@@ -277,6 +286,7 @@ impl DataService {
                 && self.renew_subscriptions(&client, shard, |it| it != Status::Ending).await
             {
                 renewal_time = now + SUBSCRIPTION_TERM / 4;
+                self.renew_claims(&client, shard);
             }
             self.remove_subscriptions(&client, shard, now).await;
             {

@@ -40,6 +40,8 @@ struct Changes {
 #[derive(Default)]
 pub(super) struct Subscriber {
     pub(super) sequence: u64,
+    /// That of the latest `FileHold::Claim`.
+    pub(super) claim_sequence: u64,
     pub(super) expiry: Duration,
     changes: Option<Box<Changes>>,
 }

@@ -44,7 +44,9 @@ impl Namespace {
         if access & varve_proto::ACCESS_WRITE != 0 {
             inode.check_mutable()?;
         }
+        let (access, claim_result) = varve_proto::split_file_access(access, inode.permissions.mode);
         inode.check_access(caller, access)?;
+        claim_result?;
         let mut state = inode.get_file_state();
         if let Some(data) = &mut state.data {
             self.holds.remove_expired_appends(id, &mut data.lease.pending_appends);
@@ -83,6 +85,8 @@ impl Namespace {
                 );
                 Ok(QueryOutput::Done)
             }
+            // The shard answers it from its subscriptions.
+            FileHold::Claim(..) => Err(Errno::EINVAL.into()),
         }
     }
 

@@ -72,6 +72,7 @@ impl DataService {
                 }
             });
         }
+        self.release_unused_claims(client, inode).await;
         // On this connection, the owner shard sends no further notice before the answer.
         let query = Query::ConfirmChange { inode, holder: self.holder, tag, size_only_sequence };
         while client.query(query.clone()).await.is_err_and(|error| is_transient(&error)) {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio::sync::{Notify, OwnedSemaphorePermit};
-use varve_proto::{InodeId, MonotonicTime};
+use varve_proto::{FileClaim, InodeId, MonotonicTime};
+
+use super::claim::ClaimState;
 
 /// What the owner shard knows of a subscription.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -27,6 +29,10 @@ pub(super) struct Entry {
     pub(super) watch_count: u64,
     /// Held by the handler of a notice. A new connection may repeat one whose handler is running.
     pub(super) notice_order: Arc<tokio::sync::Mutex<()>>,
+    /// By `FileClaim`.
+    pub(super) claims: [ClaimState; 2],
+    /// Held during each query that changes a claim.
+    pub(super) claim_order: Arc<tokio::sync::Mutex<()>>,
     /// Counts the notices.
     pub(super) change_count: u64,
     /// A reply to a request with a lower sequence proves nothing, because a removal has followed it.
@@ -80,6 +86,7 @@ impl ShardEntries {
         let is_overdue = entry.retention_permit.take().is_some() && entry.end_time < now;
         if is_overdue || entry.status == Status::Ending {
             entry.status = Status::Sent;
+            entry.claims.iter_mut().for_each(|claim| claim.is_granted = false);
         }
         entry
     }
@@ -144,6 +151,15 @@ impl ShardEntries {
                 self.closed_entries.remove(&(entry.end_time, inode));
             }
         }
+    }
+
+    pub(super) fn list_executed_files(&self) -> Vec<InodeId> {
+        let is_executed = |entry: &Entry| entry.claims[FileClaim::Execute as usize].guard_count > 0;
+        self.entries
+            .iter()
+            .filter(|(_, entry)| is_executed(entry))
+            .map(|(inode, _)| *inode)
+            .collect()
     }
 
     /// Returns the subscriptions whose status `is_due`, for a request that adds or renews them.
