@@ -46,3 +46,24 @@ for mode in ("always", "default"):
     let Some(mounts) = MountedCluster::start() else { return };
     assert_eq!(mounts.run_race(script), "False\nTrue\n");
 }
+
+#[test]
+#[ignore = "its bug needs a race"]
+fn overlapping_writes_of_several_units_do_not_mix() {
+    let script = r#"
+WRITE_BYTES = 4 << 20
+write_file("file", bytes(WRITE_BYTES))
+def is_result_mixed():
+    calls = [start_process(write_durably, f"{root}/file", byte * WRITE_BYTES, 0) for root, byte in ((FIRST, b"a"), (SECOND, b"b"))]
+    for call in calls:
+        join_process(call)
+    return read_file("file").count(b"a") not in (0, WRITE_BYTES)
+print(any(is_result_mixed() for _ in iterate_for(30)))
+"#;
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_contents_script(script);
+    varve_cluster::testing::expect_failure("mixed writes", || {
+        ensure!(output == "False\n", "the file has bytes of both writes");
+        Ok(())
+    });
+}

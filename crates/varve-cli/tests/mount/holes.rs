@@ -242,3 +242,19 @@ assert fallocate(descriptor, 0, 0, 4 * PAGE_BYTES) == "ok" and mapping[:] == con
 "#;
     mounts.run_contents_script(&prepend_helpers(script));
 }
+
+#[test]
+fn allocation_on_a_full_disk_keeps_the_modification_time() {
+    let script = r#"
+descriptor = create_file("file")
+os.utime(descriptor, (1000, 1000))
+assert fallocate(descriptor, 0, 0, 1 << 30) == "ENOSPC"
+print(os.stat("file").st_mtime == 1000)
+"#;
+    let output = run_on_small_disks(WriteMode::Buffered, &[], &prepend_helpers(script));
+    let Some(output) = output else { return };
+    varve_cluster::testing::expect_failure("time of a refused allocation", || {
+        anyhow::ensure!(output == "True\n", "the modification time has changed");
+        Ok(())
+    });
+}

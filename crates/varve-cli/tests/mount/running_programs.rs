@@ -3,7 +3,7 @@
 use std::process::{Command, Stdio};
 
 use varve_client::{Client, OpenOptions};
-use varve_cluster::testing::{TestCluster, require_fuse};
+use varve_cluster::testing::{TestCluster, expect_failure, require_fuse};
 use varve_proto::Errno;
 
 use crate::fixture::{MountedCluster, get_default_specification};
@@ -130,4 +130,19 @@ fn libraries_cannot_write_a_running_program() {
     drop(process.stdin.take());
     assert!(process.wait().unwrap().success());
     mounts.cluster.run_successfully(copy_arguments);
+}
+
+#[test]
+fn running_program_stays_protected_without_its_execute_bits() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"
+with start_program(FIRST):
+    os.chmod("cat", 0o644)
+    print(get_errno_name(open_program, SECOND))
+"#;
+    let output = mounts.run_contents_script(&[PROGRAM_SCRIPT, script].concat());
+    expect_failure("no ETXTBSY after chmod", || {
+        anyhow::ensure!(output == "ETXTBSY\n", "the open gave {output}");
+        Ok(())
+    });
 }
