@@ -1,9 +1,9 @@
 //! `ETXTBSY` across nodes.
 
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use varve_client::{Client, OpenOptions};
-use varve_cluster::testing::{TestCluster, expect_failure, require_fuse};
+use varve_cluster::testing::{TestCluster, expect_failure, require_fuse, wait_until};
 use varve_proto::Errno;
 
 use crate::fixture::{MountedCluster, get_default_specification};
@@ -96,29 +96,39 @@ with start_program(FIRST):
     run_script(start_with_short_open_lease_term(), script);
 }
 
+fn start_program(mounts: &MountedCluster) -> Child {
+    mounts.run_script("cp /bin/cat cat");
+    Command::new(mounts.first.join("cat")).stdin(Stdio::piped()).spawn().unwrap()
+}
+
+/// A library stores no claim, so its opens cannot make the shard refuse that of the program.
 #[test]
 fn program_is_protected_only_after_the_upgrade_is_finalized() {
-    let start_mounts = || {
-        let cluster = TestCluster::create(VARVE, get_default_specification());
-        cluster.keep_previous_format();
-        cluster.start_all().unwrap();
-        MountedCluster::mount_cluster(cluster, &[])
-    };
-    let script = r#"
-with start_program(FIRST):
-    open_program(SECOND)
-    subprocess.run([VARVE, "upgrade", "finalize", "--config", f"{os.environ['CLUSTER']}/cluster.toml"], check=True)
-    wait_until(lambda: get_errno_name(open_program, SECOND) == "ETXTBSY")
-open_program(SECOND)
-"#;
-    run_script(require_fuse().then(start_mounts), script);
+    if !require_fuse() {
+        return;
+    }
+    let cluster = TestCluster::create(VARVE, get_default_specification());
+    cluster.keep_previous_format();
+    cluster.start_all().unwrap();
+    let mounts = MountedCluster::mount_cluster(cluster, &[]);
+    let mut process = start_program(&mounts);
+    mounts.run_script(r#": >> "$SECOND/cat""#);
+    mounts.cluster.run_successfully(["upgrade", "finalize"]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let client = Client::from_cluster_file(mounts.cluster.get_config_path()).unwrap();
+    wait_until("the mount has renewed its claim", || {
+        let result = runtime.block_on(client.open("/cat", OpenOptions::WRITE));
+        result.is_err_and(|error| error == Errno::ETXTBSY)
+    });
+    assert!(process.wait().unwrap().success());
+    mounts.run_script(r#": >> "$SECOND/cat""#);
 }
 
 #[test]
 fn libraries_cannot_write_a_running_program() {
     let Some(mounts) = MountedCluster::start() else { return };
-    mounts.run_script("cp /bin/cat cat");
-    let mut process = Command::new(mounts.first.join("cat")).stdin(Stdio::piped()).spawn().unwrap();
+    let mut process = start_program(&mounts);
     let check_refusal = async |client: Client| {
         let result = client.open("/cat", OpenOptions::WRITE).await;
         assert_eq!(result.err(), Some(Errno::ETXTBSY.into()));
@@ -127,7 +137,6 @@ fn libraries_cannot_write_a_running_program() {
     run_with_client(&mounts.second, check_refusal);
     let copy_arguments = ["cp", "/bin/true", "varve:/cat"];
     mounts.cluster.run_command(copy_arguments).expect_failure(1, &["ETXTBSY"]);
-    drop(process.stdin.take());
     assert!(process.wait().unwrap().success());
     mounts.cluster.run_successfully(copy_arguments);
 }

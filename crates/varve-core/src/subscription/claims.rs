@@ -36,11 +36,10 @@ impl Subscriptions {
         claim: FileClaim,
         action: ClaimAction,
     ) -> Result<Option<QueryOutput>, Errno> {
-        if context.active_version < 6 {
-            return Err(Errno::EOPNOTSUPP);
-        }
         match action {
             ClaimAction::Test => check_conflicts(context, key, claim)?,
+            // The client has learned of the version before this shard. Its next renewal stores the claim.
+            ClaimAction::Acquire { .. } if context.active_version < 6 => {}
             ClaimAction::Acquire { sequence } => {
                 self.add_subscriptions(context, holder, sequence, &[inode]);
                 // A holder that has been unresponsive for the term may find both kinds stored.
