@@ -54,3 +54,21 @@ A test of the links sends 18 KiB each way on each link of one server, at most ev
 
 A later tester, a model, stopped one end of a broken link for 350 ms every 2 s. Nobody yielded, because each pause restarted the 3 s after which an observer considers a server's links.
 Only a new connection, or a silence of 1.2 s, restarts them now. Test: `end_of_a_broken_link_yields_although_one_end_keeps_pausing`.
+
+## The sweep
+
+`broken_links/sweep.rs` lists every combination of the given kinds of failure. A link loses all or large packets, in one direction or both. Copies are slow, and each combination gets one drawn order, delay and load.
+All shards must serve within 10 s, and broken links alone must leave each with two copies. These runs are in format 6, with a model of the tunnels.
+
+| Failures | 4 servers | 6 servers | 16 servers |
+|---|---|---|---|
+| Two links | All 630 | 2973 of 4,005 | 125 of 258,840 |
+| A link and a dead server | All 144 | All 540 | 31 of 11,520 |
+| Two links and a dead server | 104 of 2,520 | 101 of 24,030 | 104 of 4 million |
+| A link, and all links of one server or its death | | 108 of 2,700 | |
+| A link and an evacuated server | 48 of 144 | 54 of 540 | |
+| A link and a pausing server | | 45 of 540 | |
+
+Two cases on four servers failed at first: a one-way loss beside a dead server, where only the end with the lower index lacked a quorum. That now starts a tunnel too. Of the table, only the dead servers on four servers and
+a part of the 16 ran again after that fix. Cases without a connected majority are skipped. The rest of the cells did not fit the time: a case takes 1 to 4 s.
+Before the tunnels, 2,109 cases of the first two rows with a fully linked majority had passed too.

@@ -46,3 +46,6 @@ The shard that reaches a holder with buffered writes now lists it in `status`, w
 
 **Cost.** Format 6. Each new connection starts one timer. While a leader is down and does not fail over, each client that needs it makes a handshake with another server about every 10 s. A client needs about 11 s to find a tunnel, and up to 25 s with
 a wrong MTU, so an open lease term below that can still expire first. `varve clients` may show the relay's address for a node.
+
+**On mounts.** In the tester's script for C1, the read returned all bytes after 11 s, and was blocked before. The same held with all of the writer's packets above 1,400 bytes dropped on arrival.
+If the node's own packet filter drops them on output, the flush still waits, probably because TCP then counts no retransmission.
