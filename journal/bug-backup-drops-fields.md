@@ -58,4 +58,6 @@ The importer now clears the flag of an old copy if the source is in a backup or 
 A replaced file with other names gets its flag back, as does one whose copy has failed. A killed import leaves directories and linked files without it, until its repetition.
 `--delete` still refuses to remove an immutable entry. An old copy keeps its project and layout if neither the source nor a copied ancestor has any, as a tree without a project joins that of its parent.
 
-**Test.** `repeated_import_of_a_backup_follows_its_immutable_flags`. **Cost.** One query for each existing copy of a backup.
+`varve restore` cannot be repeated, so after a failure it sets no flag, and its destination can be removed.
+
+**Tests.** `repeated_import_of_a_backup_follows_its_immutable_flags` and `failed_restore_leaves_no_immutable_copy`. **Cost.** One query for each existing copy of a backup.

@@ -618,3 +618,17 @@ assert read_fields("inner") == read_fields("original") and describe_tree("inner"
 "#;
     run_backup_script(&mounts, script);
 }
+
+#[test]
+fn failed_restore_leaves_no_immutable_copy() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+write_file("source/empty", b""), write_file("source/large", os.urandom(3 << 20))
+run_varve("project", "set", "42", "source"), set_immutable(1, "source/empty", "source")
+run_varve("quota", "set", "--project", "42", "--bytes", "4M")
+run_varve("snapshot", "create", "first")
+assert "2 copies lack" in run_varve("restore", "--snapshot", "first", "source", "restored", status=1)
+run_varve("rm", "-r", "restored")
+"#;
+    run_backup_script(&mounts, script);
+}

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use varve_client::{Client, Error};
 use varve_proto::{Errno, InodeId, Node};
 
-use super::source::{Omissions, Source};
+use super::source::{Omissions, Origin, Source};
 use super::target::Target;
 
 #[derive(Default)]
@@ -80,7 +80,8 @@ impl ImmutableFlags {
         }
     }
 
-    /// Gives the copy `node` the flag of `source`, at once if no further name or entry can follow.
+    /// Gives the copy `node` the flag of `source`, at once if no further name or entry can follow. Those
+    /// of a snapshot's files wait, because a failed restore is removed instead of repeated.
     pub(super) async fn copy_flag(
         &self,
         client: &Client,
@@ -89,11 +90,19 @@ impl ImmutableFlags {
     ) -> Result<Option<Omissions>, Error> {
         if source.get_immutable_flag() != Some(true) {
             return Ok(None);
-        } else if !source.is_directory && source.link_count == 1 {
+        } else if !source.is_directory
+            && source.link_count == 1
+            && matches!(source.origin, Origin::Local(_))
+        {
             return set_flag(client, node).await.map(Some);
         }
         self.deferred_copies.lock().push((node, source.path.clone()));
         Ok(None)
+    }
+
+    /// Returns the count of copies that then get no flag.
+    pub(super) fn discard_deferred_flags(&self) -> usize {
+        std::mem::take(&mut *self.deferred_copies.lock()).len()
     }
 
     /// Returns the nodes that still need the flag, with the paths of their sources. Each of

@@ -17,6 +17,7 @@ use crate::client::ClientArgs;
 use crate::file::find_node;
 use crate::operand::{Access, Operand, OperandResolver};
 use crate::snapshot::explain_error;
+use crate::text::print_diagnostic;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: varve restore --snapshot daily-2027-01-09 results results")]
@@ -65,6 +66,13 @@ pub(crate) fn run_restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         let importer =
             Importer::new(clients, resolver.clone(), ImportOptions::default(), descriptor_limit);
         importer.check_result(&source.path, importer.copy_entry(&source, target).await)?;
+        if importer.failures.get_exit_code() != ExitCode::SUCCESS
+            && let count @ 1.. = importer.immutable_flags.discard_deferred_flags()
+        {
+            print_diagnostic(format_args!(
+                "varve: {count} copies lack their immutable flag, so that the incomplete '{destination}' can be removed"
+            ));
+        }
         importer.finish_copies().await
     })
 }
