@@ -11,6 +11,6 @@ A worker's panic now restarts that worker after 10 s. Stopping its shard was the
 although it changes the shard only by requests and cannot have damaged it.
 
 **Other sums that were checked,** by searching the servers, commands and mount for additions of sizes: quotas and reservations (`i128`), `varve usage` (`u128`), `du` (saturating), snapshot history,
-stores, spools and copied bytes (bounded by real bytes), and thawed ranges (disjoint, within one file). **Not done:** a panic on a store thread still aborts the server, and no fuzzer sends extreme values.
+stores, spools and copied bytes (bounded by real bytes), and thawed ranges (disjoint, within one file). [Store threads](bug-repeated-panics.md) and [the fuzzer](bug-fuzzer-misses-variants.md) followed later.
 
 **Tests.** `sizes_of_retained_sparse_files_saturate_on_one_shard_and_over_shards`, `worker_restarts_after_a_panic_instead_of_ending_the_process`. **Cost:** none.

@@ -258,3 +258,7 @@ It grew a cluster that had never started, which [`grow` now refuses](bug-small-c
 ### `ETXTBSY` across nodes
 
 `running_program_is_protected_only_on_its_own_mount` asserted [the defect](bug-running-program-is-overwritten.md). `running_programs::another_mount_changes_a_program_only_after_its_exit` replaces it, and also checks the refusal on the program's own mount.
+### The fuzzer's generator
+
+Wider. It chose enum variants 0 to 15, and now chooses all, so the seeds of the tests in `fuzzing.rs` send other input. Their counts of seeds and their assertions are unchanged.
+`peer_frames_cause_no_panic` now adds a forged transaction to half of its steps, instead of replacing three of 16 variants by one: with 27 variants, too few were prepared for its minimum.

@@ -21,6 +21,7 @@ use crate::latency::RequestTimer;
 use crate::lease::{EncodedLeaseUpdate, GrantBuilder};
 use crate::message::{AbortReason, ForwardedLeaseRequest};
 use crate::placement::Placer;
+use crate::quarantine::{begin_request, end_request};
 use crate::quota::{QuotaVerdict, add_initial_allowance, admit_change, wait_for_round};
 use crate::rank_update::RankUpdateTask;
 use crate::session::Sessions;
@@ -470,7 +471,16 @@ impl Coordinator {
         }
     }
 
-    fn attempt_change(&mut self, context: &mut Context, mut task: Box<ChangeTask>) {
+    #[inline]
+    fn attempt_change(&mut self, context: &mut Context, task: Box<ChangeTask>) {
+        if !begin_request(context, &task.body.credentials, || Some(task.digest)) {
+            return self.fail_change(context, &task, Errno::EIO);
+        }
+        self.run_attempt(context, task);
+        end_request(context);
+    }
+
+    fn run_attempt(&mut self, context: &mut Context, mut task: Box<ChangeTask>) {
         if task.connection.0 <= self.last_fenced_connection.0
             && !context.outbox.is_client_connected(task.connection)
         {

@@ -10,6 +10,7 @@ use crate::checkpoint::Checkpointer;
 use crate::context::Context;
 use crate::lease::{EncodedLeaseUpdate, GrantBuilder, RevocationWait};
 use crate::message::{AbortReason, ForwardedLeaseRequest};
+use crate::quarantine::{begin_request, end_request};
 use crate::snapshot::accept_record_epoch;
 use crate::task::Task;
 use crate::{PeerMessage, ProtocolError, TransactionRecord};
@@ -104,6 +105,22 @@ impl PrepareTask {
             context.database.engine.report_known_outcome(id, &mut context.outbox);
             return record_mark("late_prepare_ignored");
         }
+        let TransactionRecord { caller, request, .. } = &self.record;
+        if !begin_request(context, caller, || request.as_ref().map(|request| request.digest)) {
+            return self.fail_record(context);
+        }
+        self.vote_on_record(context, checkpointer, encoded_record);
+        end_request(context);
+    }
+
+    #[inline]
+    fn vote_on_record(
+        self,
+        context: &mut Context,
+        checkpointer: &Checkpointer,
+        encoded_record: Option<&[u8]>,
+    ) {
+        let id = self.record.header.id;
         let mut locks = LockSet::default();
         for (_, step) in self.record.iterate_steps(context.id) {
             context.database.namespace.add_locks(&step.action, &mut locks);
@@ -134,7 +151,15 @@ impl PrepareTask {
         }
     }
 
-    pub(crate) fn refuse_record(&self, context: &mut Context, cause: AbortReason) {
+    /// Makes the record's change give `EIO`.
+    #[cold]
+    pub(crate) fn fail_record(&self, context: &mut Context) {
+        let step_index = self.record.iterate_steps(context.id).next().map_or(0, |(index, _)| index);
+        let failure = PreconditionFailure::Errno(Errno::EIO);
+        self.refuse_record(context, AbortReason::PreconditionFailure { step_index, failure });
+    }
+
+    fn refuse_record(&self, context: &mut Context, cause: AbortReason) {
         let id = self.record.header.id;
         context.database.engine.log_refusal(id, &mut context.outbox);
         let vote = PeerMessage::Refusal { sequence: id.sequence, cause };

@@ -68,6 +68,8 @@ pub struct Settings {
     pub open_lease_term: Duration,
     /// The open lease term with which clients may have renewed before this process started.
     pub previous_open_lease_term: Duration,
+    /// For tests: each request with this `Credentials::job_id` panics.
+    pub panicking_job_id: Option<u32>,
 }
 
 impl Default for Settings {
@@ -110,6 +112,7 @@ impl Settings {
             reserve_bytes: 512 << 20,
             open_lease_term: varve_proto::limits::DEFAULT_OPEN_LEASE_TERM,
             previous_open_lease_term: Duration::ZERO,
+            panicking_job_id: None,
         }
     }
 }

@@ -228,7 +228,7 @@ impl ShardStateMachine {
         while self.clients.is_starting_queries(&self.context, &self.executor)
             && let Some(query) = self.clients.queries.pop_query(&self.context)
         {
-            self.executor.reads.start_query(&mut self.context, query);
+            self.executor.start_query(&mut self.context, query);
             self.run_ready_work();
         }
         while self.clients.is_starting_changes(&self.context, &self.executor)
@@ -621,6 +621,15 @@ impl ShardStateMachine {
 
     pub fn pop_store_request(&mut self) -> Option<StoreRequest> {
         self.context.store_requests.pop_front()
+    }
+
+    /// A driver reads it after a panic.
+    pub fn get_quarantine(&self) -> &crate::Quarantine {
+        &self.context.tasks.quarantine
+    }
+
+    pub fn set_quarantine(&mut self, quarantine: crate::Quarantine) {
+        self.context.tasks.quarantine = quarantine;
     }
 
     pub fn get_fatal_error(&self) -> Option<&FatalError> {

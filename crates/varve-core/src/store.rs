@@ -80,17 +80,11 @@ impl KeyRead {
         StoreResult(Completion::DamagedKey(self.key.clone()))
     }
 
-    /// Fails, and returns the read, if `value` is damaged.
-    pub fn complete(self, value: Option<&[u8]>) -> Result<StoreResult, (Box<Self>, io::Error)> {
-        let value = match LoadedValue::decode(&self.key, value) {
-            Ok(value) => value,
-            Err(error) => return Err((Box::new(self), error)),
-        };
-        Ok(StoreResult(Completion::Read {
-            key: Box::new(self.key),
-            generation_number: self.generation_number,
-            value,
-        }))
+    /// Fails if `value` is damaged.
+    pub fn complete(&self, value: Option<&[u8]>) -> io::Result<StoreResult> {
+        let value = LoadedValue::decode(&self.key, value)?;
+        let (key, generation_number) = (Box::new(self.key.clone()), self.generation_number);
+        Ok(StoreResult(Completion::Read { key, generation_number, value }))
     }
 }
 

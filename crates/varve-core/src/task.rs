@@ -54,6 +54,7 @@ pub(crate) struct Tasks {
     /// The tasks that wait for each shard to be reachable. Some may have resumed.
     failover_waiters: FxHashMap<ShardId, Vec<WaiterId>>,
     pub(crate) woken: VecDeque<WaiterId>,
+    pub(crate) quarantine: crate::Quarantine,
     /// IDs are the tags of calls to peers. They start at a random value, so that a response to
     /// an earlier incarnation matches no task.
     last_id: u64,

@@ -207,7 +207,7 @@ impl JobResult {
     }
 }
 
-/// A leader's checkpoint can only fail as `Fatal`: it waits for space, and reads nothing.
+/// A leader's checkpoint can only fail as `Panic` or `Fatal`: it waits for space, and reads nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum WriteFailure {
     #[error("the disk is full")]
@@ -218,6 +218,9 @@ pub enum WriteFailure {
     /// A follower cannot replay its log on its store.
     #[error("{0}")]
     Replay(String),
+    /// The write may have taken effect. The store's position then shows that, and it counts as damaged.
+    #[error("{0}")]
+    Panic(String),
     /// The disk cannot be written, so the server must stop.
     #[error("{0}")]
     Fatal(String),

@@ -176,9 +176,12 @@ impl Store {
         self.activity = None;
     }
 
-    /// Ends a checkpoint that has changed nothing.
-    pub(crate) fn postpone_checkpoint(&mut self, failure: &WriteFailure, context: &Context) {
-        self.activity = None;
+    /// Ends a checkpoint that has changed nothing. Returns the shard that made it, if this server led that.
+    pub(crate) fn postpone_checkpoint(
+        &mut self,
+        failure: &WriteFailure,
+        context: &Context,
+    ) -> Option<Leadership> {
         match failure {
             WriteFailure::DiskFull => {
                 self.retry_time = context.now + FULL_DISK_RETRY_INTERVAL;
@@ -189,9 +192,13 @@ impl Store {
                     table.download = Download::Failed;
                 }
             }
-            WriteFailure::Replay(_) | WriteFailure::Fatal(_) => {
+            WriteFailure::Replay(_) | WriteFailure::Panic(_) | WriteFailure::Fatal(_) => {
                 self.retry_time = context.now + DAMAGE_RETRY_INTERVAL;
             }
+        }
+        match self.activity.take()? {
+            Activity::Checkpointing { owner, .. } => owner,
+            Activity::Starting => None,
         }
     }
 

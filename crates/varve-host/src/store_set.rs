@@ -347,6 +347,7 @@ impl StoreSet {
                     copy.handle_response(peer, response, context);
                 }
             }
+            TransferMessage::ShardPanicked { .. } => unreachable!("the host handles it"),
             TransferMessage::Storage(report) => {
                 context.logs.replicator.set_storage_report(peer, report);
             }

@@ -6,6 +6,7 @@
 //! With replicas, a panic in a shard, an inapplicable record or a conflicting outcome stops only that
 //! shard's state machine, and marks no copy. The server logs `has failed`, and does not lead the shard
 //! for 2 s, which doubles to 16 s if the failure repeats. The other replicas try meanwhile.
+//! A request that keeps panicking is [refused](varve_core::Quarantine).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -8,6 +8,7 @@
 //! | `hold-term` | The `hold_term_seconds` of the last start, which the next one waits after a reduction |
 //! | `data-servers` | The addresses of the data servers, including those that the cluster file lacks |
 //! | `log-fingerprint` | The inode numbers and times of the log's files, which show that the directory is a copy |
+//! | `panics` | Without replicas: the requests that the shard refuses after its panics |
 //! | `log/` | The update log. With `varve format --log-dir DIR`, a symbolic link to DIR |
 //! | `store/archived-log/` | The log that absent replicas lack |
 //! | `store/` | A RocksDB database, with one column family for each store. With `--log-dir`, writes to `store/write-probe` detect a hung volume |

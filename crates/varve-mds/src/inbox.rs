@@ -22,6 +22,12 @@ pub(crate) enum Event {
         buffer: Vec<u8>,
     },
     JobResults(Vec<JobResult>),
+    /// The arguments of [`Host::handle_panic`].
+    ShardPanicked {
+        leadership: Leadership,
+        cause: String,
+        request_digest: Option<u64>,
+    },
     /// `task` is dropped when the shard stops.
     ShardStarted {
         led: LedShard,

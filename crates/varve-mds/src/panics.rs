@@ -1,5 +1,5 @@
-//! A panic in a shard's state machine stops that shard, and one in a worker restarts that
-//! worker. Any other ends the process.
+//! A panic in a shard's state machine stops that shard, one in a job on a store fails that job, and
+//! one in a worker restarts that worker. Any other ends the process.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -14,7 +14,7 @@ thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Makes a panic outside a shard or a worker end the process, which must not continue without that thread.
+/// Makes a panic outside a shard, a job or a worker end the process, which must not continue without that thread.
 pub fn abort_on_uncontained_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |info| {
@@ -26,9 +26,9 @@ pub fn abort_on_uncontained_panic() {
 }
 
 fn catch_panic<T>(call: impl FnOnce() -> T) -> Result<T, String> {
-    IS_CONTAINED.set(true);
+    let was_contained = IS_CONTAINED.replace(true);
     let result = catch_unwind(AssertUnwindSafe(call));
-    IS_CONTAINED.set(false);
+    IS_CONTAINED.set(was_contained);
     result.map_err(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);
         message.or(payload.downcast_ref().copied()).unwrap_or_default().to_owned()
@@ -38,6 +38,11 @@ fn catch_panic<T>(call: impl FnOnce() -> T) -> Result<T, String> {
 /// Returns the message if `run_shard` panics. The caller must then discard all that it has changed.
 pub(crate) fn contain_panic<T>(run_shard: impl FnOnce() -> T) -> Result<T, String> {
     catch_panic(run_shard).map_err(|message| format!("its state machine panicked: {message}"))
+}
+
+/// Returns the message if `run_job` panics. A job shares only its store, whose writes are atomic.
+pub(crate) fn contain_job_panic<T>(run_job: impl FnOnce() -> T) -> Result<T, String> {
+    catch_panic(run_job).map_err(|message| format!("a job on a store panicked: {message}"))
 }
 
 /// Runs the future from `start_worker`, and a new one `delay` after each panic. A worker changes a

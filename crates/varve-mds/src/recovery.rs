@@ -23,6 +23,7 @@ use varve_proto::{LogPosition, MetadataServerId, ShardId};
 use varve_replica::decode_stored_map;
 
 use crate::directory::BLOCK_BYTES;
+use crate::panics::contain_job_panic;
 use crate::store::{Database, Store};
 
 /// The threads mostly wait for the disk, so their count is its queue depth.
@@ -134,7 +135,8 @@ pub(crate) fn replay_log(log: &LogReplay, store: &Store) -> Result<Replay, Start
         for _ in 0..PREFETCH_THREAD_COUNT.min(chunks.len()) {
             scope.spawn(|| {
                 while let Some((index, (chunk, sender))) = { jobs.lock().next() } {
-                    let _ = sender.send(prefetcher.fetch_values(index, chunk));
+                    let values = contain_job_panic(|| prefetcher.fetch_values(index, chunk));
+                    let _ = sender.send(values.unwrap_or_default());
                 }
             });
         }

@@ -31,6 +31,8 @@ pub(crate) const DEFAULT_STORE_CACHE_MIB: u32 = 1024;
 /// dropped when it stops leading.
 pub type ShardTask = Arc<dyn Fn(ShardHandle) -> Box<dyn Send> + Send + Sync>;
 
+pub type StoreHook = Arc<dyn Fn() + Send + Sync>;
+
 /// What a server needs to start.
 #[derive(Clone)]
 pub struct ServerOptions {
@@ -51,6 +53,8 @@ pub struct ServerOptions {
     /// Whether administrators may send `AdminRequest::SetFaults`.
     pub is_fault_injection_enabled: bool,
     pub shard_task: Option<ShardTask>,
+    /// For tests: runs before each access to a store, on the thread of that access.
+    pub store_hook: Option<StoreHook>,
 }
 
 impl ServerOptions {
@@ -75,6 +79,7 @@ impl ServerOptions {
             pins_event_loop: false,
             is_fault_injection_enabled: false,
             shard_task: None,
+            store_hook: None,
         }
     }
 }
@@ -155,6 +160,7 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     directory
         .migrate_format(&database)
         .context("cannot convert the directory to the current disk version")?;
+    database.hook.get_or_init(|| options.store_hook.clone());
     control.set_database(&database);
     let describe_failure = || format!("cannot replay the update log {:?}", directory.log_directory);
     let (restored, log, log_start) =
@@ -178,6 +184,9 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     };
     let mut host =
         Host::new(config, restored, read_monotonic_time()).with_context(describe_failure)?;
+    for request_digest in crate::panic_record::read_panics(&options.directory) {
+        host.record_panic(options.server.to_unreplicated_shard(), request_digest);
+    }
     if let Some(source) = copy_source {
         host.mark_disk_copied(source);
         control.record_confirmed_fingerprint(options.directory.clone());

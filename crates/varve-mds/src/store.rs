@@ -70,6 +70,7 @@ pub(crate) struct Store {
 
 impl Store {
     fn get_family(&self) -> io::Result<Arc<BoundColumnFamily<'_>>> {
+        self.database.hook.get().into_iter().flatten().for_each(|hook| hook());
         self.database.rocksdb.cf_handle(&self.family_name).ok_or_else(|| {
             io::Error::new(io::ErrorKind::NotFound, format!("{} does not exist", self.id))
         })

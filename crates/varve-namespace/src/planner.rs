@@ -82,6 +82,8 @@ impl RemoteStateHints {
             PreconditionFailure::EntryDiffers { found, is_owner_required } => {
                 self.target = EntryState { node: found, is_owner_required }
             }
+            // It states nothing about the namespace.
+            PreconditionFailure::Errno(Errno::EIO) => return Some(Errno::EIO),
             PreconditionFailure::Errno(errno) => {
                 // An errno is final only if the entries that led to its key were locked when it
                 // arose: on the coordinator, or by the refused step itself.

@@ -9,6 +9,7 @@ use varve_proto::{
 };
 
 use crate::checksum::{BLOCK_BYTES, get_unit_range};
+use crate::disk::get_bucket_index;
 
 const MAX_UNIT_INDEX: u64 = MAX_FILE_BYTES / STRIPE_UNIT_BYTES - 1;
 
@@ -62,6 +63,11 @@ pub(crate) fn validate_request(
         }
         DataRequest::Inspect { objects } => {
             check_limit("object count", objects.len(), MAX_LISTED_OBJECT_COUNT)
+        }
+        DataRequest::List { bucket_index, after: Some(id) }
+            if get_bucket_index(id.inode) != *bucket_index =>
+        {
+            Err(DataError::Failed(format!("object {id} is not in bucket {bucket_index}")))
         }
         DataRequest::List { bucket_index, .. } => {
             check_limit("bucket index", *bucket_index, OBJECT_BUCKET_COUNT - 1)

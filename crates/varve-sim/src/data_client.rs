@@ -177,6 +177,12 @@ impl DataClient {
         while let Ok(output) = self.outputs.try_recv() {
             has_output = true;
             match output {
+                Output::Connect(connection)
+                    if connection.server.0 >= environment.config.data_server_count =>
+                {
+                    let cause = Disconnection::Failed("the cluster has no such server".into());
+                    self.engine.handle_disconnected(connection, cause);
+                }
                 Output::Connect(connection) => {
                     let server = Machine::DataServer(connection.server);
                     let socket = environment.network.connect(

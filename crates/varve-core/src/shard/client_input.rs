@@ -242,7 +242,7 @@ impl ClientInput {
                     !self.is_starting_queries(context, executor),
                 );
                 if let Some(query) = self.queries.admit_query(context, query, is_paused) {
-                    executor.reads.start_query(context, query);
+                    executor.start_query(context, query);
                 }
                 return Ok(None);
             }

@@ -10,8 +10,10 @@ use crate::checkpoint::Checkpointer;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::listing::PAGE_RESERVATION_BYTES;
-use crate::message::{AbortReason, ReadFailure};
-use crate::query::Reads;
+use crate::message::ReadFailure;
+use crate::quarantine::{begin_query, end_request};
+use crate::query::{Origin, Reads};
+use crate::query_queue::ClientQuery;
 use crate::store::{Completion, Scan};
 use crate::stripe_read::{StripeResponse, send_stripe_response};
 use crate::task::Task;
@@ -38,6 +40,15 @@ impl Executor {
         }
     }
 
+    #[inline]
+    pub(super) fn start_query(&mut self, context: &mut Context, query: ClientQuery) {
+        if !begin_query(context, &query.caller, &query.query) {
+            return fail_query(context, query.origin);
+        }
+        self.reads.start_query(context, query);
+        end_request(context);
+    }
+
     pub(super) fn resume_task(&mut self, context: &mut Context, waiter: WaiterId) {
         let Self { coordinator, reads, checkpointer, .. } = self;
         let Some(task) = context.tasks.remove_task(waiter, &mut context.database.locks) else {
@@ -46,7 +57,11 @@ impl Executor {
         match task {
             Task::Change(task) => coordinator.resume_change(context, task),
             Task::Prepare(task) => task.attempt_prepare(context, checkpointer, None),
-            Task::Query(task) => reads.run_query(context, *task),
+            Task::Query(task) if begin_query(context, &task.caller, &task.query) => {
+                reads.run_query(context, *task);
+                end_request(context);
+            }
+            Task::Query(task) => fail_query(context, task.origin),
             Task::PermissionFetch(fetch) => {
                 fetch.handle_timeout(context, &mut reads.fetch_timeout, waiter)
             }
@@ -74,13 +89,8 @@ impl Executor {
     fn fail_task(&mut self, context: &mut Context, waiter: WaiterId) {
         match context.tasks.remove_task(waiter, &mut context.database.locks) {
             Some(Task::Change(task)) => self.coordinator.fail_change(context, &task, Errno::EIO),
-            Some(Task::Prepare(task)) => {
-                task.refuse_record(context, AbortReason::Busy { shard: context.id });
-            }
-            Some(Task::Query(task)) => {
-                let failure = ReadFailure::Errno(Errno::EIO);
-                task.origin.send_response(context, Err(failure), SendPolicy::Immediate);
-            }
+            Some(Task::Prepare(task)) => task.fail_record(context),
+            Some(Task::Query(task)) => fail_query(context, task.origin),
             Some(Task::Stripe(task)) => {
                 send_stripe_response(context, &task, StripeResponse::Failed(Errno::EIO));
             }
@@ -125,4 +135,9 @@ impl Executor {
             Completion::Checkpoint => self.checkpointer.finish_checkpoint(context),
         }
     }
+}
+
+#[cold]
+fn fail_query(context: &mut Context, origin: Origin) {
+    origin.send_response(context, Err(ReadFailure::Errno(Errno::EIO)), SendPolicy::Immediate);
 }

@@ -54,11 +54,12 @@ impl ChunkRead {
         KeyChunk { pairs: pairs.into(), continuation }
     }
 
+    /// Returns the result of a read that has not returned.
+    pub fn create_failure(&self, cause: String) -> KeyChunk {
+        KeyChunk { pairs: Bytes::new(), continuation: create_final_gap(&self.start_key, cause) }
+    }
+
     fn append_pairs(&self, snapshot: &dyn StoreReader, pairs: &mut Vec<u8>) -> Continuation {
-        let create_final_gap = |start: &Bytes, cause| Continuation::Gap {
-            keys: start.clone()..LOST_RANGES_KEY.into(),
-            damage: Some(cause),
-        };
         let lost_ranges = match LostRanges::read_from_store(snapshot) {
             Ok(lost_ranges) => lost_ranges,
             Err(error) => return create_final_gap(&self.start_key, error.to_string()),
@@ -98,6 +99,11 @@ impl ChunkRead {
             }
         }
     }
+}
+
+/// No copy accepts the loss of this range, because it includes the checkpoint's state.
+fn create_final_gap(start: &Bytes, cause: String) -> Continuation {
+    Continuation::Gap { keys: start.clone()..LOST_RANGES_KEY.into(), damage: Some(cause) }
 }
 
 fn append_pair(key: &[u8], value: &[u8], pairs: &mut Vec<u8>) {

@@ -38,6 +38,9 @@ impl Host {
         peer: MetadataServerId,
         message: TransferMessage,
     ) {
+        if let TransferMessage::ShardPanicked { shard, request_digest } = message {
+            return self.record_panic(shard, request_digest);
+        }
         // A follower's own checkpoint may be ahead of the leader's, and an idle leader writes none.
         if let TransferMessage::CopyRequest { target, request } = &message
             && let CopyRequest::Open { min_position, .. } = *request
@@ -297,13 +300,14 @@ impl Host {
     }
 
     fn handle_write_failure(&mut self, id: StoreId, failure: WriteFailure) {
+        let mut owner = None;
         if self.empty_stores.remove(&id) {
             self.context.logs.replicator.abort_copy(to_group(id.shard));
         } else if let Some(copy) = self.stores.rebuilds.find_writing_copy(id) {
             copy.finish_write();
             copy.abort_copy(failure.to_string());
         } else if let Some(store) = self.stores.find_store(id) {
-            store.postpone_checkpoint(&failure, &self.context);
+            owner = store.postpone_checkpoint(&failure, &self.context);
         } else {
             // The store has been deleted.
             return;
@@ -311,6 +315,15 @@ impl Host {
         match failure {
             WriteFailure::DiskFull | WriteFailure::TableRefused(_) => {}
             WriteFailure::Replay(cause) => self.stores.record_damage(id, &cause, &mut self.context),
+            WriteFailure::Panic(cause) => {
+                let cause = format!("the write to {id} has failed: {cause}");
+                match owner {
+                    Some(leadership) => {
+                        self.handle_job_result(JobResult::ShardFailed { leadership, cause })
+                    }
+                    None => self.context.notices.push_back(Notice::Error(cause)),
+                }
+            }
             WriteFailure::Fatal(cause) => self.fatal_error = Some(HostError::Store(cause)),
         }
     }

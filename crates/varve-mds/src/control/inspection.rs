@@ -8,6 +8,7 @@ use varve_proto::ShardId;
 use varve_scan::{InspectionRequest, InspectionResponse, MAX_INSPECTED_COUNT};
 
 use super::Control;
+use crate::panics::contain_job_panic;
 use crate::store::{Database, Snapshot};
 
 fn inspect_log(
@@ -44,8 +45,9 @@ impl Control {
             let log = log.with_context(|| format!("this server has no copy of shard {shard}"))?;
             let database = self.database.get().and_then(Weak::upgrade);
             let (database, request) = (database.context("the store is closed")?, request.clone());
+            let run_inspection = move || contain_job_panic(|| inspect_log(&database, log, request));
             let result =
-                tokio::task::spawn_blocking(move || inspect_log(&database, log, request)).await?;
+                tokio::task::spawn_blocking(run_inspection).await?.map_err(anyhow::Error::msg)?;
             attempt_count += 1;
             if result.is_ok() || attempt_count == ATTEMPT_COUNT {
                 return result.with_context(|| format!("cannot replay the copy of shard {shard}"));

@@ -10,6 +10,7 @@ use varve_namespace::Action;
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, Scanner};
 
 use super::shard::{POLL_INTERVAL, ShardHandle};
+use crate::panics::contain_job_panic;
 use crate::store::Snapshot;
 
 /// Covers a lease term and a recovery. A repair that is still blocked then counts as refused.
@@ -78,7 +79,8 @@ impl Maintenance {
                     self.scan.take().context("Scan requires TakeSnapshot")?;
                 let run_request =
                     move || (scanner.handle_request(&snapshot, request), (snapshot, scanner));
-                let (response, scan) = tokio::task::spawn_blocking(run_request).await?;
+                let result = tokio::task::spawn_blocking(|| contain_job_panic(run_request)).await?;
+                let (response, scan) = result.map_err(anyhow::Error::msg)?;
                 self.scan = Some(scan);
                 // The shard then moves to an intact copy, on which fsck starts again.
                 if let Err(error) = &response

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use flume::{Receiver, Sender, unbounded};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use varve_host::{Host, JobResult, Leadership, Shard, ShardInput, ShardOutput};
+use varve_host::{Host, Leadership, Shard, ShardInput, ShardOutput};
 use varve_proto::MonotonicTime;
 
 use crate::inbox::{Event, Inbox, LedShard};
@@ -55,8 +55,10 @@ impl ShardWork {
         if let Err(cause) = result {
             (self.input, self.output, self.has_panicked) =
                 (Default::default(), Default::default(), true);
-            self.inbox
-                .push_event(JobResult::ShardFailed { leadership: self.leadership, cause }.into());
+            let request_digest =
+                self.shard.get_state_machine().get_quarantine().get_running_digest();
+            let leadership = self.leadership;
+            self.inbox.push_event(Event::ShardPanicked { leadership, cause, request_digest });
         }
     }
 

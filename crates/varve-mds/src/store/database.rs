@@ -40,6 +40,7 @@ pub(crate) struct Database {
     pub(super) cache_only_options: ReadOptions,
     pub(super) archived_log: ArchivedLog,
     pub(crate) retained_tables: RetainedTables,
+    pub(crate) hook: std::sync::OnceLock<Option<crate::server::StoreHook>>,
     /// The store in the default column family, which is the only one in disk version 1.
     default_store: StoreId,
     stores: Mutex<Vec<StoreId>>,
@@ -114,6 +115,7 @@ impl Database {
             cache_only_options,
             archived_log,
             retained_tables: RetainedTables::open(directory)?,
+            hook: Default::default(),
             default_store,
             stores: Mutex::new(stores),
         }))

@@ -1,10 +1,11 @@
 //! The execution of the host's jobs, on the threads of [`StoreWorkers`](super::StoreWorkers).
 
+use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use varve_core::{KeyRead, PageRead};
+use varve_core::{KeyRead, PageRead, StoreResult};
 use varve_host::{
     ArchiveJob, CheckpointSource, ChunkRead, CopyId, CopyWrites, JobResult, Leadership, LogReplay,
     RejectedCopy, RetainedTable, ScrubRead, Shard, StoreId, StoreSummary, TableFileJob,
@@ -16,7 +17,7 @@ use super::writer::StoreWriter;
 use super::{Database, Snapshot, Store};
 use crate::inbox::{Event, Inbox, LedShard};
 use crate::metrics::Metrics;
-use crate::panics::contain_panic;
+use crate::panics::{contain_job_panic, contain_panic};
 use crate::recovery::replay_log;
 use crate::rejected_copy::save_copy;
 use crate::system::{generate_random_number, read_clocks};
@@ -91,41 +92,47 @@ impl Worker {
         Ok(Event::ShardStarted { led, shard: Box::new(shard), task })
     }
 
-    pub(super) fn read_keys(&self, leadership: Leadership, store: &Store, reads: Vec<KeyRead>) {
-        match store.get_values(reads.iter().map(KeyRead::get_key)) {
-            Ok(values) => {
-                let results = reads.into_iter().zip(values).map(|(read, value)| {
-                    match read.complete(value.as_deref()) {
-                        Ok(result) => JobResult::Read(leadership, result),
-                        Err((read, error)) => JobResult::from_read_error(
-                            leadership,
-                            store.id,
-                            read.create_failure(),
-                            &error,
-                        ),
-                    }
-                });
-                self.inbox.push_event(Event::JobResults(results.collect()));
+    pub(super) fn read_keys(&self, leadership: Leadership, store: &Store, reads: &[KeyRead]) {
+        let complete_read = |read: &KeyRead, value: Option<&[u8]>| match read.complete(value) {
+            Ok(result) => JobResult::Read(leadership, result),
+            Err(error) => {
+                JobResult::from_read_error(leadership, store.id, read.create_failure(), &error)
             }
-            Err(error) if let [read] = &reads[..] => {
+        };
+        let result = contain_job_panic(|| {
+            let values = store.get_values(reads.iter().map(KeyRead::get_key))?;
+            let pairs = reads.iter().zip(values);
+            io::Result::Ok(
+                pairs.map(|(read, value)| complete_read(read, value.as_deref())).collect(),
+            )
+        });
+        match (result, reads) {
+            (Ok(Ok(results)), _) => self.inbox.push_event(Event::JobResults(results)),
+            (Ok(Err(error)), [read]) => {
                 let failure = read.create_failure();
                 self.report_result(JobResult::from_read_error(
                     leadership, store.id, failure, &error,
                 ));
             }
+            (Err(cause), [read]) => self.fail_read(leadership, read.create_failure(), &cause),
             // Only the reads of damaged keys may fail.
-            Err(_) => {
-                reads.into_iter().for_each(|read| self.read_keys(leadership, store, vec![read]))
-            }
+            _ => reads.chunks(1).for_each(|read| self.read_keys(leadership, store, read)),
         }
     }
 
     pub(super) fn read_page(&self, leadership: Leadership, page: PageRead, snapshot: &Snapshot) {
         let (store, failure) = (snapshot.get_store().id, page.create_failure());
-        self.report_result(match page.execute(snapshot) {
-            Ok(result) => JobResult::Read(leadership, result),
-            Err(error) => JobResult::from_read_error(leadership, store, failure, &error),
+        self.report_result(match contain_job_panic(|| page.execute(snapshot)) {
+            Ok(Ok(result)) => JobResult::Read(leadership, result),
+            Ok(Err(error)) => JobResult::from_read_error(leadership, store, failure, &error),
+            Err(cause) => return self.fail_read(leadership, failure, &cause),
         });
+    }
+
+    /// Unlike damage, a panic would repeat on another replica, so the shard stays here.
+    fn fail_read(&self, leadership: Leadership, failure: StoreResult, cause: &str) {
+        tracing::error!(shard = %leadership.shard, "a read gives EIO: {cause}");
+        self.report_result(JobResult::Read(leadership, failure));
     }
 
     pub(super) fn write_checkpoint(
@@ -135,7 +142,10 @@ impl Worker {
         retained: Option<RetainedTable>,
     ) {
         let start_time = Instant::now();
-        let result = self.writer.write_checkpoint(store, source, retained);
+        let result = contain_write_panic(|| self.writer.write_checkpoint(store, source, retained));
+        if let (Err(WriteFailure::Panic(_)), Some(table)) = (&result, retained) {
+            self.database.retained_tables.delete_table(table);
+        }
         if result.is_ok() {
             self.metrics.checkpoint_seconds.observe(start_time.elapsed().as_secs_f64());
         }
@@ -153,22 +163,26 @@ impl Worker {
     }
 
     pub(super) fn read_copy(&self, copy: CopyId, read: &ChunkRead, snapshot: &Snapshot) {
-        let chunk = read.execute(&snapshot.get_raw_reader());
+        let chunk = contain_job_panic(|| read.execute(&snapshot.get_raw_reader()))
+            .unwrap_or_else(|cause| read.create_failure(cause));
         self.report_result(JobResult::CopyRead { copy, store: snapshot.get_store().id, chunk });
     }
 
     pub(super) fn read_table(&self, copy: CopyId, table: RetainedTable) {
-        let result = (self.database.retained_tables.read_table(table))
+        let result = contain_io_panic(|| self.database.retained_tables.read_table(table))
             .inspect_err(|error| tracing::warn!(%error, "cannot read {table:?}"));
         self.report_result(JobResult::TableRead { copy, table, contents: result.ok() });
     }
 
     pub(super) fn write_copy_progress(&self, store: StoreId, value: Option<&[u8]>) {
-        self.report_write(store, self.writer.write_copy_progress(store, value));
+        self.report_write(
+            store,
+            contain_write_panic(|| self.writer.write_copy_progress(store, value)),
+        );
     }
 
     pub(super) fn write_copy(&self, store: StoreId, writes: &CopyWrites) {
-        self.report_write(store, self.writer.write_copy(store, writes));
+        self.report_write(store, contain_write_panic(|| self.writer.write_copy(store, writes)));
     }
 
     pub(super) fn run_archive_job(&self, id: SegmentId, job: ArchiveJob) {
@@ -181,7 +195,7 @@ impl Worker {
                 drop(log.write_segment(id, &batches).inspect_err(log_error))
             }
             ArchiveJob::Read => {
-                let batches = log.read_segment(id).inspect_err(log_error).ok();
+                let batches = contain_io_panic(|| log.read_segment(id)).inspect_err(log_error).ok();
                 self.report_result(JobResult::SegmentRead(id, batches));
             }
             ArchiveJob::Delete => drop(log.delete_segment(id).inspect_err(log_error)),
@@ -189,13 +203,13 @@ impl Worker {
     }
 
     pub(super) fn scrub_store(&self, store: Arc<Store>, read: &ScrubRead) {
-        let result = match read.bypasses_cache {
+        let result = contain_io_panic(|| match read.bypasses_cache {
             true => {
                 let result = if read.is_first() { store.drop_page_cache() } else { Ok(()) };
                 result.and_then(|()| store.read_uncached(|reader| read.execute(reader)))
             }
             false => read.execute(&Snapshot::new(store.clone()).without_caching().get_raw_reader()),
-        };
+        });
         let result = result.map_err(|error| error.to_string());
         self.report_result(JobResult::Scrubbed { store: store.id, result });
     }
@@ -203,10 +217,11 @@ impl Worker {
     pub(super) fn run_table_file_job(&self, store: &Store, job: TableFileJob) {
         match job {
             TableFileJob::Check => {
-                let damaged_file_ids = store.find_damaged_tables().unwrap_or_else(|error| {
-                    tracing::warn!(%error, "cannot verify the tables of {}", store.id);
-                    Vec::new()
-                });
+                let damaged_file_ids = contain_io_panic(|| store.find_damaged_tables())
+                    .unwrap_or_else(|error| {
+                        tracing::warn!(%error, "cannot verify the tables of {}", store.id);
+                        Vec::new()
+                    });
                 self.report_result(JobResult::TableFilesChecked {
                     store: store.id,
                     damaged_file_ids,
@@ -214,7 +229,9 @@ impl Worker {
                 self.report_summary(store);
             }
             TableFileJob::Read { peer, location, max_bytes } => {
-                let chunk = store.read_table_chunk(&location.file_id, location.offset, max_bytes);
+                let read_chunk =
+                    || store.read_table_chunk(&location.file_id, location.offset, max_bytes);
+                let chunk = contain_job_panic(read_chunk).unwrap_or_default();
                 let shard = store.id.shard;
                 self.report_result(JobResult::TableFileRead { peer, shard, location, chunk });
             }
@@ -236,11 +253,12 @@ impl Worker {
     }
 
     pub(super) fn measure_store(&self, store: &Store) {
-        self.report_result(JobResult::StoreMeasured(store.id, store.get_file_bytes()));
+        let byte_count = contain_job_panic(|| store.get_file_bytes()).unwrap_or(0);
+        self.report_result(JobResult::StoreMeasured(store.id, byte_count));
     }
 
     pub(super) fn compact_store(&self, store: &Store) {
-        if let Err(error) = store.compact_tables() {
+        if let Err(error) = contain_io_panic(|| store.compact_tables()) {
             tracing::warn!(%error, "cannot compact {}", store.id);
         }
         self.report_result(JobResult::Compacted);
@@ -248,8 +266,10 @@ impl Worker {
 
     pub(super) fn save_rejected_copy(&self, copy: &RejectedCopy) {
         let directory = self.database.rocksdb.path().parent().expect("it is a subdirectory");
-        let result = save_copy(directory, &self.database, copy);
-        let result = result.map(|path| format!("{path:?}")).map_err(|error| format!("{error:#}"));
+        let result = contain_job_panic(|| save_copy(directory, &self.database, copy));
+        let result = result.and_then(|result| {
+            result.map(|path| format!("{path:?}")).map_err(|error| format!("{error:#}"))
+        });
         self.report_result(JobResult::RejectedCopySaved(copy.store.shard, result));
     }
 
@@ -264,4 +284,14 @@ impl Worker {
             tracing::error!(%error, "cannot delete {}; the next start tries again", store.id);
         }
     }
+}
+
+fn contain_io_panic<T>(run_job: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    contain_job_panic(run_job).map_err(io::Error::other)?
+}
+
+fn contain_write_panic<T>(
+    write: impl FnOnce() -> Result<T, WriteFailure>,
+) -> Result<T, WriteFailure> {
+    contain_job_panic(write).map_err(WriteFailure::Panic)?
 }

@@ -10,6 +10,7 @@ use varve_host::{CheckpointSource, CopyId, Job, Leadership, StoreId};
 
 use super::{Snapshot, Store, Worker};
 use crate::control::PendingJobs;
+use crate::panics::contain_job_panic;
 use crate::system::{ThreadGroup, request_short_time_slice};
 
 /// Enough to keep a flash disk's queue filled when reads miss the page cache.
@@ -53,7 +54,10 @@ impl ThreadPool {
             threads.spawn_thread(name, move || {
                 prepare_thread();
                 for task in receiver {
-                    task(&worker);
+                    // A job with a result reports its own panic.
+                    if let Err(cause) = contain_job_panic(|| task(&worker)) {
+                        tracing::error!("{cause}");
+                    }
                     pending_jobs.finish_job();
                 }
             })?;
@@ -279,7 +283,7 @@ impl StoreWorkers {
     fn flush_reads(&mut self) {
         if let Some((leadership, store, reads)) = self.pending_reads.take() {
             let store = self.open_store(store);
-            self.reads.submit_task(move |worker| worker.read_keys(leadership, &store, reads));
+            self.reads.submit_task(move |worker| worker.read_keys(leadership, &store, &reads));
         }
     }
 }
@@ -300,7 +304,7 @@ pub(crate) fn complete_cached_reads(store: &Store, reads: &mut Vec<KeyRead>) -> 
                 Some(value) => match read.complete(value.as_deref()) {
                     Ok(result) => results.push(result),
                     // The full read reports the error.
-                    Err((read, _)) => reads.push(*read),
+                    Err(_) => reads.push(read),
                 },
                 None => reads.push(read),
             }

@@ -22,6 +22,8 @@ pub(crate) struct Cluster {
     servers: Vec<Option<ServerHandle>>,
     pub config: ClusterConfig,
     pub directory: TempDir,
+    /// Runs before each start of a server.
+    pub adjust_options: Box<dyn Fn(&mut ServerOptions) + Send + Sync>,
     _ports: PortRange,
 }
 
@@ -40,6 +42,7 @@ impl Cluster {
             servers: (0..server_count).map(|_| None).collect(),
             config,
             directory,
+            adjust_options: Box::new(|_| ()),
             _ports: ports,
         }
     }
@@ -76,6 +79,7 @@ impl Cluster {
         };
         // The tests choose which read finds their damage.
         options.host_settings.min_scrub_pause = TIMEOUT * 10;
+        (self.adjust_options)(&mut options);
         self.servers[usize::from(index)] = Some(ServerHandle::start(options).unwrap());
     }
 
@@ -106,7 +110,7 @@ impl Cluster {
         let mut connection = Channel { socket, shard: ShardId(shard) };
         connection.write_section(SectionKind::Open, &[]).await.ok()?;
         let is_open = connection.read_section().await.ok()?.0 == SectionKind::Opened;
-        is_open.then_some(Client { connection, last_id: None })
+        is_open.then_some(Client { connection, credentials: Credentials::default(), last_id: None })
     }
 
     pub(crate) async fn connect_admin(&self, index: u8) -> AdminConnection {
@@ -207,6 +211,7 @@ impl Channel {
 /// Sends one request at a time to one server.
 pub(crate) struct Client {
     pub connection: Channel,
+    pub credentials: Credentials,
     last_id: Option<RequestId>,
 }
 
@@ -238,7 +243,8 @@ impl Client {
             requests_lease: false,
             stats_file: false,
         };
-        match self.exchange_frames(&encode_query(query)).await? {
+        let message = ClientMessage::from_query(0, self.credentials.clone(), query);
+        match self.exchange_frames(&encode_value(&message)).await? {
             ShardMessage::Answered { result: Ok(QueryOutput::Entry { node, .. }), .. } => {
                 Some(Ok(node))
             }
@@ -262,7 +268,7 @@ impl Client {
             },
         };
         self.last_id = Some(id);
-        let credentials = Credentials::default();
+        let credentials = self.credentials.clone();
         let digest = saved_change::compute_digest(&credentials, &change, &mut Vec::new());
         let body = encode_value(&ChangeBody { credentials, change });
         self.exchange_frames(&encode_value(&ClientMessage::Change {

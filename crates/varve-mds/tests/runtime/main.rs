@@ -6,5 +6,6 @@ mod faults;
 mod full_disk;
 mod harness;
 mod metrics;
+mod panics;
 mod replication;
 mod restart;

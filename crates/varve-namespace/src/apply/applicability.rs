@@ -82,6 +82,7 @@ impl Namespace {
             Action::LowerRank { directory, .. } => self.require_parent_link(*directory),
             Action::SetDirectoryAttributes { directory, .. }
             | Action::SetDirectoryFields { directory, .. }
+            | Action::SetDirectoryAcls { directory, .. }
             | Action::FoldTimeOffsets { directory, .. }
             | Action::RecordPurge { directory }
             | Action::SetDirectoryXattrs { directory, .. } => {

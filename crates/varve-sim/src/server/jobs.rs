@@ -127,10 +127,7 @@ impl JobRunner {
                 let (failure, result) = match request {
                     StoreRequest::Read(read) => {
                         let value = read_store(store).get_value(read.get_key());
-                        (
-                            read.create_failure(),
-                            value.and_then(|it| read.complete(it.as_deref()).map_err(|it| it.1)),
-                        )
+                        (read.create_failure(), value.and_then(|it| read.complete(it.as_deref())))
                     }
                     StoreRequest::ReadPage(page) => {
                         (page.create_failure(), page.execute(&snapshot.expect("it has one")))

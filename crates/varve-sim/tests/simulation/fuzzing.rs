@@ -1,7 +1,10 @@
 //! Malformed input, and well-formed input with absurd values, causes no panic and no damage.
 //! Only a peer's evidence of an old disk stops a server.
 
+mod data_requests;
+mod extreme_requests;
 mod generator;
+mod outcomes;
 
 use serde::Serialize;
 use varve_core::{
@@ -12,7 +15,7 @@ use varve_proto::codec::{decode_next, decode_value, encode_value};
 use varve_proto::limits::MAX_XATTR_VALUE_BYTES;
 use varve_proto::{
     Change, ChangeBody, ClientId, ClientMessage, Credentials, InodeId, LayoutProposal, LinkSource,
-    MAX_RENEWAL_INODE_COUNT, MetadataServerId, NewFile, Node, Query, RequestId, SessionId, ShardId,
+    MAX_RENEWAL_INODE_COUNT, MetadataServerId, Node, Query, RequestId, SessionId, ShardId,
     ShardMessage, TransactionId, XattrChange,
 };
 use varve_sim::{Cluster, ClusterConfig, Fault, decode_all};
@@ -23,17 +26,27 @@ use crate::support::*;
 
 const SERVER_COUNT: u8 = 3;
 
-/// Set the environment variable `VARVE_FUZZ_SEEDS` for a longer run.
-fn get_seed_count() -> u64 {
-    std::env::var("VARVE_FUZZ_SEEDS").map_or(20, |text| text.parse().unwrap())
+/// Returns the first `seed_count` seeds, or those that `VARVE_FUZZ_SEEDS=START..END` names. Each is
+/// printed when its run starts.
+fn list_seeds(seed_count: u64) -> impl Iterator<Item = u64> {
+    let seeds = std::env::var("VARVE_FUZZ_SEEDS").map_or(0..seed_count, |text| {
+        let (start, end) = text.split_once("..").expect("VARVE_FUZZ_SEEDS is START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    seeds.inspect(|seed| println!("seed {seed}"))
 }
 
-/// Returns a cluster with a small tree, and a generator that knows its handles and names.
 fn start_populated_cluster(seed: u64, is_auditing: bool) -> (Cluster, Generator) {
     let mut config = ClusterConfig { is_auditing, ..ClusterConfig::new(SERVER_COUNT.into(), seed) };
     config.settings.checkpoint_log_bytes = 10_000;
     config.settings.cache.frozen_bytes = 0;
-    let (mut cluster, mut generator) = (Cluster::start_cluster(config), Generator::new(seed));
+    populate_cluster(config)
+}
+
+/// Returns a cluster with a small tree, and a generator that knows its handles and names.
+fn populate_cluster(config: ClusterConfig) -> (Cluster, Generator) {
+    let (mut generator, mut cluster) =
+        (Generator::new(config.seed), Cluster::start_cluster(config));
     let layouts: [(&str, &[u8]); 4] =
         [("/a", &[0]), ("/b", &[0, 1, 2]), ("/a/a", &[1]), ("/a/a/b", &[0, 2])];
     for (path, servers) in layouts {
@@ -43,21 +56,22 @@ fn start_populated_cluster(seed: u64, is_auditing: bool) -> (Cluster, Generator)
             .run_change(Change::create_link(LinkSource::File(file), directory, create_name("d")))
             .unwrap();
         generator.add_known_value(Node::Directory(directory));
+        generator.add_known_value(directory);
         generator.add_known_value(directory.inode);
+        generator.add_known_value(directory.shards);
         generator.add_known_value(Node::File(file));
         generator.add_known_value(file);
         generator.add_known_value(file.inode);
-        ["a", "b", "c", "e"]
-            .into_iter()
-            .for_each(|name| generator.add_known_value((directory, create_name(name))));
     }
-    generator.add_known_value((
-        varve_proto::DirectoryHandle::create_root(SERVER_COUNT.into()),
-        create_name("a"),
-    ));
-    generator.add_known_value(create_name("user.name"));
+    generator.add_known_value(varve_proto::DirectoryHandle::create_root(SERVER_COUNT.into()));
+    for name in ["a", "b", "c", "d", "e"] {
+        generator.add_known_value(create_name(name));
+    }
+    for uid in [0, 0, 0, 1000, u32::MAX] {
+        generator.add_known_value(Credentials::new(uid, 0, Vec::new()));
+    }
+    cluster.get_all_shards().iter().for_each(|shard| generator.add_known_value(shard));
     generator.add_known_value(LayoutProposal::default());
-    generator.add_known_value(NewFile::OpenRegular { layout: LayoutProposal::default() });
     cluster.run_task(0, async |client| client.close().await);
     cluster.apply_fault(Fault::RestartClient(0));
     cluster.wait_until_settled();
@@ -75,23 +89,12 @@ fn restart_servers(cluster: &mut Cluster) {
 /// Returns a frame and the server that it is meant for.
 fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ShardId, Vec<u8>) {
     let any_server = ShardId(generator.random.u8(..SERVER_COUNT));
-    let credentials = Credentials::new(
-        generator.random.choice([0, 0, 0, 1000, u32::MAX]).unwrap(),
-        0,
-        Vec::new(),
-    );
+    let credentials: Credentials = generator.generate_value();
     let (server, frame) = match generator.random.u32(..10) {
-        0 => (None, generator.generate_bytes(&[])),
-        1 => {
-            let bytes = generator.generate_bytes(&[]);
-            (
-                None,
-                decode_next::<ClientMessage>(&mut bytes.as_slice())
-                    .map_or(Vec::new(), |it| encode_value(&it)),
-            )
-        }
+        0 => (None, generator.generate_bytes()),
+        1 => (None, encode_value(&generator.generate_value::<ClientMessage>())),
         2..5 => {
-            let mut query: Query = generator.generate_variant();
+            let mut query: Query = generator.generate_value();
             if generator.random.bool() {
                 query = generator.mutate_value(&query);
             }
@@ -101,7 +104,7 @@ fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ShardId, 
             )
         }
         _ => {
-            let mut change: Change = generator.generate_variant();
+            let mut change: Change = generator.generate_value();
             if generator.random.bool() {
                 change = generator.mutate_value(&change);
             }
@@ -140,7 +143,7 @@ fn open_sessions(server: &mut ShardStateMachine) -> ConnectionId {
 #[test]
 fn client_frames_cause_no_panic_and_no_damage() {
     let (mut rejected_count, mut cross_server_count) = (0, 0);
-    for seed in 0..get_seed_count() {
+    for seed in list_seeds(20) {
         let (mut cluster, mut generator) = start_populated_cluster(seed, true);
         let servers = cluster.get_all_shards();
         let connections: Vec<_> = servers
@@ -188,7 +191,7 @@ fn generate_record(
     let mut record = generator.random.choice(records).unwrap().clone();
     for step in &mut record.steps {
         match generator.random.u32(..3) {
-            0 => (step.action, step.shards) = (generator.generate_variant(), RECEIVER.into()),
+            0 => (step.action, step.shards) = (generator.generate_value(), RECEIVER.into()),
             1 => step.action = generator.mutate_value(&step.action),
             _ => step.shards = SENDER.into(),
         }
@@ -221,21 +224,21 @@ fn peer_frames_cause_no_panic() {
     let records: Vec<_> =
         audited.get_audit().iterate_transactions().map(|it| it.record.clone()).collect();
     let mut prepared_count = 0;
-    for seed in 0..get_seed_count() {
+    for seed in list_seeds(20) {
         let (mut cluster, mut generator) = start_populated_cluster(seed, false);
         let initial_count = cluster.get_status(RECEIVER).counters.prepare_count;
         // The sender stays reachable, and never sees the replies.
         cluster.set_blocked(get_machine(RECEIVER.0), get_machine(SENDER.0), true);
         cluster.apply_fault(Fault::KillServer(MetadataServerId(2)));
         for sequence in 1000..2000 {
-            match generator.generate_variant() {
+            if generator.random.bool() {
+                let record = generate_record(&mut generator, &records, sequence);
+                run_forged_transaction(&mut cluster, record, generator.random.bool());
+            }
+            match generator.generate_value() {
                 // Evidence of an old disk stops the receiver on purpose.
                 PeerMessage::Handshake(handshake) if handshake.last_seen_version.is_some() => {}
-                PeerMessage::Prepare(_) | PeerMessage::Handshake(_) | PeerMessage::Thaw { .. } => {
-                    let record = generate_record(&mut generator, &records, sequence);
-                    run_forged_transaction(&mut cluster, record, generator.random.bool());
-                }
-                PeerMessage::Engine(_) => match generator.generate_variant() {
+                PeerMessage::Engine(_) => match generator.generate_value() {
                     // So does a second outcome of one transaction.
                     EngineMessage::Outcome { outcome: Outcome::Commit, .. } => {}
                     message => send_peer_frame(&mut cluster, &PeerMessage::Engine(message)),
@@ -330,7 +333,7 @@ fn undecodable_peer_frames_are_rejected_and_change_nothing() {
     let (mut cluster, mut generator) = start_populated_cluster(0, true);
     let tree = cluster.read_tree();
     for _ in 0..20_000 {
-        let mut frame = generator.generate_bytes(&[]);
+        let mut frame = generator.generate_bytes();
         frame.truncate(generator.random.usize(1..frame.len()));
         if decode_next::<PeerMessage>(&mut frame.as_slice()).is_err() {
             let result = cluster
@@ -352,7 +355,7 @@ fn log_records_decode_as_they_were_encoded_or_fail_the_start() {
         settings: Default::default(),
     };
     for _ in 0..2000 {
-        let record: LogRecord = generator.generate_variant();
+        let record: LogRecord = generator.generate_value();
         let bytes = encode_value(&record);
         assert_eq!(
             decode_all::<LogRecord>(&bytes.repeat(2)).collect::<Vec<_>>(),
@@ -380,12 +383,12 @@ fn inapplicable_log_records_fail_the_start_without_a_panic() {
     };
     let mut applied_count = 0;
     let mut rejected_count = 0;
-    for _ in 0..get_seed_count() * 50 {
+    for _ in list_seeds(20).flat_map(|_| 0..50) {
         let mut replay = Replay::load_checkpoint(config.clone(), store).unwrap();
         for sequence in 1000..1020 {
             let mut transaction = generate_record(&mut generator, &transactions, sequence);
             transaction.header.participants = RECEIVER.into();
-            let records = [LogRecord::Transaction(transaction), generator.generate_variant()];
+            let records = [LogRecord::Transaction(transaction), generator.generate_value()];
             match replay.apply_records(&encode_value(&records), store) {
                 Ok(()) => applied_count += 1,
                 Err(StartError::UnknownVersion(version)) => {
