@@ -12,6 +12,7 @@ Each counts the variants that have succeeded, and fails below 80% or 90%.
 | Find | Fix |
 |---|---|
 | Replay panicked on `SetDirectoryAcls` of an absent stripe | It is an inapplicable record, like the other changes of a stripe |
+| `FinishClone` stored any size, and the clone's next change overflowed and panicked. It took about 500 seeds | The size is limited to that of a file. Test: `clone_gets_no_size_beyond_the_limit_of_a_file` |
 | `DataRequest::List` with `after` in another bucket made a reversed range, on which the simulated disk panics | The request is refused |
 | `File::is_zeroed` panics on a reversed range | None: it is hidden, and its one caller passes parts of pages |
 | A layout that names data server 65,535 makes a client keep 65,536 links, which slows it | None: only a holder of credentials that breaks the protocol can store one. The fuzzer's IDs end at 300 |

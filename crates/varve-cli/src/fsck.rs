@@ -45,6 +45,10 @@ pub(crate) struct FsckArgs {
     /// snapshots give EIO for them
     #[arg(long, requires = "repair", conflicts_with = "dry_run")]
     accept_discarded_writes: bool,
+    /// Remove the names that are listed as `unreadable_file` or `unreadable_directory`, unless a replica
+    /// can read them. A directory's readable entries move to /lost+found
+    #[arg(long, requires = "repair")]
+    discard_unreadable: bool,
     /// First read all file contents on the data servers, and check their checksums
     #[arg(long)]
     scrub: bool,
@@ -334,10 +338,14 @@ async fn check_and_repair(
         true => Recoveries::fetch_recoveries(connector).await,
         false => None,
     };
+    // Unlike the connections of the scan, the client waits for a server that is starting.
+    let shards = ShardSet::from_count(config.get_shard_count());
+    try_join_all(shards.iter().map(|shard| client.get_server_status(shard))).await?;
     let mut cluster = Cluster::connect_shards(config, ShardSet::EMPTY, args.client.timeout).await?;
     // A reply tells the client the version.
     client.get_cluster_status().await;
     cluster.active_version = client.get_active_version();
+    cluster.discards_unreadable = args.discard_unreadable;
     let show_progress = &mut |progress| output.show_progress(progress);
     let mut report = cluster.check_namespace(max_fault_count, show_progress).await?;
     let (mut consequences, mut repair_count) = (RepairSummary::default(), 0);

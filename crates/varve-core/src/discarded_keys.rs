@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{Namespace, StoreKey};
+use varve_namespace::{Namespace, StoreKey, insert_range};
 use varve_proto::{FileLock, InodeId, SessionId};
 
 use crate::LogRecord;
@@ -53,7 +53,7 @@ impl DiscardedRanges {
             let (start, end) = (start.max(keys.start.clone()), end.min(keys.end.clone()));
             self.has_new_lost_locks |=
                 start < end && !self.ranges.iter().any(|it| it.start <= start && end <= it.end);
-            self.insert_range(keys);
+            insert_range(&mut self.ranges, keys);
         }
     }
 
@@ -67,15 +67,6 @@ impl DiscardedRanges {
         LogRecord::LostLocks { may_be_held: false }
     }
 
-    fn insert_range(&mut self, mut keys: Range<Vec<u8>>) {
-        let first = self.ranges.partition_point(|other| other.end < keys.start);
-        let end = self.ranges.partition_point(|other| other.start <= keys.end);
-        for other in self.ranges.drain(first..end) {
-            keys = keys.start.min(other.start)..keys.end.max(other.end);
-        }
-        self.ranges.insert(first, keys);
-    }
-
     pub(crate) fn apply_record(
         &mut self,
         DiscardedKeys { keys, file_locks }: DiscardedKeys,
@@ -84,7 +75,7 @@ impl DiscardedRanges {
     ) {
         sessions.remove_sessions(&keys);
         namespace.replace_file_locks(&keys, &file_locks);
-        self.insert_range(keys);
+        insert_range(&mut self.ranges, keys);
     }
 
     pub(crate) fn export_records(&self, namespace: &Namespace) -> impl Iterator<Item = LogRecord> {

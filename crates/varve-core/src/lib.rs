@@ -86,7 +86,7 @@ pub use snapshot::{
 };
 pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
 pub use varve_namespace::{
-    Action, CacheLimits, ScanVisitor, StoreKey, StoreReader, ValueVisitor, WriteBatch, scan_files,
-    scan_queue,
+    Action, CacheLimits, PlaceholderReader, ScanVisitor, StoreKey, StoreReader, ValueVisitor,
+    WriteBatch, insert_range, scan_files, scan_queue,
 };
 pub use varve_txn::EngineSettings;

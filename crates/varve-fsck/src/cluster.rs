@@ -27,6 +27,9 @@ pub(crate) struct ShardConnection {
     pub(crate) server: MetadataServerId,
     connection: AdminConnection,
     timeout: Duration,
+    is_skipping_gaps: bool,
+    /// The server has answered a scan with an error.
+    has_failed_scan: bool,
 }
 
 impl ShardConnection {
@@ -70,10 +73,16 @@ impl ShardConnection {
 
 impl ScanConnection for ShardConnection {
     async fn send_request(&mut self, request: ScanRequest) -> Result<ScanResponse> {
-        match self.send_maintenance(&MaintenanceRequest::Scan(request)).await? {
+        let result = self.send_maintenance(&MaintenanceRequest::Scan(request)).await;
+        self.has_failed_scan |= result.as_ref().is_err_and(|error| !error.is::<Error>());
+        match result? {
             MaintenanceResponse::Scan(response) => Ok(response),
             _ => Err(create_response_error()),
         }
+    }
+
+    fn is_skipping_gaps(&self) -> bool {
+        self.is_skipping_gaps
     }
 }
 
@@ -81,8 +90,10 @@ impl ScanConnection for ShardConnection {
 pub struct Cluster {
     pub(crate) connections: Vec<ShardConnection>,
     pub(crate) root: DirectoryHandle,
-    config: ClusterConfig,
+    pub(crate) config: ClusterConfig,
     excluded: ShardSet,
+    /// The shards whose scans have failed, and that no other replica has taken over.
+    pub(crate) gap_shards: ShardSet,
     timeout: Duration,
     credentials: TlsCredentials,
     /// The leaders before the connections were made. No connection is to an earlier one.
@@ -90,6 +101,8 @@ pub struct Cluster {
     reconnection_count: usize,
     /// The cluster's format version, which the caller sets if it is later than the earliest.
     pub active_version: u32,
+    /// Whether a repair removes the names of what no replica can read.
+    pub discards_unreadable: bool,
 }
 
 impl Cluster {
@@ -109,6 +122,8 @@ impl Cluster {
             leaders: Leaders::fetch_leaders(config, &credentials).await,
             credentials,
             reconnection_count: 0,
+            gap_shards: ShardSet::EMPTY,
+            discards_unreadable: false,
             active_version: MIN_ACTIVE_VERSION,
         };
         if let Err(error) = cluster.connect_leaders().await {
@@ -120,7 +135,9 @@ impl Cluster {
     async fn connect_leaders(&mut self) -> Result<()> {
         // The shards end the snapshots of closed connections.
         self.connections.clear();
-        let Self { ref config, ref credentials, ref leaders, excluded, timeout, .. } = *self;
+        let Self {
+            ref config, ref credentials, ref leaders, excluded, gap_shards, timeout, ..
+        } = *self;
         let connect_shard = async |shard| {
             let mut leader = leaders.get_leader(shard);
             let attempt = AdminConnection::connect_leader(config, credentials, shard, &mut leader);
@@ -138,7 +155,15 @@ impl Cluster {
                 }),
                 Err(_) => bail!(Error::NotApplied { server, shard, cause: Cause::Timeout }),
             };
-            Ok(ShardConnection { shard, server, connection, timeout })
+            let is_skipping_gaps = gap_shards.contains(shard);
+            Ok(ShardConnection {
+                shard,
+                server,
+                connection,
+                timeout,
+                is_skipping_gaps,
+                has_failed_scan: false,
+            })
         };
         let shards = ShardSet::from_count(config.get_shard_count()) - excluded;
         self.connections = try_join_all(shards.iter().map(connect_shard)).await?;
@@ -198,9 +223,23 @@ impl Cluster {
         loop {
             match scan_snapshots(self).await {
                 Ok(output) => return Ok(output),
-                Err(error) => self.reconnect_after_failover(error).await?,
+                Err(error) => self.reconnect_after_failed_scan(error).await?,
             }
             self.take_snapshots().await?;
+        }
+    }
+
+    /// Like [`Self::reconnect_after_failover`]. Without a failover, a shard whose scan has failed gets
+    /// one further attempt, which skips its unreadable keys.
+    async fn reconnect_after_failed_scan(&mut self, error: anyhow::Error) -> Result<()> {
+        let failed_connections = self.connections.iter().filter(|it| it.has_failed_scan);
+        let failed_shards = ShardSet::from_iter(failed_connections.map(|it| it.shard));
+        match self.reconnect_after_failover(error).await {
+            Err(_) if self.active_version >= 6 && !self.gap_shards.contains_all(failed_shards) => {
+                self.gap_shards = self.gap_shards | failed_shards;
+                self.connect_leaders().await
+            }
+            result => result,
         }
     }
 
@@ -228,6 +267,9 @@ impl Cluster {
             if is_complete(self.broadcast_request(MaintenanceRequest::BeginSnapshot { id }).await?)
                 && is_complete(self.broadcast_request(MaintenanceRequest::TakeSnapshot).await?)
             {
+                for connection in self.connections.iter_mut().filter(|it| it.is_skipping_gaps) {
+                    connection.send_request(ScanRequest::SkipGaps).await?;
+                }
                 // Shards may have been added since the connections were made.
                 return self.check_shard_count().await;
             }

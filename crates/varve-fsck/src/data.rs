@@ -16,7 +16,7 @@ use varve_client::{Cause, Client};
 use varve_maintenance::{CopyChecker, CopyReport, ObjectClient, Readability};
 use varve_proto::{
     Change, CopyId, DataChange, DataEpoch, DataServerId, DataServerStatus, DataSettings, DataState,
-    Errno, FileState, InodeId, InodeRole, OBJECT_BUCKET_COUNT, ObjectSummary, Sharing,
+    Errno, FileState, InodeId, InodeRole, OBJECT_BUCKET_COUNT, ObjectSummary, ShardSet, Sharing,
     SnapshotEpoch,
 };
 use varve_scan::{Fault, MAX_BATCH_LENGTH};
@@ -86,6 +86,7 @@ pub struct DataCounts {
 struct Checker<'a> {
     client: &'a Client,
     shard_count: usize,
+    gap_shards: ShardSet,
     statuses: &'a [Result<DataServerStatus, varve_client::Error>],
     down_servers: &'a BTreeSet<DataServerId>,
     snapshot_epochs: Vec<SnapshotEpoch>,
@@ -119,8 +120,16 @@ impl Cluster {
         let (up_servers, down_servers) = &servers.partition(|it| statuses[it.to_index()].is_ok());
         let shard_count = self.connections.len();
         let snapshot_epochs = list_snapshot_epochs(&mut self.connections).await?;
-        let checker =
-            &Checker { client, shard_count, statuses, down_servers, snapshot_epochs, options };
+        let gap_shards = self.gap_shards;
+        let checker = &Checker {
+            client,
+            shard_count,
+            gap_shards,
+            statuses,
+            down_servers,
+            snapshot_epochs,
+            options,
+        };
         let inode_checks = self.connections.iter_mut().map(|it| checker.check_inodes(it));
         let mut parts = try_join_all(inode_checks).await?;
         // The snapshots are used first, before a long listing lets their connections go idle.
@@ -210,20 +219,35 @@ impl Checker<'_> {
     }
 
     /// Returns the present state of `inode`, if it is a regular file.
-    async fn read_file_state(&self, inode: InodeId) -> Result<Option<FileState>> {
+    async fn read_file_state(
+        &self,
+        inode: InodeId,
+    ) -> Result<Option<FileState>, varve_client::Error> {
         if !self.has_owner_shard(inode) {
             return Ok(None);
         }
         match self.client.get_file_state(inode, 0).await {
             Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => Ok(None),
-            result => Ok(Some(result?)),
+            result => result.map(Some),
         }
     }
 
-    async fn read_file_states(&self, inodes: &[InodeId]) -> Result<Vec<Option<FileState>>> {
+    /// Omits the objects whose inode is unreadable: nothing shows whether they are in use.
+    async fn read_file_states(
+        &self,
+        objects: &[ObjectSummary],
+    ) -> Result<Vec<(ObjectSummary, Option<FileState>)>> {
+        let read_state = async |object: &ObjectSummary| {
+            let has_gap = self.gap_shards.contains(object.id.inode.get_owner_shard());
+            match self.read_file_state(object.id.inode).await {
+                Err(error) if has_gap && error == Errno::EIO => Ok(None),
+                result => result.map(|state| Some((*object, state))),
+            }
+        };
         let mut states = Vec::new();
-        for inodes in inodes.chunks(QUERY_COUNT) {
-            states.extend(try_join_all(inodes.iter().map(|it| self.read_file_state(*it))).await?);
+        for objects in objects.chunks(QUERY_COUNT) {
+            states
+                .extend(try_join_all(objects.iter().map(read_state)).await?.into_iter().flatten());
         }
         Ok(states)
     }
@@ -376,10 +400,9 @@ impl Checker<'_> {
         objects: &[ObjectSummary],
         results: &mut Results,
     ) -> Result<()> {
-        let inodes = Vec::from_iter(objects.iter().map(|object| object.id.inode));
         let mut suspects = BTreeMap::new();
-        for (object, state) in objects.iter().zip(self.read_file_states(&inodes).await?) {
-            let suspicion = self.check_object((server, *object), state, results).await?;
+        for (object, state) in self.read_file_states(objects).await? {
+            let suspicion = self.check_object((server, object), state, results).await?;
             suspects.extend(suspicion.map(|suspicion| (object.id, suspicion)));
         }
         if suspects.is_empty() {

@@ -9,6 +9,7 @@ use varve_scan::{Fault, PassStep, RankBound, ScanCounts, ScanRequest, ScanRespon
 
 use crate::analysis::{analyze_inode, analyze_root};
 use crate::ancestry::Ancestry;
+use crate::gaps::Gaps;
 use crate::shards::Shards;
 use crate::shards::{ScanConnection, create_response_error};
 use crate::spool::Spool;
@@ -76,16 +77,18 @@ pub(crate) async fn check_namespace(
         violations: Vec::new(),
         omitted_fault_count: 0,
     };
-    let select_root = |shard| Vec::from_iter(root.shards.contains(shard).then_some(InodeId::ROOT));
-    analyze_root(root, &driver.shards.read_stripes(select_root).await?, &mut driver.faults);
-    let (counts, differing_buckets) = driver.run_digest_pass().await?;
-    if !differing_buckets.is_empty() {
-        driver.run_detail_pass(differing_buckets).await?;
-    }
+    let (counts, gaps) = loop {
+        let counts = driver.find_faults(root).await?;
+        if let Some(gaps) = Gaps::probe_keys(&mut driver.shards, &driver.faults).await? {
+            break (counts, gaps);
+        }
+        (driver.faults, driver.violations, driver.omitted_fault_count) = Default::default();
+    };
 
     let Driver { mut shards, mut faults, violations, omitted_fault_count, .. } = driver;
     let ancestry = Ancestry::read_ancestors(&mut shards, &faults, &violations).await?;
     faults.extend(ancestry.explain_violations(&faults, &violations));
+    let faults = gaps.replace_faults(faults);
     let create_finding = |fault: Fault| Finding {
         path: fault.get_location().map(|(inode, name)| ancestry.build_path(inode, name)),
         fault,
@@ -120,6 +123,17 @@ async fn complete_transactions(
 }
 
 impl<C: ScanConnection> Driver<'_, C> {
+    async fn find_faults(&mut self, root: DirectoryHandle) -> Result<ScanCounts> {
+        let select_root =
+            |shard| Vec::from_iter(root.shards.contains(shard).then_some(InodeId::ROOT));
+        analyze_root(root, &self.shards.read_stripes(select_root).await?, &mut self.faults);
+        let (counts, differing_buckets) = self.run_digest_pass().await?;
+        if !differing_buckets.is_empty() {
+            self.run_detail_pass(differing_buckets).await?;
+        }
+        Ok(counts)
+    }
+
     fn limit_faults(&mut self) {
         let excess_count = self.faults.len().saturating_sub(self.max_fault_count)
             + self.violations.len().saturating_sub(self.max_fault_count);

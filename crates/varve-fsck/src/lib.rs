@@ -13,7 +13,8 @@
 //! it ends.
 //!
 //! **Changes of leader.** A scan continues on its snapshot after a handover. If a server fails or a
-//! copy proves damaged, fsck connects to the new leaders and repeats its current step.
+//! copy proves damaged, fsck connects to the new leaders and repeats its current step. If the shard
+//! stays on that copy, the step is repeated without the unreadable keys.
 //!
 //! **Digests.** Each server scans its own snapshot on one thread. Every entry adds a 64-bit hash to the
 //! bucket of its inode, and every inode subtracts it once per link; stripes and root copies do the same
@@ -31,6 +32,7 @@ mod cluster;
 mod data;
 mod driver;
 mod file_paths;
+mod gaps;
 mod outcomes;
 mod repair;
 mod replacement;

@@ -18,7 +18,7 @@ use crate::shards::create_response_error;
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Asks the server in `copies` that has `shard`, or else its leader.
-async fn inspect_shard(
+pub(crate) async fn inspect_shard(
     config: &ClusterConfig,
     copies: &BTreeMap<ShardId, MetadataServerId>,
     shard: ShardId,

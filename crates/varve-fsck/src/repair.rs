@@ -26,16 +26,20 @@
 //! | `different_copies` | Two in-sync copies of a file without a writer differ | None. Check the file, and restore it |
 //! | `orphan_object` | No inode uses the object: its metadata disk was replaced, its data disk is an old copy, or a suspended client wrote after the file was reclaimed | Deletes the object, unless its inode belongs to a shard that the cluster does not have, or exists and lacks an intact copy |
 //! | `wrong_object_epoch` | After a recovery that lost data, the object has bytes beyond its file's size, or a later epoch. Or it lacks a truncation that its server confirmed | Discards such bytes. If a discarded truncation has removed some of its bytes, makes the file give `EIO` until it is truncated to 0, as `lost_data`. Then remove or restore the file. If it was overwritten, lists the file as `discarded_writes` |
+//! | `unreadable_file`, `unreadable_directory` | The shard cannot read the inode, a stripe or some entries. The files that only those entries name count as orphans | `--repair` refuses to run without [`--discard-unreadable`](discard) |
+//! | `unreadable_keys` | A range of the store that no scan can cross | None |
 //! | `invalid_key` | A key or value in the store cannot be decoded, or belongs on another server | None. `--repair` refuses to run; replace that server's disk |
 //!
 //! `/lost+found` is created with mode 0700 and belongs to root, because orphans lose the protection of
 //! their former ancestors. They keep their owner, mode and contents. A repair refuses a `/lost+found`
 //! that another user owns or can write.
 
+mod discard;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use varve_client::Client;
 use varve_namespace::{Action, DirectoryChanges, ParentLink, Repair, Stripe};
@@ -79,7 +83,13 @@ impl RepairSummary {
                     lost_root_copies.insert(*shard);
                 }
                 Fault::MissingStripe { .. } => drop(self.incomplete_directories.insert(path)),
+                Fault::UnreadableDirectory { directory, .. } => {
+                    self.recovered
+                        .insert(get_new_path(directory.inode), Some(get_parent_path(&path)));
+                    self.incomplete_directories.insert(path);
+                }
                 Fault::DanglingEntry { .. }
+                | Fault::UnreadableFile { .. }
                 | Fault::StrayEntry { .. }
                 | Fault::MisplacedEntry { .. }
                 | Fault::DuplicateEntry { .. }
@@ -88,10 +98,8 @@ impl RepairSummary {
                     drop(self.recovered.insert(get_new_path(file.inode), None))
                 }
                 Fault::OrphanDirectory { directory, position } => {
-                    let parent_length = path.iter().rposition(|byte| *byte == b'/');
-                    let parent = parent_length
-                        .filter(|_| position.is_some())
-                        .map(|it| path[..it.max(1)].to_vec());
+                    let parent =
+                        position.filter(|_| path.contains(&b'/')).map(|_| get_parent_path(&path));
                     self.recovered.insert(get_new_path(directory.inode), parent);
                 }
                 _ => {}
@@ -101,6 +109,10 @@ impl RepairSummary {
             self.incomplete_directories.insert(b"/".into());
         }
     }
+}
+
+fn get_parent_path(path: &[u8]) -> Vec<u8> {
+    path[..path.iter().rposition(|byte| *byte == b'/').map_or(0, |it| it.max(1))].to_vec()
 }
 
 #[derive(Debug, Clone, Default)]
@@ -127,6 +139,16 @@ pub async fn repair_cluster(
     };
     let (mut lowest_fault_count, mut idle_round_count) = (u64::MAX, 0);
     while report.fault_count > 0 && idle_round_count < MAX_IDLE_ROUND_COUNT {
+        // The other faults may be effects of the unreadable names, so those go first.
+        let is_discarding = report.findings.iter().any(|it| it.fault.is_unreadable_name());
+        let is_selected = |fault: &Fault| match is_discarding {
+            true => fault.is_unreadable_name() || matches!(fault, Fault::InvalidKey { .. }),
+            false => !matches!(fault, Fault::UnreadableKeys { .. }),
+        };
+        if !report.findings.iter().any(|it| is_selected(&it.fault)) {
+            break;
+        }
+        report.findings.retain(|finding| is_selected(&finding.fault));
         let faults: Vec<_> = report.findings.iter().map(|finding| &finding.fault).collect();
         if let Some(fault @ Fault::InvalidKey { shard, .. }) =
             faults.iter().find(|it| matches!(it, Fault::InvalidKey { .. }))
@@ -139,10 +161,22 @@ pub async fn repair_cluster(
                  files that you need"
             );
         }
+        if is_discarding {
+            ensure!(
+                repairer.cluster.discards_unreadable,
+                "the repair cannot run while names are unreadable: {}. Start all metadata servers, \
+                 and wait for their repairs. If no replica has the keys, add --discard-unreadable",
+                faults[0]
+            );
+            repairer.confirm_loss(&faults).await?;
+        }
         let mut result = repairer.fence_other_scans().await;
         if result.is_ok() {
             report_findings(&report.findings)?;
-            result = repairer.repair_faults(&faults).await;
+            result = match is_discarding {
+                true => repairer.discard_names(&faults).await,
+                false => repairer.repair_faults(&faults).await,
+            };
         }
         match result {
             Ok(()) if report.fault_count < lowest_fault_count => idle_round_count = 0,

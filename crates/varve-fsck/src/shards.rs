@@ -81,6 +81,11 @@ impl<C: ScanConnection> Shards<'_, C> {
 /// A way to reach one shard's scanner.
 pub(crate) trait ScanConnection {
     async fn send_request(&mut self, request: ScanRequest) -> anyhow::Result<ScanResponse>;
+
+    /// Returns whether the scanner has had `ScanRequest::SkipGaps`.
+    fn is_skipping_gaps(&self) -> bool {
+        false
+    }
 }
 
 /// Reads a page of the inodes that have a data state, from `start` on.

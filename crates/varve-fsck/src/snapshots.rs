@@ -174,7 +174,10 @@ pub(crate) async fn check_snapshots(
         findings.retain(|it| {
             !matches!(
                 it.fault,
-                Fault::WrongQueueEntry { .. } | Fault::WrongUsage { .. } | Fault::RankOrder { .. }
+                Fault::WrongQueueEntry { .. }
+                    | Fault::WrongUsage { .. }
+                    | Fault::RankOrder { .. }
+                    | Fault::UnreadableKeys { .. }
             )
         });
         if findings.is_empty() {

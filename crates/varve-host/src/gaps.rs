@@ -4,11 +4,13 @@
 //! that can reach it. A replica cannot if it has missed more than the retained log, or if it must
 //! replay records through its own bad block.
 //!
-//! - The calls that need such keys fail with `EIO`, never with `ENOENT`, and `varve fsck` stops at
+//! - The calls that need such keys fail with `EIO`, never with `ENOENT`, and `varve fsck` lists
 //!   them. Sessions and file locks among them count as expired, and stay so if they become readable
 //!   again.
 //! - After a start that could not read its file locks, a shard refuses new locks with `EIO` for one
 //!   open lease term, and then on each file that another client has kept open since.
+//! - If a replay needs a corrupt key, the replica writes a checkpoint without that key, and records it
+//!   as a lost range. Each replica does so by itself, so one that can read the key keeps it.
 //! - A new replica is copied without them, and records their range. If a server is unreachable and may
 //!   have them, the copy first waits up to 10 minutes for it.
 //! - While all members are damaged and a replica is absent, up to 8 MiB of the retained log also stay
@@ -29,7 +31,7 @@ use varve_proto::codec::decode_value;
 pub(crate) const LOST_RANGES_KEY: &[u8] = &[0xfe];
 const PREFIX_BYTES: usize = size_of::<u128>();
 
-/// The key ranges that no source could read when a store was copied, in order.
+/// The key ranges that no source could read when a store was copied, or its log was replayed, in order.
 ///
 /// A key that is present in such a range was written later, and is valid. The absence of a key
 /// proves nothing, so the driver passes every read through these methods.
@@ -47,12 +49,8 @@ impl LostRanges {
         self.0.is_empty()
     }
 
-    /// `range` follows all earlier ones.
-    pub(crate) fn push_range(&mut self, range: Range<Bytes>) {
-        match self.0.last_mut() {
-            Some(last) if last.end == range.start => last.end = range.end,
-            _ => self.0.push(range),
-        }
+    pub(crate) fn add_range(&mut self, range: Range<Bytes>) {
+        varve_core::insert_range(&mut self.0, range);
     }
 
     /// Returns the first range that ends after `key`.

@@ -1,16 +1,19 @@
 //! Work that a driver does outside its event loop.
 
+use std::ops::Range;
 use std::{fmt, io};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_core::{
-    Checkpoint, Config, Now, Replay, StartError, StoreReader, StoreRequest, StoreResult,
+    Checkpoint, Config, Now, PlaceholderReader, Replay, StartError, StoreReader, StoreRequest,
+    StoreResult, WriteBatch,
 };
+use varve_proto::codec::encode_value;
 use varve_proto::{LogPosition, MetadataServerId, ShardId, StoreGeneration};
 use varve_replica::{Batch, LogPoint, SegmentId};
 
-use crate::gaps::{GapSkippingReader, SkippedGaps, is_damage};
+use crate::gaps::{GapSkippingReader, LOST_RANGES_KEY, LostRanges, SkippedGaps, is_damage};
 use crate::{
     ChunkLocation, ChunkRead, CopyId, CopyWrites, KeyChunk, Leadership, RejectedCopy, ScrubRead,
     Shard, StoreSummary, TableFileJob,
@@ -98,6 +101,8 @@ pub enum CheckpointSource {
     Table(Bytes),
     /// The checkpoint is the result of `Replay::into_checkpoint`.
     Replay(Box<LogReplay>),
+    /// The writes are from [`LogReplay::create_partial_checkpoint`]. They change the store's lost ranges.
+    PartialReplay(Box<LogReplay>),
 }
 
 pub enum JobResult {
@@ -245,6 +250,14 @@ impl LogReplay {
 
     /// Returns the state before the first batch.
     pub fn load_checkpoint(&self, store: &dyn StoreReader) -> Result<Replay, StartError> {
+        self.load_with_gaps(store).map(|(replay, _)| replay)
+    }
+
+    /// Also returns the ranges that it has skipped.
+    fn load_with_gaps(
+        &self,
+        store: &dyn StoreReader,
+    ) -> Result<(Replay, Vec<Range<Bytes>>), StartError> {
         let (skipped_gaps, skipped_ranges) = (self.skipped_gaps, Default::default());
         let reader = GapSkippingReader { store, skipped_gaps, skipped_ranges };
         let mut replay = Replay::load_checkpoint(self.config.clone(), &reader)?;
@@ -253,10 +266,31 @@ impl LogReplay {
             let text = format!("its checkpoint is at position {position}, expected {start}");
             return Err(io::Error::other(text).into());
         }
-        for keys in reader.skipped_ranges.into_inner() {
-            replay.discard_keys(keys.start.into()..keys.end.into());
+        let gaps = reader.skipped_ranges.into_inner();
+        for keys in &gaps {
+            replay.discard_keys(keys.start.to_vec()..keys.end.to_vec());
         }
-        Ok(replay)
+        Ok((replay, gaps))
+    }
+
+    /// Returns the writes of a checkpoint in which the corrupt keys that the log needs are lost ranges.
+    pub fn create_partial_checkpoint(
+        &self,
+        store: &dyn StoreReader,
+    ) -> Result<WriteBatch, StartError> {
+        let reader = PlaceholderReader::new(store, self.config.shard);
+        let (mut replay, gaps) = self.load_with_gaps(&reader)?;
+        self.batches.iter().try_for_each(|batch| replay.apply_records(batch, &reader))?;
+        let mut writes = replay.into_checkpoint(&reader)?.encode_writes().to_map();
+        let mut lost_ranges = LostRanges::read_from_store(store)?;
+        let ranges = reader.remove_placeholders(&mut writes).into_iter();
+        let ranges = ranges.map(|keys| keys.start.into()..keys.end.into());
+        // A follower cannot log the sessions that it has skipped, so its store never shows them again.
+        ranges.chain(gaps).for_each(|keys| lost_ranges.add_range(keys));
+        if !lost_ranges.is_empty() {
+            writes.insert(LOST_RANGES_KEY.into(), Some(encode_value(&lost_ranges)));
+        }
+        Ok(WriteBatch::from_map(&writes))
     }
 
     /// Replays on this thread alone. A driver may instead use [`Replay`] itself, to prefetch keys.

@@ -78,6 +78,7 @@ enum Activity {
         end: LogPoint,
         owner: Option<Leadership>,
         retained: Option<RetainedTable>,
+        is_partial: bool,
     },
 }
 
@@ -87,6 +88,10 @@ pub(crate) struct Store {
     activity: Option<Activity>,
     /// A takeover that waits for `activity`.
     pending_start: Option<Leadership>,
+    /// The takeover whose replay has failed last.
+    failed_start: Option<Leadership>,
+    /// A replay has failed, so the next one may skip the keys that no replica can supply.
+    is_partial_replay_due: bool,
     /// The latest tables that this server has made as the leader, oldest first.
     own_tables: VecDeque<(TableId, Bytes)>,
     /// Oldest first. Only the first is downloaded.
@@ -106,6 +111,8 @@ impl Store {
             base,
             activity: None,
             pending_start: None,
+            failed_start: None,
+            is_partial_replay_due: false,
             own_tables: VecDeque::new(),
             remote_tables: VecDeque::new(),
             retry_time: MonotonicTime::default(),
@@ -159,6 +166,7 @@ impl Store {
     /// Sets or cancels the takeover for which [`Self::start_next_job`] replays the log.
     pub(crate) fn set_pending_start(&mut self, leadership: Option<Leadership>) {
         self.pending_start = leadership;
+        self.is_partial_replay_due = false;
         self.remote_tables.clear();
         // A forced recovery may start a store that was found unusable.
         self.health.is_unusable &= leadership.is_none();
@@ -174,6 +182,24 @@ impl Store {
 
     pub(crate) fn finish_start(&mut self) {
         self.activity = None;
+    }
+
+    /// Repeats the failed replay of `leadership` once, after a partial checkpoint. Returns whether it
+    /// does. The other members first get one turn, because they may be able to read the keys.
+    pub(crate) fn retry_start(&mut self, leadership: Leadership, context: &Context) -> bool {
+        let previous = self.failed_start.replace(leadership);
+        self.is_partial_replay_due = previous != Some(leadership)
+            && (previous.is_some() || !context.has_other_member(self.shard))
+            && self.health.has_known_position()
+            && self.lacks_intact_copy(context)
+            && context.logs.get_end(self.shard) > Some(self.base.point.position);
+        self.pending_start = self.is_partial_replay_due.then_some(leadership);
+        self.is_partial_replay_due
+    }
+
+    /// The table of a partial checkpoint has this store's lost ranges, and so must reach no copy.
+    pub(crate) fn is_writing_partial_checkpoint(&self) -> bool {
+        matches!(self.activity, Some(Activity::Checkpointing { is_partial: true, .. }))
     }
 
     /// Ends a checkpoint that has changed nothing. Returns the shard that made it, if this server led that.
@@ -196,6 +222,8 @@ impl Store {
                 self.retry_time = context.now + DAMAGE_RETRY_INTERVAL;
             }
         }
+        self.is_partial_replay_due =
+            matches!(failure, WriteFailure::Replay(_)) && self.pending_start.is_none();
         match self.activity.take()? {
             Activity::Checkpointing { owner, .. } => owner,
             Activity::Starting => None,
@@ -230,9 +258,11 @@ impl Store {
         assert!(position <= durable, "{store} would reach {position:?}, beyond {durable:?}");
         let end = context.logs.find_point(self.shard, position).expect("the log covers the store");
         // A checkpoint at the previous position changes nothing, and must not replace that one's table.
-        let is_retained = demands.retains_tables && position > self.base.point.position;
+        let is_partial = matches!(source, CheckpointSource::PartialReplay(_));
+        let is_retained =
+            demands.retains_tables && position > self.base.point.position && !is_partial;
         let retained = is_retained.then_some(RetainedTable { store, base: self.base.point, end });
-        self.activity = Some(Activity::Checkpointing { end, owner, retained });
+        self.activity = Some(Activity::Checkpointing { end, owner, retained, is_partial });
         context.jobs.push_back(Job::WriteCheckpoint { store, source, retained });
     }
 
@@ -243,11 +273,15 @@ impl Store {
         demands: CopyDemands,
         context: &mut Context,
     ) -> (Option<Leadership>, Option<RetainedTable>) {
-        let Some(Activity::Checkpointing { end, owner, retained }) = self.activity.take() else {
+        let Some(Activity::Checkpointing { end, owner, retained, is_partial }) =
+            self.activity.take()
+        else {
             panic!("{} has no checkpoint in progress", self.get_id());
         };
         let id = TableId { base: std::mem::replace(&mut self.base.point, end), end };
         self.full_position = None;
+        self.is_partial_replay_due = false;
+        self.health.has_lost_ranges |= is_partial;
         context.logs.trim_log(self.shard, self.base, demands.pinned_position);
         match table {
             Some(table) => push_table(&mut self.own_tables, (id, table)),
@@ -274,7 +308,13 @@ impl Store {
         if !self.is_idle() {
             return;
         }
-        if let Some(leadership) = self.pending_start.take() {
+        if self.pending_start.is_some() && self.is_partial_replay_due {
+            let end = context.logs.get_durable_position(self.shard);
+            // After a takeover, the other members confirm the log first.
+            if Some(end) == context.logs.get_end(self.shard) {
+                self.replay_log(end, u64::MAX, demands, context);
+            }
+        } else if let Some(leadership) = self.pending_start.take() {
             self.activity = Some(Activity::Starting);
             let replay = self.create_replay(LogPosition(u64::MAX), u64::MAX, context);
             context.jobs.push_back(Job::StartShard { leadership, store: self.get_id(), replay });
@@ -326,9 +366,31 @@ impl Store {
             _ => return,
         };
         record_mark("follower_replayed_log");
-        let replay = self.create_replay(end, backlog_limit, context);
-        let position = LogPosition(base.position.0 + replay.count_bytes());
-        self.write_checkpoint(position, None, CheckpointSource::Replay(replay), demands, context);
+        self.replay_log(end, backlog_limit, demands, context);
+    }
+
+    /// Writes a checkpoint of the result of [`Self::create_replay`].
+    fn replay_log(
+        &mut self,
+        end: LogPosition,
+        max_bytes: u64,
+        demands: CopyDemands,
+        context: &mut Context,
+    ) {
+        let mut replay = self.create_replay(end, max_bytes, context);
+        let position = LogPosition(self.base.point.position.0 + replay.count_bytes());
+        let source = if self.is_partial_replay_due && self.lacks_intact_copy(context) {
+            record_mark("partial_checkpoint");
+            context.notices.push_back(crate::Notice::Error(format!(
+                "{} skips the keys that its log needs and that no replica can read",
+                self.get_id()
+            )));
+            replay.skipped_gaps = SkippedGaps::All;
+            CheckpointSource::PartialReplay(replay)
+        } else {
+            CheckpointSource::Replay(replay)
+        };
+        self.write_checkpoint(position, None, source, demands, context);
     }
 
     /// Returns the whole log, for a replay whose result is not stored.

@@ -191,6 +191,9 @@ impl StoreSet {
         for (&shard, store) in &mut self.stores {
             let is_following = !is_led(shard) && !self.rebuilds.is_repair_finishing(shard);
             store.start_next_job(is_following, self.sender.get_demands(shard), context);
+            if store.is_writing_partial_checkpoint() {
+                self.sender.close_copies(|copy| copy.target.shard == shard, context);
+            }
         }
         let lacks_keys = |shard| {
             let health = self.stores.get(&shard).map(|store| &store.health);

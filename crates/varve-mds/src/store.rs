@@ -25,10 +25,13 @@ mod uncached;
 mod workers;
 mod writer;
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -66,6 +69,8 @@ pub(crate) struct Store {
     family_name: String,
     /// Loaded at the first read, which follows the last write of a copy.
     lost_ranges: OnceLock<LostRanges>,
+    /// A partial checkpoint has outdated `lost_ranges`, so each read loads them.
+    has_changed_lost_ranges: AtomicBool,
 }
 
 impl Store {
@@ -203,12 +208,17 @@ impl Store {
         self.database.rocksdb.set_options_cf(&self.get_family()?, &options).map_err(convert_error)
     }
 
-    fn get_lost_ranges(&self) -> io::Result<&LostRanges> {
-        if let Some(lost_ranges) = self.lost_ranges.get() {
-            return Ok(lost_ranges);
+    fn find_cached_lost_ranges(&self) -> Option<&LostRanges> {
+        self.lost_ranges.get().filter(|_| !self.has_changed_lost_ranges.load(Relaxed))
+    }
+
+    fn get_lost_ranges(&self) -> io::Result<Cow<'_, LostRanges>> {
+        if let Some(lost_ranges) = self.find_cached_lost_ranges() {
+            return Ok(Cow::Borrowed(lost_ranges));
         }
         let lost_ranges = LostRanges::read_from_store(&RawReader::new(self))?;
-        Ok(self.lost_ranges.get_or_init(|| lost_ranges))
+        self.lost_ranges.get_or_init(|| lost_ranges.clone());
+        Ok(Cow::Owned(lost_ranges))
     }
 
     /// Returns the `value` that was read for `key`, unless it may be absent because it was lost.
@@ -239,7 +249,7 @@ impl Store {
         // RocksDB may report an uncached block as an empty value. A full read repeats any error.
         result.ok().filter(|value| match value {
             Some(bytes) => !bytes.is_empty(),
-            None => self.lost_ranges.get().is_some_and(LostRanges::is_empty),
+            None => self.find_cached_lost_ranges().is_some_and(LostRanges::is_empty),
         })
     }
 

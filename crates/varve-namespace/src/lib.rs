@@ -22,6 +22,7 @@ mod name_filter;
 mod namespace;
 mod operation;
 mod overlay;
+mod placeholders;
 mod planner;
 mod precondition;
 mod prefetch;
@@ -56,6 +57,7 @@ pub use listing::StripeSnapshot;
 pub use name_filter::{FilterScan, NameFilter};
 pub use namespace::{InodeCounts, Namespace, ReadError};
 pub use overlay::{Overlay, Writes};
+pub use placeholders::PlaceholderReader;
 pub use planner::{Placement, Plan, PlanContext, PlanError, RemoteStateHints, plan_change};
 pub use prefetch::{PrefetchKey, PrefetchKeys};
 pub use purge_marks::PurgeMarks;
@@ -68,7 +70,8 @@ pub use schema::{
 };
 pub use serving_clock::ServingState;
 pub use store::{
-    ScanVisitor, StoreReader, ValueVisitor, WriteBatch, create_decode_error, scan_files, scan_queue,
+    ScanVisitor, StoreReader, ValueVisitor, WriteBatch, create_decode_error, insert_range,
+    scan_files, scan_queue,
 };
 pub use usage::{Growth, ReservationRecord, UsageRecord, UsageSums, UsageTable};
 pub use usage_scan::scan_usage;

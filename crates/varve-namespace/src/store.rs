@@ -57,6 +57,12 @@ impl WriteBatch {
         self.ends.push((key_end, self.bytes.len()));
     }
 
+    pub fn from_map(writes: &crate::Writes) -> Self {
+        let mut batch = Self::default();
+        writes.iter().for_each(|(key, value)| batch.push_encoded(key, value.as_deref()));
+        batch
+    }
+
     pub fn to_map(&self) -> crate::Writes {
         self.iter().map(|(key, value)| (key.into(), value.map(Vec::from))).collect()
     }
@@ -68,6 +74,16 @@ impl WriteBatch {
             (key, (value_end > key_end).then(|| &self.bytes[key_end..value_end]))
         })
     }
+}
+
+/// Adds `keys` to `ranges`, which are and stay disjoint and in order.
+pub fn insert_range<K: Ord>(ranges: &mut Vec<std::ops::Range<K>>, mut keys: std::ops::Range<K>) {
+    let first = ranges.partition_point(|other| other.end < keys.start);
+    let end = ranges.partition_point(|other| other.start <= keys.end);
+    for other in ranges.drain(first..end) {
+        keys = keys.start.min(other.start)..keys.end.max(other.end);
+    }
+    ranges.insert(first, keys);
 }
 
 /// Returns the error for a stored key or value that cannot be decoded.

@@ -10,6 +10,7 @@ use varve_proto::{
 };
 
 use crate::fact::{SharedAttributes, StoredEntry};
+use crate::gaps::KeyRange;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fault {
@@ -132,6 +133,21 @@ pub enum Fault {
         name: varve_proto::SnapshotName,
         cause: String,
     },
+    /// No scan can read this range. The faults below name what it affects.
+    UnreadableKeys {
+        shard: ShardId,
+        keys: KeyRange,
+    },
+    UnreadableFile {
+        entry: StoredEntry,
+    },
+    /// `keys` are a stripe, or some of its entries. `entry` is set if no stripe is readable.
+    UnreadableDirectory {
+        shard: ShardId,
+        directory: DirectoryHandle,
+        entry: Option<StoredEntry>,
+        keys: KeyRange,
+    },
 }
 
 impl Fault {
@@ -160,13 +176,21 @@ impl Fault {
             Self::WrongUsage { .. } => "wrong_usage",
             Self::DamagedSnapshot { .. } => "damaged_snapshot",
             Self::WrongQueueEntry { .. } => "wrong_queue_entry",
+            Self::UnreadableKeys { .. } => "unreadable_keys",
+            Self::UnreadableFile { .. } => "unreadable_file",
+            Self::UnreadableDirectory { .. } => "unreadable_directory",
         }
+    }
+
+    pub fn is_unreadable_name(&self) -> bool {
+        matches!(self, Self::UnreadableFile { .. } | Self::UnreadableDirectory { .. })
     }
 
     /// Returns the inode that the fault is at, or a directory and the name in it.
     pub fn get_location(&self) -> Option<(InodeId, Option<&Name>)> {
         Some(match self {
             Self::InvalidKey { .. }
+            | Self::UnreadableKeys { .. }
             | Self::WrongUsage { .. }
             | Self::WrongQueueEntry { .. }
             | Self::LostData { entry: None, .. }
@@ -181,6 +205,8 @@ impl Fault {
             | Self::StripesDiffer { expected: attributes, .. } => (attributes.handle.inode, None),
             Self::RootCopiesDiffer { entry }
             | Self::DanglingEntry { entry }
+            | Self::UnreadableFile { entry }
+            | Self::UnreadableDirectory { entry: Some(entry), .. }
             | Self::MisplacedEntry { entry }
             | Self::DuplicateEntry { entry }
             | Self::WrongLinkCount { entry, .. }
@@ -190,6 +216,7 @@ impl Fault {
             | Self::WrongParent { entry, .. } => (entry.directory.inode, Some(&entry.name)),
             Self::OrphanFile { file, .. } => (file.inode, None),
             Self::OrphanDirectory { directory, .. }
+            | Self::UnreadableDirectory { directory, entry: None, .. }
             | Self::InvalidRank { directory, .. }
             | Self::RankOrder { directory, .. } => (directory.inode, None),
             Self::Cycle { directories, .. } => (*directories.first()?, None),
@@ -202,6 +229,17 @@ impl fmt::Display for Fault {
         formatter.write_str(&match self {
             Self::InvalidKey { shard, key, cause } => {
                 format!("key \"{}\" on shard {shard}: {cause}", key.escape_ascii())
+            }
+            Self::UnreadableKeys { shard, keys } => format!(
+                "shard {shard} cannot scan the keys from \"{}\" to \"{}\"",
+                keys.start.escape_ascii(), keys.end.escape_ascii(),
+            ),
+            Self::UnreadableFile { entry } => {
+                let inode = entry.node.get_inode();
+                format!("shard {} cannot read inode {inode}", inode.get_owner_shard())
+            }
+            Self::UnreadableDirectory { shard, directory, .. } => {
+                format!("shard {shard} cannot read all of directory {}", directory.inode)
             }
             Self::StrayEntry { shard, .. } => format!("no stripe on shard {shard} holds the entry"),
             Self::WrongStripeCounts { shard, stored, actual, .. } => format!(

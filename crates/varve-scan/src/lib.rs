@@ -3,7 +3,7 @@
 mod clone_check;
 mod fact;
 mod fault;
-
+mod gaps;
 mod history_pass;
 mod pass;
 mod protocol;
@@ -12,7 +12,7 @@ mod snapshot_scanner;
 
 pub use fact::*;
 pub use fault::Fault;
-
+pub use gaps::{KeyRange, has_readable_key};
 pub use pass::summarize_stripe;
 pub use protocol::*;
 pub use scanner::Scanner;

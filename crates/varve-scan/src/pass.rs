@@ -11,6 +11,7 @@ use varve_proto::{DataPolicy, DirectoryEntry, FileHandle, InodeId, Name, Node, S
 
 use crate::fact::{Fact, SharedAttributes, StoredEntry, StoredStripe};
 use crate::fault::Fault;
+use crate::gaps::KeyRange;
 use crate::protocol::{MAX_BATCH_LENGTH, PassStep, RankBound};
 
 /// Keys in one step, which then takes about a tenth of a second.
@@ -42,6 +43,8 @@ pub(crate) struct Pass {
     /// The revision of the usage counters, and the sums that become their errors.
     pub(crate) usage: Option<(u64, UsageSums)>,
     pub(crate) compares_policies: bool,
+    /// The ranges that earlier steps have skipped, if the store skips any.
+    pub(crate) gaps: Option<Vec<KeyRange>>,
     step: PassStep,
     buffer: Vec<u8>,
 }
@@ -81,6 +84,7 @@ impl Pass {
             ranges,
             usage: None,
             compares_policies: false,
+            gaps: None,
             entry_range: None,
             step: PassStep::default(),
             buffer: Vec::new(),
@@ -109,6 +113,10 @@ impl Pass {
                 break;
             }
             self.finish_entry_range();
+            // The check of the stripes needs the gaps among the entries.
+            if self.gaps.is_some() {
+                break;
+            }
         }
         if let Some((revision, sums)) = self.usage.take_if(|_| self.ranges.is_empty()) {
             let mut entries = sums.list_sorted_entries();
@@ -279,8 +287,20 @@ impl Pass {
                 self.check_entry(StoredEntry { shard, directory, name, node });
             }
             self.check_counts(&stripe, counts);
-        } else if self.is_first_pass() && !has_entry_keys(store, directory.inode)? {
-            self.check_counts(&stripe, counts);
+        } else if self.is_first_pass() {
+            if !has_entry_keys(store, directory.inode)? {
+                self.check_counts(&stripe, counts);
+            }
+            let (start, end) = StoreKey::get_entry_range(directory.inode);
+            for gap in self.gaps.iter().flatten().filter(|it| it.start < end && start < it.end) {
+                let keys = (&gap.start).max(&start).clone()..(&gap.end).min(&end).clone();
+                self.step.faults.push(Fault::UnreadableDirectory {
+                    shard,
+                    directory,
+                    entry: None,
+                    keys,
+                });
+            }
         }
         let is_owner_shard = shard == directory.inode.get_owner_shard();
         self.step.counts.directory_count += u64::from(is_owner_shard);

@@ -4,12 +4,13 @@ use serde::{Deserialize, Serialize};
 use varve_core::{Evidence, LostPeerStatus, Replacement, RootCopy, TransactionRecord};
 use varve_namespace::Action;
 use varve_proto::{
-    DirectoryHandle, FilePage, InodeId, Name, ShardId, ShardSet, Snapshot, SnapshotEpoch,
+    DirectoryHandle, FilePage, InodeId, Name, Node, ShardId, ShardSet, Snapshot, SnapshotEpoch,
     TransactionId,
 };
 
 use crate::fact::{Fact, StoredEntry, StoredStripe};
 use crate::fault::Fault;
+use crate::gaps::KeyRange;
 
 /// Items in one request, and facts or faults in one response. It keeps messages within a frame.
 pub const MAX_BATCH_LENGTH: usize = 16_384;
@@ -41,19 +42,48 @@ pub enum ScanRequest {
     Snapshots(SnapshotScanRequest),
     /// From format 6: makes later passes compare the stripes' data policies. Answered by `Done`.
     ComparePolicies,
+    /// From format 6: makes later requests see unreadable keys as absent. Answered by `Done`.
+    SkipGaps,
+    /// After `SkipGaps`: lists the ranges that scans have skipped. Answered by `Gaps`.
+    ListGaps,
+    /// After `SkipGaps`: reads each key by itself. Later scans see the readable ones. Answered by `Probed`.
+    ProbeKeys(Vec<Vec<u8>>),
+    /// From format 6: reads a page of a stripe's entries, which is empty at the end. Answered by `EntryPage`.
+    ReadEntries {
+        directory: InodeId,
+        after: Option<Name>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScanResponse {
     Done,
-    Checkpoint { inode_count: u64, prepared: Vec<TransactionId>, committed: Vec<TransactionId> },
+    Checkpoint {
+        inode_count: u64,
+        prepared: Vec<TransactionId>,
+        committed: Vec<TransactionId>,
+    },
     Step(PassStep),
     Stripes(Vec<StoredStripe>),
     Entries(Vec<StoredEntry>),
     Files(FilePage),
     Root(Option<Box<RootCopy>>),
-    Catalog { snapshots: Vec<Snapshot>, sealed_epochs: Vec<SnapshotEpoch> },
+    Catalog {
+        snapshots: Vec<Snapshot>,
+        sealed_epochs: Vec<SnapshotEpoch>,
+    },
     History(HistoryDigests),
+    Gaps(Vec<KeyRange>),
+    /// With `has_new_keys`, earlier scans have missed a readable key.
+    Probed {
+        unreadable_keys: Vec<Vec<u8>>,
+        has_new_keys: bool,
+    },
+    /// `version` is `None` if the stripe is absent. Its entries may still have keys.
+    EntryPage {
+        version: Option<u64>,
+        entries: Vec<(Name, Node)>,
+    },
 }
 
 /// Concerns the snapshots of the file system. Unless stated, the response is `Done`.
@@ -163,6 +193,8 @@ pub enum InspectionRequest {
     FindEvidence(Vec<TransactionRecord>),
     /// Lists the shards that have ever served beside this one. Answered by `Peers`.
     ListPeers,
+    /// From format 6: searches the replica's store, if the server has one. Answered by `HasReadableKey`.
+    FindReadableKey(Vec<KeyRange>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,4 +202,5 @@ pub enum InspectionResponse {
     InDoubt(Vec<TransactionRecord>),
     Evidence(Vec<Evidence>),
     Peers(ShardSet),
+    HasReadableKey(bool),
 }

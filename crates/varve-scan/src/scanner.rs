@@ -10,6 +10,7 @@ use varve_namespace::{
 use varve_proto::{InodeId, Name, Node, ShardId};
 
 use crate::fact::StoredEntry;
+use crate::gaps::{GapReader, Gaps};
 use crate::pass::{Pass, read_stripe, summarize_stripe};
 use crate::protocol::{MAX_BATCH_LENGTH, ScanRequest, ScanResponse};
 use crate::snapshot_scanner::SnapshotScanner;
@@ -25,12 +26,14 @@ pub struct Scanner {
     pass: Option<Pass>,
     snapshots: SnapshotScanner,
     compares_policies: bool,
+    /// `Some` after `ScanRequest::SkipGaps`.
+    gaps: Option<Gaps>,
 }
 
 impl Scanner {
     pub fn new(shard: ShardId) -> Self {
         let (writes, snapshots) = Default::default();
-        Self { shard, writes, pass: None, snapshots, compares_policies: false }
+        Self { shard, writes, pass: None, snapshots, compares_policies: false, gaps: None }
     }
 
     /// `snapshot` must be the same in all calls. A call may read from disk for a while.
@@ -39,6 +42,8 @@ impl Scanner {
         snapshot: &dyn StoreReader,
         request: ScanRequest,
     ) -> io::Result<ScanResponse> {
+        let reader = self.gaps.as_ref().map(|gaps| GapReader { store: snapshot, gaps });
+        let (raw_snapshot, snapshot) = (snapshot, reader.as_ref().map_or(snapshot, |it| it));
         let live = Overlay { base: snapshot, writes: &self.writes };
         let view = self.snapshots.get_selected_view(snapshot);
         let store = view.as_ref().map_or(&live as &dyn StoreReader, |view| view);
@@ -49,6 +54,26 @@ impl Scanner {
             ScanRequest::ComparePolicies => {
                 self.compares_policies = true;
                 ScanResponse::Done
+            }
+            ScanRequest::SkipGaps => {
+                self.gaps = Some(Gaps::new());
+                ScanResponse::Done
+            }
+            ScanRequest::ListGaps => {
+                ScanResponse::Gaps(self.gaps.iter().flat_map(Gaps::list_ranges).collect())
+            }
+            ScanRequest::ProbeKeys(keys) => {
+                self.gaps.get_or_insert_with(Gaps::new).probe_keys(raw_snapshot, keys)
+            }
+            ScanRequest::ReadEntries { directory, after } => {
+                let stripe = read_stripe(store, directory)?;
+                let version = stripe.as_ref().map(|stripe| stripe.version);
+                let entries = match stripe.and_then(|stripe| stripe.inline_entries) {
+                    Some(_) if after.is_some() => Vec::new(),
+                    Some(entries) => entries.into_iter().map(|it| (it.name, it.node)).collect(),
+                    None => read_entry_page(store, directory, after)?,
+                };
+                ScanResponse::EntryPage { version, entries }
             }
             ScanRequest::ReadCheckpoint => {
                 let summary =
@@ -80,6 +105,7 @@ impl Scanner {
                 let pass = self.pass.as_mut().ok_or_else(|| {
                     io::Error::new(io::ErrorKind::InvalidInput, "no pass was started")
                 })?;
+                pass.gaps = self.gaps.as_ref().map(Gaps::list_ranges);
                 ScanResponse::Step(pass.run_step(store)?)
             }
             ScanRequest::ReadFiles(start) => {
@@ -153,12 +179,19 @@ impl Scanner {
     }
 }
 
-/// The namespace check reports keys and values that cannot be decoded.
 fn read_root_page(store: &dyn StoreReader, after: Option<Name>) -> io::Result<Option<RootCopy>> {
     let Some(stripe) = read_stripe(store, InodeId::ROOT)? else { return Ok(None) };
-    let (first_key, end) = StoreKey::get_entry_range(InodeId::ROOT);
-    let start =
-        after.clone().map_or(first_key, |name| StoreKey::Entry(InodeId::ROOT, name).encode());
+    Ok(Some(RootCopy { stripe, entries: read_entry_page(store, InodeId::ROOT, after)? }))
+}
+
+/// The namespace check reports keys and values that cannot be decoded.
+fn read_entry_page(
+    store: &dyn StoreReader,
+    directory: InodeId,
+    after: Option<Name>,
+) -> io::Result<Vec<(Name, Node)>> {
+    let (first_key, end) = StoreKey::get_entry_range(directory);
+    let start = after.clone().map_or(first_key, |name| StoreKey::Entry(directory, name).encode());
     let mut entries = Vec::new();
     store.scan_range(&start, &end, &mut |key, value| {
         if let (Some(StoreKey::Entry(_, name)), Ok(node)) =
@@ -173,5 +206,5 @@ fn read_root_page(store: &dyn StoreReader, after: Option<Name>) -> io::Result<Op
             ControlFlow::Break(())
         }
     })?;
-    Ok(Some(RootCopy { stripe, entries }))
+    Ok(entries)
 }

@@ -16,7 +16,7 @@ pub(crate) const FILE_COUNT: usize = 3000;
 /// The entries of `/files` make a table this large, and fill most of it.
 const MIN_TABLE_BYTES: u64 = 40_000;
 
-fn get_file_path(index: usize) -> String {
+pub(crate) fn get_file_path(index: usize) -> String {
     format!("/files/{:032x}", (index as u128 + 1).wrapping_mul(u128::MAX / 1_000_003 * 618_033))
 }
 
@@ -37,7 +37,7 @@ pub(crate) fn create_files(cluster: &TestCluster, servers: &[MetadataServerId]) 
     });
 }
 
-fn list_files(directory: &Path, name_part: &str) -> Vec<PathBuf> {
+pub(crate) fn list_files(directory: &Path, name_part: &str) -> Vec<PathBuf> {
     let entries = directory.read_dir().unwrap().map(Result::unwrap);
     entries
         .filter(|it| it.file_name().to_string_lossy().contains(name_part))

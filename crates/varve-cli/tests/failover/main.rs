@@ -15,3 +15,4 @@ mod server_changes;
 mod slow_servers;
 mod stores;
 mod support;
+mod unreadable_keys;

@@ -93,6 +93,15 @@ fn unreachable_server_is_a_retryable_failure() {
 }
 
 #[test]
+fn check_waits_for_a_server_until_its_timeout() {
+    let cluster = start_cluster(3);
+    cluster.kill_server(MetadataServerId(2)).unwrap();
+    let start_time = std::time::Instant::now();
+    cluster.run_command(["fsck", "--timeout", "5"]).expect_failure(75, &["metadata server 2"]);
+    assert!(start_time.elapsed().as_secs() >= 4, "{:?}", start_time.elapsed());
+}
+
+#[test]
 fn graceful_restart_gives_no_fault_status() {
     let cluster = start_cluster(2);
     std::thread::scope(|scope| {

@@ -210,9 +210,9 @@ impl IncomingCopy {
                         self.sources.record_pause(source);
                     }
                     (_, Some(lost_end)) => self.next_key = lost_end,
-                    (Continuation::Gap { keys, .. }, None) => {
+                    (Continuation::Gap { keys, damage }, None) => {
                         self.next_key = keys.start.clone();
-                        self.sources.record_gap(source, keys);
+                        self.sources.record_gap(source, keys, damage.is_none());
                     }
                     (Continuation::End, None) => self.finish_keys(context),
                 }
@@ -343,7 +343,7 @@ impl IncomingCopy {
             // A store without the shard's last key has no checkpoint.
             Selection::LostUntil(end) if end != LOST_RANGES_KEY && self.accepts_loss(context) => {
                 record_mark("copy_has_lost_range");
-                self.lost_ranges.push_range(start_key.clone()..end.clone());
+                self.lost_ranges.add_range(start_key.clone()..end.clone());
                 (primary, Some(end))
             }
             Selection::LostUntil(_) => {
@@ -356,12 +356,16 @@ impl IncomingCopy {
     }
 
     /// A damaged store answers more reads than an incomplete copy of it, so a repair accepts a loss
-    /// only after some replica has. Otherwise one lost range would prevent all later repairs.
+    /// only of keys that some replica has lost. Otherwise one lost range would prevent all later repairs.
     fn accepts_loss(&self, context: &Context) -> bool {
         let shard = self.target.shard;
         let is_incomplete =
             |member| context.get_condition(member, shard) == StoreCondition::Incomplete;
-        if self.sources.has_all_members() && context.iterate_members(shard).any(is_incomplete) {
+        let is_accepted = match self.purpose {
+            CopyPurpose::NewReplica { .. } => context.iterate_members(shard).any(is_incomplete),
+            CopyPurpose::Repair => self.sources.has_lost_range_at(&self.next_key),
+        };
+        if self.sources.has_all_members() && is_accepted {
             return true;
         }
         match self.purpose {

@@ -27,6 +27,8 @@ struct Source {
     has_refused: bool,
     /// The latest range that it could not read.
     gap: Option<Range<Bytes>>,
+    /// That range is not a bad block.
+    is_gap_lost_range: bool,
 }
 
 pub(super) enum Selection {
@@ -79,7 +81,14 @@ impl Sources {
             false => SourceState::Closed,
         };
         let is_member = context.iterate_members(self.target.shard).any(|member| member == server);
-        self.sources.push(Source { server, state, is_member, has_refused: false, gap: None });
+        self.sources.push(Source {
+            server,
+            state,
+            is_member,
+            has_refused: false,
+            gap: None,
+            is_gap_lost_range: false,
+        });
         let resumed_points = self.resumed_points.clone();
         self.send_request(
             server,
@@ -146,10 +155,20 @@ impl Sources {
         }
     }
 
-    pub(super) fn record_gap(&mut self, server: MetadataServerId, keys: Range<Bytes>) {
+    pub(super) fn record_gap(
+        &mut self,
+        server: MetadataServerId,
+        keys: Range<Bytes>,
+        is_lost_range: bool,
+    ) {
         if let Some(source) = self.find_source(server) {
-            source.gap = Some(keys);
+            (source.gap, source.is_gap_lost_range) = (Some(keys), is_lost_range);
         }
+    }
+
+    pub(super) fn has_lost_range_at(&self, key: &Bytes) -> bool {
+        let mut gaps = self.sources.iter().filter(|it| it.is_gap_lost_range).flat_map(|it| &it.gap);
+        gaps.any(|gap| gap.start == *key)
     }
 
     /// Prefers the source after `server` from now on.

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use varve_core::{FatalError, ShardStateMachine, StoreRequest, StoreResult};
-use varve_proto::{LogPosition, MetadataServerId, MonotonicTime, ShardId};
+use varve_core::{FatalError, LogRecord, ShardStateMachine, StoreRequest, StoreResult};
+use varve_proto::codec::encode_value;
+use varve_proto::{LogPosition, MIN_ACTIVE_VERSION, MetadataServerId, MonotonicTime, ShardId};
 use varve_replica::{Batch, SegmentId};
 use varve_txn::coverage::record_mark;
 
@@ -190,7 +191,16 @@ impl Host {
                 if is_damage {
                     stores.record_damage(store, &cause, context);
                 }
-                self.handle_job_result(JobResult::ShardFailed { leadership, cause });
+                let is_current = self.shards.find_leadership(leadership).is_some();
+                let store = stores.find_store(store).filter(|_| is_current);
+                if store.is_some_and(|store| store.retry_start(leadership, context)) {
+                    // The log becomes durable only with a record of this epoch. This one has no effect.
+                    let record = encode_value(&LogRecord::ActiveVersion(MIN_ACTIVE_VERSION));
+                    context.logs.append_records(leadership, &record);
+                    self.apply_effects();
+                } else {
+                    self.handle_job_result(JobResult::ShardFailed { leadership, cause });
+                }
             }
             JobResult::ShardFailed { leadership, cause } => {
                 if self.shards.find_leadership(leadership).is_some() {

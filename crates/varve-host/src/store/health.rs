@@ -16,7 +16,8 @@
 //! | Damage | With replicas | Without |
 //! |---|---|---|
 //! | A table file | The shard moves to an intact copy. If all are damaged, calls that need the block wait up to 5 s for a repair, and then fail with `EIO` until one is done | Calls that need the block fail with `EIO`. The store is no longer compacted, so its reads slow down over time |
-//! | The checkpoint's state, or a key that the log's replay needs | Another replica leads, and the server's other shards go on | The server exits |
+//! | The checkpoint's state, or a key that a transaction in doubt needs | Another replica leads, and the server's other shards go on | The server exits |
+//! | Another key that the log's replay needs | The same. If it is corrupt on all, it gives `EIO` | It gives `EIO`. After a read error, the server exits |
 //! | RocksDB's manifest: wrong bytes, zeros before later records, a read error or a missing file | The server moves its stores to `store/damaged-N/` and copies all its replicas. Delete that directory once `varve status --check` succeeds | The server exits |
 //! | Batches or segments of the log, or read errors in up to 256 of its blocks | The server erases unreadable blocks, skips the batches, and copies each replica that may have had records in them | The server exits |
 //! | The log's `header` | The server restores it from `identity.toml` | The same |

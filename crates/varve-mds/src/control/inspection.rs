@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use anyhow::{Context, Result};
 use varve_host::{Host, LogReplay, StoreId};
 use varve_proto::ShardId;
-use varve_scan::{InspectionRequest, InspectionResponse, MAX_INSPECTED_COUNT};
+use varve_scan::{InspectionRequest, InspectionResponse, MAX_INSPECTED_COUNT, has_readable_key};
 
 use super::Control;
 use crate::panics::contain_job_panic;
@@ -17,17 +17,23 @@ fn inspect_log(
     request: InspectionRequest,
 ) -> Result<InspectionResponse> {
     let snapshot = Snapshot::new(Arc::new(database.get_store(store)));
-    let mut replay = log.apply_batches(&snapshot)?;
+    let replay_log = || log.apply_batches(&snapshot);
     Ok(match request {
+        InspectionRequest::FindReadableKey(ranges) => {
+            InspectionResponse::HasReadableKey(has_readable_key(&snapshot, &ranges)?)
+        }
         InspectionRequest::ListInDoubt { after } => {
             let records =
-                replay.list_in_doubt().into_iter().filter(|it| Some(it.header.id) > after);
+                replay_log()?.list_in_doubt().into_iter().filter(|it| Some(it.header.id) > after);
             InspectionResponse::InDoubt(records.take(MAX_INSPECTED_COUNT).collect())
         }
-        InspectionRequest::ListPeers => InspectionResponse::Peers(replay.list_seen_peers()),
-        InspectionRequest::FindEvidence(records) => InspectionResponse::Evidence(
-            records.iter().map(|record| replay.find_evidence(record, &snapshot)).collect(),
-        ),
+        InspectionRequest::ListPeers => InspectionResponse::Peers(replay_log()?.list_seen_peers()),
+        InspectionRequest::FindEvidence(records) => {
+            let mut replay = replay_log()?;
+            InspectionResponse::Evidence(
+                records.iter().map(|record| replay.find_evidence(record, &snapshot)).collect(),
+            )
+        }
     })
 }
 
@@ -42,6 +48,9 @@ impl Control {
         let mut attempt_count = 0;
         loop {
             let log = self.call_host(move |host: &mut Host| host.read_replica_log(shard)).await?;
+            if log.is_none() && matches!(request, InspectionRequest::FindReadableKey(_)) {
+                return Ok(InspectionResponse::HasReadableKey(false));
+            }
             let log = log.with_context(|| format!("this server has no copy of shard {shard}"))?;
             let database = self.database.get().and_then(Weak::upgrade);
             let (database, request) = (database.context("the store is closed")?, request.clone());

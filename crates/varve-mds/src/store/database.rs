@@ -132,7 +132,13 @@ impl Database {
         } else {
             format!("shard-{}-{}", id.shard, id.generation)
         };
-        Store { database: self.clone(), id, family_name, lost_ranges: Default::default() }
+        Store {
+            database: self.clone(),
+            id,
+            family_name,
+            lost_ranges: Default::default(),
+            has_changed_lost_ranges: false.into(),
+        }
     }
 
     /// Returns the store `id`, which is created empty unless it exists.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
-use varve_core::WriteBatch;
+use varve_core::{StartError, WriteBatch};
 use varve_host::{
     COPY_PROGRESS_KEY, CheckpointSource, CopyWrites, JobResult, RetainedTable, StoreId,
     WriteFailure,
@@ -103,6 +103,13 @@ impl StoreWriter {
             let table = store.encode_table(writes.iter())?;
             stage_table(&table).map(|()| is_exported.then_some(table))
         };
+        let stage_replay = |create_writes: &dyn Fn() -> Result<WriteBatch, StartError>| {
+            let result =
+                contain_panic(create_writes).and_then(|it| it.map_err(|error| error.to_string()));
+            let writes = result.map_err(WriteFailure::Replay)?;
+            self.write_unless_full(store, || stage_writes(&writes, false).map(drop))
+                .map(|()| writes)
+        };
         let (mut result, mut table) = (None, None);
         let writes = match source {
             CheckpointSource::Leader { checkpoint, is_shipped } => {
@@ -118,12 +125,12 @@ impl StoreWriter {
                 self.write_unless_full(store, || stage_table(&table))?;
                 None
             }
-            CheckpointSource::Replay(log) => {
-                let checkpoint = contain_panic(|| replay_log(&log, store)?.into_checkpoint(store))
-                    .and_then(|result| result.map_err(|error| error.to_string()));
-                let writes = checkpoint.map_err(WriteFailure::Replay)?.encode_writes();
-                self.write_unless_full(store, || stage_writes(&writes, false).map(drop))?;
-                Some(writes)
+            CheckpointSource::Replay(log) => Some(stage_replay(&|| {
+                Ok(replay_log(&log, store)?.into_checkpoint(store)?.encode_writes())
+            })?),
+            CheckpointSource::PartialReplay(log) => {
+                store.has_changed_lost_ranges.store(true, Relaxed);
+                Some(stage_replay(&|| log.create_partial_checkpoint(store))?)
             }
         };
         self.ingest_table(store, writes.as_ref()).inspect_err(|_| {

@@ -344,6 +344,7 @@ impl Planner<'_> {
             data.get_pending_clone().filter(|it| it.inode == id).ok_or(Errno::ESTALE)?.method;
         let (pending, mut clone) =
             self.find_pending_clone((inode, data), method)?.ok_or(Errno::ESTALE)?;
+        let size = size.min(MAX_FILE_BYTES);
         if size < data.get_frozen_size().min(pending.offsets.end)
             || size <= pending.offsets.start
             || data.get_unfenced_writes().is_some()

@@ -207,6 +207,13 @@ impl JobRunner {
             }
             _ if host.disk_space == DiskSpace::Exhausted => return Err(WriteFailure::DiskFull),
             CheckpointSource::Table(table) => (table.into(), None),
+            CheckpointSource::PartialReplay(replay) => {
+                let result = replay.create_partial_checkpoint(store);
+                (
+                    encode_table(result.map_err(|error| WriteFailure::Replay(error.to_string()))?),
+                    None,
+                )
+            }
             CheckpointSource::Replay(replay) => {
                 let checkpoint =
                     (replay.apply_batches(store).and_then(|it| it.into_checkpoint(store)))

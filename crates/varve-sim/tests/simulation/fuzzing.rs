@@ -405,3 +405,27 @@ fn inapplicable_log_records_fail_the_start_without_a_panic() {
     }
     assert!(applied_count > 100 && rejected_count > 100, "{applied_count}, {rejected_count}");
 }
+
+#[test]
+fn replay_passes_a_committed_record_that_cannot_be_applied() {
+    let (mut cluster, _) = start_populated_cluster(0, true);
+    cluster.write_checkpoint(RECEIVER);
+    let store = &cluster.get_disk(RECEIVER.to_unreplicated_server()).store;
+    let config = varve_core::Config {
+        shard: RECEIVER,
+        shard_count: SERVER_COUNT.into(),
+        settings: Default::default(),
+    };
+    let mut record = cluster.get_audit().iterate_transactions().next().unwrap().record.clone();
+    let file =
+        varve_proto::FileHandle { inode: InodeId(1 << 40), kind: varve_proto::FileKind::Regular };
+    record.header.id = TransactionId { coordinator: RECEIVER, sequence: 1000 };
+    record.header.participants = RECEIVER.into();
+    record.steps.truncate(1);
+    (record.steps[0].shards, record.steps[0].action) =
+        (RECEIVER.into(), varve_core::Action::DropLink { file });
+    let mut replay = Replay::load_checkpoint(config, store).unwrap();
+    varve_cluster::testing::expect_failure("triage-6", || {
+        Ok(replay.apply_records(&encode_value(&LogRecord::Transaction(record)), store)?)
+    });
+}

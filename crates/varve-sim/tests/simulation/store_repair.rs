@@ -5,10 +5,10 @@ use std::time::Duration;
 use varve_cluster::testing::expect_failure;
 use varve_core::StoreKey;
 use varve_host::StoreId;
-use varve_proto::{InodeId, LogPosition, MetadataServerId, ShardId};
+use varve_proto::{Errno, InodeId, LogPosition, MetadataServerId, ShardId};
 use varve_sim::{Cluster, ClusterConfig, Fault};
 
-use crate::support::{SECOND, Script, get_machine};
+use crate::support::{SECOND, Script, create_name, get_machine};
 
 const SHARD: ShardId = ShardId(0);
 const CHECKPOINT_LOG_BYTES: u64 = 2000;
@@ -128,4 +128,87 @@ fn read_key_of_outdated_replica(retained_bytes: u64) -> Result<(), varve_client:
     cluster.apply_fault(Fault::RestartClient(0));
     cluster.run_for(30 * SECOND);
     cluster.run_task(0, async |client| client.stat("/directory/file").await.map(drop))
+}
+
+/// Returns a cluster that has restarted with `create_key` of `/directory` and its first file in a bad
+/// block of each replica, and with a log that changes both.
+fn restart_with_corrupt_key(
+    replica_count: usize,
+    create_key: fn(InodeId, InodeId) -> StoreKey,
+) -> Cluster {
+    let mut config = ClusterConfig { replica_count, ..ClusterConfig::new(4, 1) };
+    config.settings.checkpoint_interval = 3600 * SECOND;
+    let mut cluster = Cluster::start_cluster(config);
+    let directory = cluster.create_directory("/directory", &[SHARD.0]);
+    cluster.create_directory("/other", &[SHARD.0]);
+    let files = Vec::from_iter((0..40).map(|it| cluster.create_file(&format!("/directory/{it}"))));
+    cluster
+        .run_task(0, async |client| client.create_snapshot(&"old".parse().unwrap()).await)
+        .unwrap();
+    cluster.run_for(SECOND);
+    let entry = cluster.get_map().groups[SHARD.to_index()].clone();
+    cluster.apply_fault(Fault::RequestCheckpoint(entry.leader));
+    cluster.run_for(SECOND);
+    cluster.run_task(0, async |client| {
+        client.rename("/directory/0", "/other/moved").await.unwrap();
+        client.create("/directory/late", 0o644).await.unwrap();
+        client.create("/other/late", 0o644).await.unwrap();
+    });
+    cluster.run_for(SECOND);
+    let key = create_key(directory.inode, files[0].inode).encode();
+    for server in entry.iterate_servers() {
+        cluster.add_bad_block(server, SHARD, key.clone()..[&key[..], &[0]].concat());
+    }
+    let servers = cluster.get_all_servers();
+    servers.iter().for_each(|server| cluster.apply_fault(Fault::KillServer(server)));
+    servers.iter().for_each(|server| cluster.apply_fault(Fault::StartServer(server)));
+    cluster.apply_fault(Fault::RestartClient(0));
+    cluster.run_for(30 * SECOND);
+    cluster
+}
+
+/// Checks which of some paths give `EIO`, and that the others exist, also after changes of the leader.
+fn check_unreadable_paths(create_key: fn(InodeId, InodeId) -> StoreKey, expected_paths: &[&str]) {
+    for replica_count in [1, 3] {
+        let mut cluster = restart_with_corrupt_key(replica_count, create_key);
+        for round in 0..3 {
+            let unreadable_paths = cluster.run_task(0, async move |client| {
+                client.create(format!("/other/{round}"), 0o644).await.unwrap();
+                let snapshot = client.open_snapshot(&"old".parse().unwrap()).await.unwrap();
+                assert_eq!(snapshot.stat("/directory/0").await.unwrap_err(), Errno::EIO);
+                let mut paths = Vec::new();
+                for path in ["/directory/1", "/directory/late", "/other/late", "/other/moved"] {
+                    if let Err(error) = client.stat(path).await {
+                        assert_eq!(error, Errno::EIO);
+                        paths.push(path);
+                    }
+                }
+                paths
+            });
+            assert_eq!(unreadable_paths, expected_paths);
+            let leader = cluster.find_leader(SHARD).unwrap();
+            cluster.apply_fault(Fault::KillServer(leader));
+            cluster.run_for(3 * SECOND);
+            cluster.apply_fault(Fault::StartServer(leader));
+            cluster.run_for(30 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn inode_that_the_log_needs_and_no_replica_can_read_costs_only_its_file() {
+    check_unreadable_paths(|_, file| StoreKey::Inode(file), &["/other/moved"]);
+}
+
+#[test]
+fn stripe_that_the_log_needs_and_no_replica_can_read_costs_only_its_directory() {
+    check_unreadable_paths(
+        |directory, _| StoreKey::Stripe(directory),
+        &["/directory/1", "/directory/late"],
+    );
+}
+
+#[test]
+fn entry_that_the_log_removes_and_no_replica_can_read_costs_only_its_old_version() {
+    check_unreadable_paths(|directory, _| StoreKey::Entry(directory, create_name("0")), &[]);
 }

@@ -172,7 +172,7 @@ fn add_file_state(generator: &mut Generator, FileState { size, modify_time, data
         .frozen
         .iter()
         .flat_map(|it| &it.pending_clone)
-        .for_each(|clone| generator.add_known_value(clone.inode));
+        .for_each(|clone| (0..12).for_each(|_| generator.add_known_value(clone.inode)));
     add_layout(generator, &data.layout);
 }
 
@@ -314,6 +314,25 @@ fn extreme_requests_cause_no_panic() {
         fixture.restart_cluster();
     }
     outcomes.check_successes(80);
+}
+
+#[test]
+fn clone_gets_no_size_beyond_the_limit_of_a_file() {
+    let Fixture { mut cluster, files, .. } = Fixture::new(0);
+    let inode = files[2].inode;
+    let size = cluster.run_task(0, async move |client| {
+        let (holder, method) = (client.get_client_id(), varve_proto::CloneMethod::Copy);
+        let change = DataChange::BeginClone { holder, method, offsets: 0..MAX_FILE_BYTES };
+        client.change(Change::Data { inode, change }).await.unwrap();
+        let data = client.get_file_state(inode, 0).await.unwrap().data.unwrap();
+        let clone = data.snapshots.frozen.unwrap().pending_clone.unwrap().inode;
+        let change =
+            DataChange::FinishClone { clone, size: u64::MAX, versions: Default::default() };
+        client.change(Change::Data { inode, change }).await.unwrap();
+        client.change(Change::Data { inode: clone, change: DataChange::RaiseEpoch }).await.unwrap();
+        client.get_file_state(clone, 0).await.unwrap().size
+    });
+    assert_eq!(size, MAX_FILE_BYTES);
 }
 
 /// What a program can ask of the library or of a mount.
