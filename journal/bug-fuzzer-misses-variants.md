@@ -17,4 +17,7 @@ Each counts the variants that have succeeded, and fails below 80% or 90%.
 | `File::is_zeroed` panics on a reversed range | None: it is hidden, and its one caller passes parts of pages |
 | A layout that names data server 65,535 makes a client keep 65,536 links, which slows it | None: only a holder of credentials that breaks the protocol can store one. The fuzzer's IDs end at 300 |
 
+**The long run** took one hour on three cores: 4,265 seeds of each of six tests. Seven failed, all by `FinishClone`. After that fix, over 900 further runs of that test passed, from seed 0 on.
+A script also made about 11,000 system calls with extreme offsets, lengths, times and IDs on two real mounts, beside a quota and snapshots. Nothing failed, and fsck was clean. It is no test of the suite.
+
 **Tests.** `extreme_requests_cause_no_panic`, `library_calls_with_extreme_values_end_without_a_panic`, `extreme_requests_to_a_data_server_cause_no_panic_and_no_damage`. They take 2 s. **Cost:** none.
