@@ -5,8 +5,9 @@
 //!
 //! A shard has a *budget* for each limit, within which it admits growth without a message. When that is
 //! used up, it asks all shards for their usage and budgets, and takes what it needs plus the remaining
-//! quota divided by four times the count of shards. Before it refuses a call, it takes back the others'
-//! budgets and asks again. An idle cluster sends nothing, and neither does an ID without a limit.
+//! quota divided by four times the count of shards, which for bytes falls to one while only one file
+//! grows. Before it refuses a call, it takes back the others' budgets and asks again. An idle cluster
+//! sends nothing, and neither does an ID without a limit.
 //!
 //! Once any byte limit exists, a client asks the file's shard for an *allowance* before it extends a
 //! file: a size up to which it may write, which counts as used. The create gives the first 64 KiB,

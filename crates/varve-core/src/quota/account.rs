@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use varve_proto::{MonotonicTime, ShardId};
+use varve_proto::{InodeId, MonotonicTime, ShardId};
 
 /// After this many refusals in a row, rounds are `REFUSAL_ROUND_INTERVAL` apart. A job that ignores
 /// `EDQUOT` would otherwise keep all shards busy with them.
@@ -36,6 +36,10 @@ pub(super) struct Account {
     /// The peers' budgets have kept that round from granting the demand.
     pub(super) revokes_budgets: bool,
     refusal_count: u32,
+    /// The rounds that this shard has started since a peer's level rose or `writer` changed.
+    solo_round_count: u32,
+    /// The file that has last asked for an allowance.
+    writer: Option<InodeId>,
 }
 
 /// What a running round asks for.
@@ -51,7 +55,9 @@ pub(super) struct Claim {
 impl Account {
     pub(super) fn set_peer_level(&mut self, peer: ShardId, level: u64) {
         self.peer_levels.resize(self.peer_levels.len().max(peer.to_index() + 1), 0);
-        self.peer_levels[peer.to_index()] = level;
+        if level > std::mem::replace(&mut self.peer_levels[peer.to_index()], level) {
+            self.solo_round_count = 0;
+        }
     }
 
     /// Returns the highest level that the peers' levels leave to this shard.
@@ -89,11 +95,23 @@ impl Account {
         time.map(|time| time + REFUSAL_ROUND_INTERVAL).unwrap_or_default()
     }
 
+    pub(super) fn record_writer(&mut self, file: InodeId) {
+        if self.writer.replace(file) != Some(file) {
+            self.solo_round_count = 0;
+        }
+    }
+
+    /// Returns how many of `shard_count` shards to leave budgets for. It halves with each round during
+    /// which only one file has grown, because a sole writer would otherwise need hundreds of rounds.
+    pub(super) fn count_growing_shards(&self, shard_count: usize) -> usize {
+        shard_count.unbounded_shr(self.solo_round_count).max(1)
+    }
+
     /// Admits nothing until the round ends, so that small requests cannot starve a large one.
     pub(super) fn start_round(&mut self, level: i128, limit: u64, shard_count: usize) -> Claim {
         let min_ceiling = level + std::mem::take(&mut self.demand);
         let remainder = (self.compute_max_level(limit) - min_ceiling).max(0);
-        self.ceiling = 0;
+        (self.ceiling, self.solo_round_count) = (0, self.solo_round_count.saturating_add(1));
         let ceiling = min_ceiling + remainder / (BUDGET_DIVISOR * shard_count as i128);
         Claim { min_ceiling, ceiling, peer_claim_sum: 0 }
     }

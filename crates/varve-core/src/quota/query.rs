@@ -148,6 +148,9 @@ fn reserve_size(
     let Context { quotas, database, .. } = context;
     let namespace = &mut database.namespace;
     let growth = namespace.plan_reservation(inode, generation, size)?;
+    for (key, _) in growth.iterate_amounts() {
+        quotas.accounts.entry(key).and_modify(|account| account.record_writer(inode));
+    }
     match quotas.admit_growth(&namespace.usage, &growth, true, arrival_time) {
         QuotaVerdict::Admit => {}
         QuotaVerdict::Refuse => return Err(Errno::EDQUOT.into()),

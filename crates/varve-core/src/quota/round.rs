@@ -4,7 +4,7 @@
 //! for all the keys that requests wait for.
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{MonotonicTime, QuotaKey, ShardId, ShardSet};
+use varve_proto::{MonotonicTime, QuotaKey, QuotaResource, ShardId, ShardSet};
 use varve_txn::coverage::record_mark;
 
 use super::account::Claim;
@@ -77,6 +77,10 @@ fn start_round(context: &mut Context) {
         let Some(limit) = quotas.limits.find_value(key) else { continue };
         let account = quotas.accounts.entry(key).or_default();
         let level = database.namespace.usage.get_level(key);
+        let shard_count = match key.1 {
+            QuotaResource::Bytes => account.count_growing_shards(shard_count),
+            QuotaResource::Inodes => shard_count,
+        };
         claims.push(account.start_round(level, limit, shard_count));
         let (level, revokes_budget) = (clamp_amount(level), account.revokes_budgets);
         requests.push(LevelRequest { key, level, revokes_budget });
