@@ -33,7 +33,7 @@ use crate::usage::GroupWeights;
 use crate::watermark::needs_watermark;
 use crate::{ClusterMap, GroupEntry, GroupId, ServerState};
 
-/// Beside an evacuated member, a failed server is replaced after this many stabilization delays.
+/// Beside an evacuated or draining member, a failed server is replaced after this many stabilization delays.
 const SUBSTITUTE_DELAY_FACTOR: u32 = 2;
 
 #[derive(Default)]
@@ -267,7 +267,11 @@ impl<'a> Plan<'a> {
             1 if entry.is_established => settings.failure_timeout,
             1 => settings.stabilization_delay,
             // The evacuated member delays each commit until the failed server has been replaced.
-            _ if entry.members.iter().any(|member| evacuations.is_evacuated(member.server)) => {
+            // A draining one stays until then.
+            _ if entry.members.iter().any(|member| {
+                evacuations.is_evacuated(member.server) || !self.may_keep(entry, member.server)
+            }) =>
+            {
                 settings.stabilization_delay * SUBSTITUTE_DELAY_FACTOR
             }
             _ => settings.rebuild_delay,

@@ -192,6 +192,29 @@ fn drained_server_can_be_removed_and_added_server_takes_its_share() {
 }
 
 #[test]
+fn drain_does_not_wait_for_the_rebuild_delay_of_a_dead_or_yielding_server() {
+    for (is_dead, drained_index) in [(true, 2), (true, 0), (false, 0), (false, 2), (false, 5)] {
+        let mut cluster = start_cluster(6);
+        let [peer, failed, drained] = [0, 5, drained_index].map(MetadataServerId);
+        if is_dead {
+            cluster.crash_server(failed);
+        } else {
+            cluster.world.network.set_blocked(peer, failed, true);
+            cluster.world.network.set_blocked(failed, peer, true);
+        }
+        cluster.run_for(SECOND * 3);
+        let request = ReplicationRequest::SetServerState(drained, ServerState::Draining);
+        submit_request(&mut cluster, request).unwrap();
+        cluster.run_for(SECOND * 20);
+        assert!(
+            !cluster.get_map().involves_server(drained),
+            "{is_dead}, {drained}: {}",
+            cluster.format_state()
+        );
+    }
+}
+
+#[test]
 fn replica_count_changes_under_load() {
     let mut cluster = start_cluster(5);
     for replica_count in [1, 4, 2] {
