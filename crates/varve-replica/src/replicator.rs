@@ -51,6 +51,8 @@ pub struct Replicator {
     max_archived_bytes: u64,
     next_tick_time: MonotonicTime,
     is_heartbeat_due: bool,
+    /// The end of this server's last pause.
+    resume_time: Option<MonotonicTime>,
     heartbeat_time: MonotonicTime,
 }
 
@@ -107,6 +109,7 @@ impl Replicator {
             max_archived_bytes: 0,
             next_tick_time: now,
             is_heartbeat_due: true,
+            resume_time: None,
             heartbeat_time: MonotonicTime::default(),
         };
         replicator.add_replicas();
@@ -161,6 +164,7 @@ impl Replicator {
         let environment = &mut self.environment;
         if now - environment.now >= environment.settings.failure_timeout / 2 {
             environment.health.record_pause(environment.now, now);
+            self.resume_time = Some(now);
         }
         environment.now = environment.now.max(now);
     }
@@ -225,7 +229,11 @@ impl Replicator {
         self.environment.update_latency_report(is_copying);
         let Environment { now, settings, health, disk, map, connectivity, evacuations, .. } =
             &mut self.environment;
-        self.next_tick_time = *now + settings.tick_interval;
+        // The first tick after a pause precedes the queued heartbeats, and the next pause may begin
+        // before a whole interval has passed. So the interval starts short, and doubles.
+        let interval = self.resume_time.map_or(settings.tick_interval, |time| *now - time);
+        self.next_tick_time =
+            *now + interval.clamp(settings.tick_interval / 16, settings.tick_interval);
         health.update_state(*now, disk, map, settings);
         let evacuated_servers = evacuations.list_evacuated_servers();
         health.set_yielding(connectivity.update_report(

@@ -54,6 +54,31 @@ fn repeatedly_paused_member_takes_over_from_dead_members() {
     }
 }
 
+/// The threads that read a server's connections resume later than its first tick.
+#[test]
+fn member_that_runs_for_less_than_a_tick_interval_takes_over_from_dead_members() {
+    const READ_DELAY: Duration = Duration::from_millis(5);
+    for (pause_millis, running_millis) in [(330, 40), (330, 15), (600, 40)] {
+        let mut cluster = start_cluster(6);
+        let [leader, follower, survivor] = get_targets(&cluster);
+        cluster.crash_server(leader);
+        cluster.crash_server(follower);
+        for _ in 0..100 {
+            cluster.get_server(survivor).is_inbox_blocked = true;
+            let pattern = (pause_millis, pause_millis + READ_DELAY.as_millis() as u64);
+            run_with_pauses(&mut cluster, survivor, pattern, READ_DELAY);
+            cluster.get_server(survivor).is_inbox_blocked = false;
+            cluster.run_for(Duration::from_millis(running_millis) - READ_DELAY);
+        }
+        assert_eq!(
+            cluster.get_map().groups[0].leader,
+            survivor,
+            "{pause_millis}, {running_millis}: {}",
+            cluster.format_state()
+        );
+    }
+}
+
 #[test]
 fn repeatedly_paused_server_removes_no_healthy_peer() {
     for pattern in PAUSE_PATTERNS.into_iter().chain([(600, 900), (2000, 2100)]) {

@@ -44,6 +44,8 @@ pub(crate) struct Server {
     pub(crate) disk: Disk,
     pub(crate) process: Option<Process>,
     pub(crate) is_paused: bool,
+    /// It runs, but its messages stay queued.
+    pub(crate) is_inbox_blocked: bool,
     pub(crate) is_disk_hung: bool,
     pub(crate) disk_latency: Duration,
     /// Nanoseconds that its clock advances per real microsecond.
@@ -58,6 +60,7 @@ impl Server {
             disk,
             process: None,
             is_paused: false,
+            is_inbox_blocked: false,
             is_disk_hung: false,
             disk_latency: Duration::ZERO,
             clock_rate: world.random.u64(960..=1040),
@@ -111,7 +114,8 @@ impl Server {
         // A process that resumes may serve before it has read anything.
         self.run_effects(&mut process, world);
         self.run_machines(&mut process, world);
-        for peer in (0..).map(MetadataServerId).take(server_count) {
+        let peer_count = if self.is_inbox_blocked { 0 } else { server_count };
+        for peer in (0..).map(MetadataServerId).take(peer_count) {
             while let Some(message) = world.network.receive_message(peer, self.server, world.now) {
                 process.replicator.handle_message(peer, message);
                 self.run_effects(&mut process, world);
