@@ -43,12 +43,19 @@ Meanwhile the coordinator sends the participants a vote on sequence number 0, wh
 
 **Cost.** One more table lookup per vote. A peer that fails silently within 10 s of a slow vote is waited for up to 5 s, unless it becomes unreachable first.
 
+## `chmod` of a directory
+
+The search for other instances found it. A change that needs a stripe exclusively kept new writers out only until 20 ms after the oldest holder's start, so that a stuck holder blocks nobody. Slow holders that overlap never drained.
+A holder that began after the change did shows that the holders are not stuck. The reservation then lasts four times the time between their starts, and at most 2 s.
+
+**Still open (links-5).** It works for transactions of 0.5 s, but not of 1.2 s: a participant waits only 500 ms for a lock, the request ends after 2 s, and its repetition starts again with age zero.
+
 ## Other timeouts that were checked
 
 | Timeout | Result |
 |---|---|
 | A forwarded `stat` (2.5 s), a rank request (2 s) | The same mistake. Both are extended after a late response |
-| A lock's reservation for `chmod` | The same mistake: see below |
+| A lock's reservation for `chmod` | The same mistake: see above |
 | A quota round (1 s) | It goes on without the late peer |
 | A fetch of permissions | It is optional, and already learns from timeouts |
 | Recovery's deferral | It grows with the round number |

@@ -97,6 +97,32 @@ fn directory_with_overlapping_slow_transactions_is_read() {
     }
 }
 
+fn check_chmod_beside_slow_transactions(delay: Duration) -> anyhow::Result<()> {
+    let mut cluster = start_cluster(6);
+    let directory = cluster.create_directory("/directory", &ALL_SERVERS);
+    delay_link(&mut cluster, 1, 4, delay);
+    start_writers(&mut cluster, directory);
+    for mode in 0o700..0o703 {
+        cluster.run_for(delay * 8);
+        let result =
+            cluster.run_task(0, async move |client| client.chmod("/directory", mode).await);
+        ensure!(result.is_ok(), "{delay:?}: {result:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn chmod_finishes_beside_overlapping_slow_transactions() {
+    for delay in [15, 70, 120] {
+        check_chmod_beside_slow_transactions(MILLISECOND * delay).unwrap();
+    }
+}
+
+#[test]
+fn chmod_finishes_beside_overlapping_transactions_of_a_second() {
+    expect_failure("links-5", || check_chmod_beside_slow_transactions(MILLISECOND * 300));
+}
+
 #[test]
 fn snapshot_across_a_slow_link_delays_a_change_by_less_than_100_ms() {
     for (far_server, delay) in [(1, 45), (3, 70), (1, 400), (5, 700)] {
