@@ -96,6 +96,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [deterministic-ci](deterministic-ci.md) | Which tests depended on the speed of the machine, and which still do? |
 | | [changed-tests](changed-tests.md) | Did a changed test become less strict? |
 | | [review-of-changed-tests-0.3.1](review-of-changed-tests-0.3.1.md) | Which tests have the fixes of 0.3.1 made less strict? |
+| | [contradictions-of-0.3.0](contradictions-of-0.3.0.md) | Which promises contradicted each other, and which got weaker? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
 | | `bug-ID-name.md`, one file for each later bug | Who found it, how did it show, what caused it, how was it fixed or why is it open, and which test shows it? The ID names the area: `bytes` and `names` on a mount, `commands`, `data` and `files` for contents, `shards` for metadata servers. `B9` is about imports. Entries since 0.3.0 are `bug-name.md`, and have an ID only if the [known issues](../docs/known-issues.md) give one |
 | Speed | [roofline](roofline.md) | What does the hardware allow? |

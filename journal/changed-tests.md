@@ -262,3 +262,26 @@ It grew a cluster that had never started, which [`grow` now refuses](bug-small-c
 
 Wider. It chose enum variants 0 to 15, and now chooses all, so the seeds of the tests in `fuzzing.rs` send other input. Their counts of seeds and their assertions are unchanged.
 `peer_frames_cause_no_panic` now adds a forged transaction to half of its steps, instead of replacing three of 16 variants by one: with 27 variants, too few were prepared for its minimum.
+
+## Review from ee34afac on
+
+A model that wrote none of these changes read each changed or removed line of the tests, the simulator and the mount's model. It built and ran no test.
+An asterisk marks a change that this file had omitted. No seeded bug has changed, and the text of each of the 291 still occurs exactly once.
+
+| Test | Verdict |
+|---|---|
+| The quota's partition test | **Weaker.** Giving up its bound is forced by [the proof](bug-quota-partition.md), and 0.3.0 had none. But its last step went too*: no test now checks the limit after a partition has healed. `dead_server_stops_no_other_shard_and_learns_the_limits_that_it_missed` checks it only after a kill or a pause |
+| `snapshot_of_format_5_has_the_permissions_that_it_has_after_a_rollback`* | **It asserts a defect**, the earlier mode beside later bytes. That is forced: 0.3.0 must read the same snapshot. The test of format 6 is unchanged |
+| The replacement of data-37's test | Exact results on real servers, so stricter in its assertions. Its fault differs: all paths lose large packets. One such path beside intact ones, with replicas, has no test |
+| `broken_links.rs` | Stricter. The sweep has slow copies, and counts the copies. It omits only cases without a connected majority. The long run has only format 6, like the one that it replaces |
+| Tunnels in the simulator* | A tunnel ignores link faults until the next check, which is at most 500 ms later. `partial_partitions.rs` runs only in format 6, where a tunnel can replace a yield. Its limits are unchanged |
+| The mount model's scheduler* | It changed after seed 181,090 had failed, and it was wrong: it skipped to the next wake-up although a timer of the mount was due. It now delivers that timer first. Stalls of tasks, the assertions and the seeds are the same |
+| The mount model's `ReadStatus` | As strict. It assumes, as the mount does, that two clock ticks end a write. It does not model a writer that `/proc` hides |
+| `removed_unreachable_file_of_an_earlier_snapshot_delays_no_snapshot`* | Stricter. It was snapshots-1's expected failure, and now also reads the earlier snapshot |
+| `sole_members_at_both_ends_of_a_link_need_no_copy`* | Stricter. It was links-3's expected failure, and now passes in format 6 |
+| `unreachable_server_is_a_retryable_failure`* | Unchanged, but fsck now waits for its timeout, so it takes 30 s. The exit status and the message are the same |
+| File seeds from an offset of 65 billion* | They now have one metadata server and its restarts. No test had used them |
+| A simulated client's connection to a data server that does not exist* | It fails instead of panicking. Only the fuzzer stores such a layout, and a call of any other seed that needed one would fail or never end |
+| The fuzzer | Wider. It no longer has pairs of a directory and a name as one value, and combines known ones instead. The minimum counts are the same |
+| files-26, names-7, -20 and -26, `ETXTBSY`, `failover_during_concurrent_creates_keeps_the_limit`, `placement.rs`, the exclusive `flock` in a snapshot* | As strict, or stricter |
+| The wait for a checkpoint in `rollback.rs` (25860b40)* | As strict. The test was wrong: it read a log and a store once, where `inspect_replica` repeats that. A log that never replays still fails. The wait takes no time unless the old test would have panicked, so all other seeds run as before. It allows `PROGRESS_TIMEOUT` and any error, where a server allows 20 attempts |

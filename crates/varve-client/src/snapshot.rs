@@ -29,7 +29,8 @@ fn extract_snapshots(output: QueryOutput) -> Result<Vec<Snapshot>, Error> {
 
 impl Client {
     /// Takes a snapshot of the whole file system, and returns once it is complete. It holds every
-    /// change that returned before this call. Requires root, and the client credentials.
+    /// change that returned before this call. Requires root and a credential file, which must be
+    /// the server's under root squash. A client of a mount's socket is refused.
     ///
     /// Gives `EEXIST` if the name is in use, `EMLINK` if there are
     /// [`MAX_SNAPSHOT_COUNT`](varve_proto::MAX_SNAPSHOT_COUNT) snapshots, `ENOSPC` while a metadata

@@ -53,7 +53,7 @@ def apply_changes(operation: Operation, paths: Sequence[str | bytes], timeout: f
 
 
 def mkdir(path: PathArgument, mode: int = 0o777, *, stripe_count: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> None:
-    """Creates a directory on `stripe_count` shards: -1 for all, up to 16, or `None` for the parent's default."""
+    """Creates a directory on `stripe_count` shards: -1 for up to 16 reachable ones, `None` for the parent's default."""
     (error,) = apply_changes(create_mkdir(mode, stripe_count), [os.fspath(path)], timeout)
     if error is not None:
         raise error
