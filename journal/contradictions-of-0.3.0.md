@@ -6,10 +6,10 @@ The IDs are those of that list. Each open part has a row in the [known issues](.
 | | Contradiction | Resolved by | Open, and the fix that it needs |
 |---|---|---|---|
 | 1 | "Any seven of 16 may fail", but seven can hold all copies of a shard | Wording: each shard that keeps an in-sync copy serves | |
-| 2 | A read sees every returned write, but reads can be torn, give zeros or show old pages | A torn read is of a write that has not returned. Old pages are within P6's exception. The README now names eviction | [bytes-51](bug-bytes-51-preempted-reader.md) needs a kernel that reads a page and the size together. [Torn calls](bug-torn-calls.md) need direct handles and a range lock for each write |
-| 3 | A wait lasts at most the term, or has no limit. Removals wait 2 s, but `rm` the term | [Tunnels](bug-missing-paths.md), and [`ENOSPC` after the term](bug-files-26-buffered-write-without-space.md). Wording: the programs `rm` and `mv` call `stat` | A running writer that reaches no data server of its file. It needs a tunnel from nodes to data servers |
+| 2 | A read sees every returned write, but reads can be torn, give zeros or show old pages | A torn read is of a write that has not returned. Old pages are within P6's exception. The README now names eviction | [bytes-51](bug-bytes-51-preempted-reader.md) needs a kernel that reads a page and the size together, or the exclusive lease for each write beside a reader. [Torn calls](bug-torn-calls.md) need direct handles and a range lock for each write |
+| 3 | A wait lasts at most the term, or has no limit. Removals wait 2 s, but `rm` the term | [Tunnels](bug-missing-paths.md), and [`ENOSPC` after the term](bug-files-26-buffered-write-without-space.md). Wording: the programs `rm` and `mv` call `stat` | A running writer that reaches no data server of its file. It needs a tunnel from nodes to data servers, which could saturate the relays |
 | 4 | Linearizability, against `getcwd`, the library's `stat`, a stopped clock and a link count of 0 | | [`getcwd`](bug-names-8-wrong-getcwd.md) sends no request, so no fix exists. The library's `stat` needs name and attributes of one instant. A stopped clock needs reads without leases. The link count needs a FUSE request that tells a path's `stat` from a descriptor's |
-| 5 | Healthy servers keep serving, against shards-22, -40, -41, names-15 and kernel locks | | [shards-40 and -41](bug-shards-40-root-and-locked-keys.md) need a root on one shard, and more acceptors than participants. [shards-22](bug-shards-22-set-of-two-needs-third-server.md) needs a set of two that commits alone without reopening shards-5. [names-15](bug-names-15-mounts-that-cannot-inspect-callers.md) and the locks need changes in FUSE |
+| 5 | Healthy servers keep serving, against shards-22, -40, -41, names-15 and kernel locks | | [shards-40 and -41](bug-shards-40-root-and-locked-keys.md) need a root on one shard, and more acceptors than participants. [shards-22](bug-shards-22-set-of-two-needs-third-server.md) has no fix that keeps that of shards-5. [names-15](bug-names-15-mounts-that-cannot-inspect-callers.md) and the locks need changes in FUSE |
 | 6 | Retries are safe and errors retryable, but a mount's caller has no request ID | Wording: the mount repeats with the ID, `EAGAIN` means unchanged, and a call after `EIO` is a new request | The failure after 10 s. `--timeout never` avoids it, and then breaks B5 behind the kernel's lock. Keeping both needs a kernel that releases that lock |
 | 7 | "Any crashes", against old disks with one replica, and buffered writes | Wording: the README's first promise is of metadata changes and confirmed writes, as P1 and P6 were | [shards-13](bug-shards-13-disk-from-before-replicas.md) and [shards-21](bug-shards-21-only-copy-on-old-disk.md) need a witness of each commit, which is a second replica, or a start that waits for all peers |
 | 8 | A returned write has its space, against files-26, an `ENOSPC` from `fsync`, and mapped stores | [The fix of files-26](bug-files-26-buffered-write-without-space.md). The runbook now names the stores | A disk that another program fills needs space that is allocated before `write` returns. Mapped stores need space at the page fault, which FUSE does not report |
