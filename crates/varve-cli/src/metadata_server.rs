@@ -14,8 +14,8 @@ use varve_client::{Client, ClientOptions, Connector};
 use varve_core::{scan_files, scan_queue};
 use varve_maintenance::{ShardAccess, run_reclaim_worker, run_repair_worker, run_seal_worker};
 use varve_proto::{
-    ClientId, DataRepairStatus, DataServerId, DataSettings, EpochFilter, FilePage, HoldClock,
-    InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+    ClientId, DISK_VERSION, DataRepairStatus, DataServerId, DataSettings, EpochFilter, FilePage,
+    HoldClock, InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
 };
 
 use varve_host::HostError;
@@ -28,6 +28,7 @@ const OLD_DISK_EXIT_CODE: u8 = 78;
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause after the panic of a worker.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
+const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn run_metadata_server(args: MdsArgs) -> Result<ExitCode> {
     match varve_mds::run_server(args, |config| {
@@ -79,6 +80,7 @@ impl Workers {
                 let run_seal = || run_seal_worker(&client, &shard);
                 tokio::select! {
                     _ = stop_receiver => {}
+                    () = follow_active_version(&client, &shard) => {}
                     Err(error) = restart_after_panics("repair", RESTART_DELAY, run_repair) => {
                         tracing::error!(%error, "the repair worker stopped");
                     }
@@ -92,6 +94,18 @@ impl Workers {
             }),
         )
     }
+}
+
+/// Never returns. An idle `client` would not learn of `varve upgrade finalize`, and so would take a data
+/// server of the previous release for up.
+async fn follow_active_version(client: &Client, shard: &LedShard) {
+    while client.get_active_version() < DISK_VERSION {
+        if let Ok(version) = shard.0.call_server(|shard| shard.get_active_version()).await {
+            client.raise_active_version(version);
+        }
+        tokio::time::sleep(VERSION_POLL_INTERVAL).await;
+    }
+    std::future::pending().await
 }
 
 /// Dropping it waits until the task has released the store.

@@ -257,6 +257,12 @@ impl Client {
         self.get_engine().get_active_version()
     }
 
+    /// For a server's own client, which learns `version` from that server, and may never send a request.
+    #[doc(hidden)]
+    pub fn raise_active_version(&self, version: u32) {
+        self.get_engine().raise_active_version(version);
+    }
+
     pub fn get_timeout(&self) -> Option<Duration> {
         self.timeout
     }

@@ -215,6 +215,10 @@ fn data_server_of_the_previous_release_is_down_after_finalize() {
         }
         true
     });
+    // The repair worker must use the proxy too.
+    std::fs::copy(proxy.get_config_path(), cluster.get_config_path()).unwrap();
+    cluster.stop_server(MetadataServerId(0)).unwrap();
+    cluster.start_server(MetadataServerId(0)).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
     let client = Client::from_cluster_file(proxy.get_config_path()).unwrap();
@@ -234,4 +238,5 @@ fn data_server_of_the_previous_release_is_down_after_finalize() {
         assert_eq!(output.exit_code, Some(1), "{output:?}");
         output.stdout.contains("supports only format 5, but format 6 is active")
     });
+    wait_until("the worker agrees", || read_status(&cluster)["unscanned_shard_count"] == 0);
 }

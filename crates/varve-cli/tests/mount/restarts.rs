@@ -378,3 +378,37 @@ start_program(SECOND).communicate()
 "#;
     run_script(&[crate::running_programs::PROGRAM_SCRIPT, script].concat());
 }
+
+/// Each program passes the check, and then fails as the mount.
+#[test]
+fn old_binary_continues_if_the_new_one_ends_during_its_start() {
+    run_script(
+        r#"
+mount_cluster()
+descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+
+def expect_old_binary(action: str) -> None:
+    write_file(f"{LOCAL}/wrapper", f'#!/bin/sh\n[ "$1" != mount ] || {action}\nexec {VARVE} "$@"\n'.encode())
+    os.chmod(f"{LOCAL}/wrapper", 0o755), install_program(f"{LOCAL}/wrapper")
+    assert os.write(descriptor, b"a") == 1
+    result = try_restart()
+    assert result.returncode == 1 and "has ended during its start" in result.stderr, result
+    assert os.write(descriptor, b"b") == 1 and is_locked("file")
+
+expect_old_binary("exit 1"), expect_old_binary("kill -KILL $$")
+try:
+    expect_old_binary(f"mv {CONFIG} {CONFIG}.moved")
+finally:
+    os.rename(f"{CONFIG}.moved", CONFIG)
+assert read_file(f"{SECOND}/file") == b"ababab"
+install_program(), restart_mount()
+assert os.stat(f"/proc/{find_mount_process(PATH)}/exe").st_ino == os.stat(PROGRAM).st_ino
+assert os.write(descriptor, b"c") == 1 and read_file(f"{SECOND}/file") == b"abababc"
+
+# The supervisor still replaces the mount after a crash.
+os.chdir("/"), os.kill(find_mount_process(PATH), signal.SIGKILL)
+wait_until(lambda: get_errno_name(os.fstat, descriptor) == "ENOTCONN" and get_errno_name(os.stat, PATH) == "ok")
+"#,
+    );
+}
