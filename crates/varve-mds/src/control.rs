@@ -24,7 +24,6 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use varve_core::CopySource;
 use varve_host::Host;
-use varve_log::server_directory::count_free_bytes;
 use varve_net::{
     AccessControl, DescriptorClass, Purpose, Role, ServerAddress, ServerIdentity, ServerKind,
     ServerTable, StartedHandshake, answer_path_test, check_descriptor_reserve,
@@ -37,7 +36,8 @@ use self::peers::PeerLink;
 pub use self::shard::ShardHandle;
 use self::store_probe::probe_store_volume;
 pub(crate) use self::store_probe::{PROBE_FILE_NAME, PendingJobs};
-use crate::directory::{ClosureMarker, ServerDirectory, get_server_address};
+use crate::directory::{ClosureMarker, get_server_address};
+use crate::disk_space::{DISK_SPACE_INTERVAL, measure_disk_space, poll_disk_space};
 use crate::event_loop::TlsSocket;
 use crate::inbox::{Event, Inbox};
 use crate::log_fingerprint::record_fingerprint;
@@ -52,7 +52,6 @@ const LISTEN_BACKLOG: u32 = 8192;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A client that acknowledges no packet for this long is disconnected.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
-const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// State that the control tasks share.
@@ -86,12 +85,11 @@ impl ControlThreads {
     /// inbox until the event loop runs, so handshakes overlap with log replay.
     pub(crate) fn start(
         options: &ServerOptions,
-        directory: &ServerDirectory,
+        volumes: [PathBuf; 2],
         inbox: Arc<Inbox>,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
         let config = &options.config;
-        let volumes = [directory.store_directory.clone(), directory.log_directory.clone()];
         inbox.push_event(measure_disk_space(&volumes)?);
         let closure_marker = ClosureMarker::new(&options.directory);
         inbox.push_event(Event::SetClosed(closure_marker.read_value()?));
@@ -320,22 +318,4 @@ fn bind_listener(address: &str) -> Result<TcpListener> {
         socket.listen(LISTEN_BACKLOG)
     };
     bind().with_context(|| format!("cannot listen on {address}"))
-}
-
-/// Reports the volume with the least free space.
-fn measure_disk_space(volumes: &[PathBuf; 2]) -> Result<Event> {
-    let measure_volume = |path| {
-        let volume =
-            rustix::fs::statvfs(path).with_context(|| format!("cannot statvfs {path:?}"))?;
-        anyhow::Ok((count_free_bytes(&volume), volume.f_blocks * volume.f_frsize))
-    };
-    let (free_bytes, total_bytes) = measure_volume(&volumes[0])?.min(measure_volume(&volumes[1])?);
-    Ok(Event::DiskSpace { free_bytes, total_bytes })
-}
-
-async fn poll_disk_space(volumes: [PathBuf; 2], inbox: Arc<Inbox>) {
-    loop {
-        tokio::time::sleep(DISK_SPACE_INTERVAL).await;
-        inbox.push_event(measure_disk_space(&volumes).unwrap_or_else(Event::Failed));
-    }
 }

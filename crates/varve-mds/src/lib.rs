@@ -21,6 +21,7 @@
 mod command;
 mod control;
 mod directory;
+mod disk_space;
 mod event_loop;
 mod inbox;
 mod lease_term;

@@ -1,5 +1,6 @@
 //! The thread that appends to the update log, one batch at a time.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,7 @@ use varve_net::Faults;
 use varve_proto::LogPosition;
 
 use crate::directory::SEGMENT_BYTES;
+use crate::disk_space::measure_disk_space;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 use crate::system::{ThreadGroup, request_short_time_slice};
@@ -46,6 +48,7 @@ impl LogThread {
     pub(crate) fn start(
         log: LogWriter<DirectoryStorage>,
         start: LogStart<DirectoryStorage>,
+        volumes: [PathBuf; 2],
         inbox: Arc<Inbox>,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
@@ -53,10 +56,15 @@ impl LogThread {
         let (plans, plan_receiver) = unbounded::<SegmentPlan<DirectoryStorage>>();
         let (segment_sender, segments) = unbounded();
         let mut threads = ThreadGroup::default();
+        let space_inbox = inbox.clone();
         threads.spawn_thread("log-prepare", move || {
             for plan in plan_receiver {
                 let segment = plan.prepare_segment();
                 if matches!(segment, Err(LogError::Full)) {
+                    // The host must trim the log before the last segment is used up, which can
+                    // take less than the interval of the measurements.
+                    space_inbox
+                        .push_event(measure_disk_space(&volumes).unwrap_or_else(Event::Failed));
                     std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
                 }
                 let _ = segment_sender.send(segment);

@@ -141,7 +141,8 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     let poll = mio::Poll::new()?;
     let inbox = Arc::new(Inbox::new(&poll)?);
     let metrics = Arc::new(Metrics::new(options.server));
-    let control = ControlThreads::start(options, &directory, inbox.clone(), metrics.clone())?;
+    let volumes = [directory.store_directory.clone(), directory.log_directory.clone()];
+    let control = ControlThreads::start(options, volumes.clone(), inbox.clone(), metrics.clone())?;
 
     let prepare_background_thread =
         if options.pins_event_loop { avoid_claimable_cpus } else { || () };
@@ -193,7 +194,7 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     } else {
         record_fingerprint(&options.directory, CopySource::RunningServer);
     }
-    let log = LogThread::start(log, log_start, inbox.clone(), metrics.clone())?;
+    let log = LogThread::start(log, log_start, volumes, inbox.clone(), metrics.clone())?;
     let prepare_shard = create_shard_hook(options, &control, inbox.clone());
     let worker = Worker::new(database, inbox.clone(), metrics.clone(), prepare_shard);
     let store = StoreWorkers::start(worker, &control.pending_jobs, prepare_background_thread)?;

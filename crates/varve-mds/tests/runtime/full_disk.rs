@@ -151,6 +151,16 @@ async fn removals_return_their_space_on_a_disk_that_the_namespace_has_filled() {
 
 #[tokio::test]
 async fn log_on_a_full_disk_takes_more_batches_than_its_segments_have_blocks() {
+    remove_files_on_a_full_disk(true).await;
+}
+
+#[tokio::test]
+#[ignore = "needs a race: the removals must use up a segment before the next measurement"]
+async fn removals_continue_if_the_disk_fills_between_two_measurements() {
+    remove_files_on_a_full_disk(false).await;
+}
+
+async fn remove_files_on_a_full_disk(waits_for_measurement: bool) {
     // Three segments have 6,144 blocks.
     const BATCH_COUNT: usize = 7000;
     let cluster = Cluster::create(1);
@@ -168,7 +178,9 @@ async fn log_on_a_full_disk_takes_more_batches_than_its_segments_have_blocks() {
         admin.send_request(&AdminRequest::WriteCheckpoint).await.unwrap();
     }
     volume.fill_space();
-    cluster.wait_for_status(0, |status| status.is_full).await;
+    if waits_for_measurement {
+        cluster.wait_for_status(0, |status| status.is_full).await;
+    }
     for name in &names {
         client.run_change(Change::create_unlink(parent, create_name(name))).await.unwrap();
     }
