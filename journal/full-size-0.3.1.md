@@ -52,9 +52,22 @@ No call failed and no answer was wrong. Times are seconds of the window, after 4
 | fsck after the run | | Clean, in 208 s |
 
 **The purge waited for 340 of its 714 s.** It removed 55,000 entries per second when it ran. After any shard changes its leader, it waits for the open lease term, and between seconds 546 and 792 handovers came less than a term apart.
-**Slow rotations** are attempts of the cut that time out, as with [one slow link](../docs/known-issues.md).
+**Slow rotations** are attempts of the cut that time out: by reading, as with one slow link, which was fixed after this run.
 
 **Slow servers are detected on these machines.** All three detections named server 0, from which its host took 2.7 of 8 cores, and no other server was evacuated. It recovered within 81 s each time, and most copies that had started were discarded.
+
+## The bound of memory
+
+Memory follows the leases of cold reads, which a shard limits to 750,000 and a mount to 524,288. The run ended with 2.5 of a server's 3 million, and its mounts had read too little to come near their limit.
+So we filled both on one machine, after the run: one shard with 6 million files and `--store-cache-mib 128`, and two mounts with `climate --old-reads-per-update 50`, which read 1.65 million old files in 12 minutes.
+
+| Minute | 0 | 1.5 | 3 | 4.5 | 6 | 9 | 12 |
+|---|---|---|---|---|---|---|---|
+| Leased keys, thousands | 322 | 802 | 773 | 774 | 789 | 788 | 797 |
+| The server, MiB | 866 | 736 | 748 | 760 | 760 | 758 | 758 |
+| A mount, MiB | 42 | 139 | 177 | 197 | 200 | 204 | 205 and 209 |
+
+The server is flat once its leases are at the limit. A mount levels off near 200 MiB, and still gained 1 MiB per minute, which we did not trace.
 
 ## Where the time goes
 
