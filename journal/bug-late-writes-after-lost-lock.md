@@ -1,5 +1,7 @@
 # Late writes took effect under a lock's next holder (L4)
 
+A [later fix](bug-changes-after-the-end-of-a-lock.md) has replaced this one.
+
 **Found by** a model tester. A node locks `lock`, writes to data files, and is paused for the term. Another takes the lock and reads the data files. The first returns, its writes are committed, and its `fsync` succeeds.
 
 | Script | Trigger | Cause |

@@ -102,8 +102,10 @@ impl Client {
     pub async fn change_path(&self, change: PathChange<'_>) -> Result<Changed, Error> {
         let mut resolver = Resolver { link_source: SourceResolution::Entry, ..Resolver::new(self) };
         let mut missing_node = None;
+        let lock_loss_count = self.get_lock_loss_count();
         loop {
             let resolved = resolver.resolve_change(&change).await?;
+            self.check_lock_loss(lock_loss_count)?;
             let node = match &resolved {
                 Change::Link { source: LinkSource::File(file), .. } => Some(Node::File(*file)),
                 Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {

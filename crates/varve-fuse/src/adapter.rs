@@ -29,12 +29,12 @@ use crate::caller::Caller;
 use crate::convert::{convert_changes, convert_name, convert_new_file, convert_whence};
 use crate::dispatch::{Dispatcher, wait_until_killed};
 use crate::durability::LossReporter;
-use crate::errno::RequestKind::{DataChange, DataRead, Lock, MetadataChange, MetadataRead};
+use crate::errno::RequestKind::{self, DataChange, DataRead, Lock, MetadataChange, MetadataRead};
 use crate::file::WriteMode;
 use crate::file_flags::permit_flag_open;
 use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
-use crate::lock::convert_lock_type;
+use crate::lock::{check_lost_locks, convert_lock_type};
 use crate::own_thread::is_own_thread;
 use crate::page_cache::{
     AttributeRequest, InodeDirectory, MappingMode, OWN_HANDLE, OwnEntry, RequestType,
@@ -113,7 +113,24 @@ impl Adapter {
         let call_label = Caller::from(request).call_label;
         let operation =
             self.file_system.limit_wait(call_label, number, || KernelLock::Inode, operation);
-        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        self.run_protected_change(request, MetadataChange, reply, operation);
+    }
+
+    /// Runs a change that its caller must not make after the loss of a lock, which any step may reveal.
+    fn run_protected_change<R: Reply>(
+        &self,
+        request: &Request,
+        kind: RequestKind,
+        reply: R,
+        operation: impl Future<Output = Result<R::Value, Error>> + Send + 'static,
+    ) {
+        let (client, caller) = (&self.file_system.client, Caller::from(request));
+        let mut operation = Box::pin(operation);
+        let operation = std::future::poll_fn(move |context| {
+            check_lost_locks(client, caller, None)?;
+            operation.as_mut().poll(context)
+        });
+        self.dispatcher.run_operation(request, kind, reply, operation);
     }
 
     /// Runs a LOOKUP in the inode `number`, or its GETATTR. Any system call may have sent it.
@@ -272,7 +289,7 @@ impl Filesystem for Adapter {
             return self.run_change(request, number, reply, operation);
         };
         let operation = self.file_system.truncate_file(caller, (number, handle), size, is_unprivileged);
-        self.dispatcher.run_operation(request, DataChange, reply, operation);
+        self.run_protected_change(request, DataChange, reply, operation);
     }
 
     fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {
@@ -361,7 +378,7 @@ impl Filesystem for Adapter {
             }
             namespace.rename_entry(caller, source?, target?, !flags.is_empty()).await
         });
-        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        self.run_protected_change(request, MetadataChange, reply, operation);
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
@@ -498,6 +515,7 @@ impl Filesystem for Adapter {
             if flags.acc_mode() == OpenAccMode::O_RDONLY {
                 permit_flag_open(caller, namespace.run_checked_read(caller, open_file).await).await
             } else {
+                check_lost_locks(client, caller, Some(number))?;
                 open_file(caller.create_client(client)?).await
             }
         });

@@ -188,6 +188,15 @@ impl Caller {
             || std::fs::metadata(format!("/proc/{process_id}/task/{}", self.thread_id)).is_ok()
     }
 
+    /// Returns the ID of the caller's process, and then those of its ancestors.
+    pub(crate) fn iterate_process_ids(self) -> impl Iterator<Item = u32> {
+        let read_parent = move |status: &Status| {
+            Self { thread_id: status.ppid.cast_unsigned(), ..self }.read_status().ok()
+        };
+        std::iter::successors(self.read_status().ok(), read_parent)
+            .map(|it| it.tgid.cast_unsigned())
+    }
+
     /// Returns whether the caller is in the mount's namespace of the type `kind`, or `None` if the
     /// mount may not inspect the caller.
     pub(crate) fn shares_namespace(self, kind: &str) -> Option<bool> {

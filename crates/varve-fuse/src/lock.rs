@@ -4,14 +4,17 @@ mod close_tracking;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use fuser::{FileHandle as HandleNumber, LockType};
+use fuser::{FileHandle as HandleNumber, INodeNo, LockType};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use varve_client::Error;
+use varve_client::{Client, Error};
 use varve_proto::{Errno, FileLock, LockClass, LockMode, LockRequest};
 
 pub(crate) use self::close_tracking::track_close;
+use crate::caller::Caller;
+use crate::convert::convert_inode;
 use crate::file::{OpenFile, OpenFiles};
+use crate::own_thread::is_own_thread;
 use crate::page_cache::WriteBackMode;
 use crate::system_call::SystemCall;
 
@@ -38,6 +41,23 @@ impl ReleaseDelay {
             page_reads.closed().await;
         }
     }
+}
+
+/// Gives `EIO` if the process of `caller`, or an ancestor, still relies on an exclusive lock that the node has
+/// lost. It may open the locked file again, as `opened_inode`, which ends that.
+pub(crate) fn check_lost_locks(
+    client: &Client,
+    caller: Caller,
+    opened_inode: Option<INodeNo>,
+) -> Result<(), Errno> {
+    let locks = client.list_lost_locks();
+    let is_refused = !locks.is_empty()
+        && !is_own_thread(caller.thread_id)
+        && locks.iter().all(|(inode, _)| Some(convert_inode(*inode)) != opened_inode)
+        && caller
+            .iterate_process_ids()
+            .any(|id| locks.iter().any(|(_, holder_id)| *holder_id == id));
+    if is_refused { Err(Errno::EIO) } else { Ok(()) }
 }
 
 pub(crate) fn convert_lock_type(lock_type: LockType) -> Option<LockMode> {

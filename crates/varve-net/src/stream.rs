@@ -118,6 +118,9 @@ impl Connection {
         };
         credentials.record_acceptance();
         clear_connection_timeout(connection.stream.get_ref().0)?;
+        // After a close, the kernel would retransmit requests for minutes, and so beyond the client's locks.
+        sockopt::set_socket_linger(connection.stream.get_ref().0, Some(Duration::ZERO))
+            .map_err(io::Error::from)?;
         Ok(connection)
     }
 

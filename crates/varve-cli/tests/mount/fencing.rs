@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::os::fd::IntoRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use varve_client::OpenOptions;
@@ -90,6 +91,51 @@ fn start_mounts(options: &[&str]) -> (TestCluster, MountProcess, [PathBuf; 2]) {
         cluster.create_command().args(arguments).arg("--foreground").arg(&paused_root),
     );
     (cluster, paused_mount, [paused_root, running_root])
+}
+
+#[test]
+fn process_that_has_lost_its_lock_changes_nothing_until_it_releases_it() {
+    const HOLDER: &str = r#"
+import errno, fcntl, os, subprocess
+lock = open("lock", "w")
+fcntl.flock(lock, fcntl.LOCK_EX)
+print(flush=True), input()
+for change in [lambda: os.rename("late", "state"), lambda: os.unlink("state"), lambda: open("state", "w"),
+               lambda: os.truncate("state", 0), lambda: os.mkdir("directory")]:
+    try:
+        change()
+    except OSError as error:
+        assert error.errno == errno.EIO, error
+assert subprocess.run(["rm", "state"]).returncode != 0
+print(flush=True), input()
+fcntl.flock(lock, fcntl.LOCK_UN)
+os.rename("late", "state")
+"#;
+    if !require_fuse() {
+        return;
+    }
+    let (_cluster, paused_mount, [paused_root, running_root]) = start_mounts(&[]);
+    for name in ["lock", "late", "state"] {
+        fs::write(running_root.join(name), name).unwrap();
+    }
+    wait_until("the mount is ready", || paused_root.join("state").exists());
+    let mut command = Command::new("python3");
+    command.args(["-c", HOLDER]).current_dir(&paused_root);
+    let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut input, mut output) = (holder.stdin.take().unwrap(), holder.stdout.take().unwrap());
+    output.read_exact(&mut [0]).unwrap();
+    paused_mount.pause_process();
+    input.write_all(b"\n").unwrap();
+    let next_lock = File::open(running_root.join("lock")).unwrap();
+    next_lock.lock().unwrap();
+    paused_mount.send_signal(libc::SIGCONT);
+    output.read_exact(&mut [0]).unwrap();
+    assert_eq!(fs::read(running_root.join("state")).unwrap(), b"state");
+    assert!(!running_root.join("directory").exists());
+    fs::write(paused_root.join("other"), "by another process").unwrap();
+    input.write_all(b"\n").unwrap();
+    assert!(holder.wait().unwrap().success());
+    assert_eq!(fs::read(running_root.join("state")).unwrap(), b"late");
 }
 
 #[test]

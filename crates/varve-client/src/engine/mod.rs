@@ -47,6 +47,7 @@ use varve_proto::{
 
 pub(crate) use self::call::{CallRequest, CallResponse};
 use self::dispatcher::Dispatcher;
+pub(crate) use self::dispatcher::lock_fence::{AbandonedChange, is_content_change};
 pub(crate) use self::pending_call::PendingCall;
 pub use self::receive::ProtocolError;
 use crate::cache::{CacheReader, PinId};

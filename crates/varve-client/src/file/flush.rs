@@ -181,15 +181,8 @@ impl<'a> Batch<'a> {
         loop {
             if self.get_buffer().is_some() {
                 file.ensure_open_lease(&self.writer).await?;
-                file.discard_late_writes().await?;
             }
-            let is_finished = tokio::select! {
-                biased;
-                // A request that waits for a connection must not be sent after a lock's loss.
-                () = file.wait_for_lapse_under_lock() => continue,
-                result = self.try_commit_exclusive() => result?,
-            };
-            if is_finished {
+            if self.try_commit_exclusive().await? {
                 return Ok(());
             }
             file.refresh_state(&self.writer).await?;
@@ -366,7 +359,7 @@ impl<'a> Batch<'a> {
         data: &DataState,
         committed_size: u64,
     ) -> Result<bool, Error> {
-        let engine = &self.file.service.engine;
+        let (file, engine) = (self.file, &self.file.service.engine);
         let end = buffer.get_end_offset();
         if let Some(change) = plan_segment(engine, data, committed_size, end).await {
             if self.is_write_through {
@@ -376,7 +369,12 @@ impl<'a> Batch<'a> {
             // The buffered bytes have their space in this layout, so the next write changes it.
             self.require_write_through();
         }
-        let result = self.write_stripes(buffer, data, committed_size).await;
+        let write = self.write_stripes(buffer, data, committed_size);
+        let result = match file.run_under_locks(&file.client, write).await {
+            // The file is stale, so the next attempt ends the lease.
+            Err(error) if error == Errno::ESTALE => return Ok(false),
+            result => result,
+        };
         if result == Ok(false) {
             self.file.refresh_state(&self.writer).await?;
         } else if result == Err(Errno::ENOSPC.into()) {

@@ -181,17 +181,16 @@ impl OpenFile {
         guard.ok_or_else(|| self.describe_timeout(&self.state.lock()))
     }
 
-    /// Waits until the client's buffered writes to all other files are committed or discarded.
+    /// Waits until the client's buffered writes to all other files are committed or discarded, and its
+    /// abandoned changes have ended.
     /// A refusal such as `ENOSPC` ends the wait for its file, and is left to that file's next sync.
     pub(super) async fn flush_node_writes(&self, client: &Client) -> Result<(), Error> {
+        self.service.resolve_abandoned_changes(client).await?;
         if self.service.buffer_usage.get_bytes() == 0 {
             return Ok(());
         }
         let mut files = self.service.list_files();
-        files.retain(|file| {
-            file.inode != self.inode
-                && file.state.lock().get_visible_buffers().any(|it| it.get_memory_bytes() > 0)
-        });
+        files.retain(|file| file.inode != self.inode && file.state.lock().get_buffered_bytes() > 0);
         let results = join_all(files.iter().map(|file| file.wait_for_flush(client))).await;
         results.into_iter().find(|it| it.as_ref().is_err_and(is_transient)).unwrap_or(Ok(()))
     }

@@ -160,7 +160,9 @@ impl Client {
             let state = State::restore_state(service.holder, saved.state, open_blocks);
             let client = self.with_credentials(saved.credentials);
             let file = service.create_file(&client, saved.inode, state);
-            file.state.lock().has_locks = saved.lock_owners.has_any_lock();
+            if saved.lock_owners.has_any_lock() && !file.state.lock().open_lease.is_stale() {
+                file.register_locks();
+            }
             *file.lock_owners.lock() = saved.lock_owners;
             file.restore_mark();
             file

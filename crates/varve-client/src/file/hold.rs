@@ -9,6 +9,7 @@ use std::sync::Arc;
 use varve_proto::{Errno, InodeId, MAX_RENEWAL_INODE_COUNT, MonotonicTime, Query, ShardId};
 
 use super::open_file::OpenFile;
+use super::service::DataService;
 use crate::{Client, Error};
 
 impl OpenFile {
@@ -25,9 +26,12 @@ impl OpenFile {
         if self.state.lock().open_lease.is_stale() {
             return Err(Errno::ESTALE.into());
         }
-        self.send_renewal(client, self.inode.get_owner_shard(), vec![self.inode]).await?;
+        self.service.send_renewal(client, self.inode.get_owner_shard(), vec![self.inode]).await?;
         let data = self.refresh_state(client).await?;
         let has_locks = self.verify_locks(client).await?;
+        if !has_locks {
+            self.handle_lock_loss();
+        }
         let uses_locks = self.lock_owners.lock().has_any_lock();
         let mut state = self.state.lock();
         // With locks, mapped pages may be shared memory that another client has changed.
@@ -35,9 +39,6 @@ impl OpenFile {
         if state.open_lease.is_stale() || (has_lost_pages && uses_locks) || !has_locks {
             drop(state);
             return Err(self.mark_stale());
-        }
-        if self.get_time() >= state.open_lease.get_expiry() {
-            state.get_lease_mut().into_iter().for_each(|it| it.requires_lock_check = true);
         }
         let expiry = send_time + self.service.get_open_lease_term();
         state.open_lease.record_revalidation(expiry, data.lease.eviction_count);
@@ -52,7 +53,8 @@ impl OpenFile {
         time: MonotonicTime,
     ) -> Result<(), Error> {
         if self.is_contact_due(time) {
-            Box::pin(self.send_renewal(client, self.inode.get_owner_shard(), Vec::new())).await?;
+            Box::pin(self.service.send_renewal(client, self.inode.get_owner_shard(), Vec::new()))
+                .await?;
             self.state.lock().open_lease.record_contact(time);
         }
         Ok(())
@@ -61,14 +63,19 @@ impl OpenFile {
     pub(super) fn is_contact_due(&self, time: MonotonicTime) -> bool {
         time >= self.state.lock().open_lease.get_contact_time() + self.service.lease_term
     }
+}
 
-    async fn send_renewal(
+impl DataService {
+    /// Extends this client's locks and exclusive leases on `shard`, and the open leases of `inodes`.
+    pub(super) async fn send_renewal(
         &self,
         client: &Client,
         shard: ShardId,
         inodes: Vec<InodeId>,
     ) -> Result<(), Error> {
-        client.query(Query::RenewOpenLeases { shard, holder: self.service.holder, inodes }).await?;
+        let send_time = self.engine.get_time();
+        client.query(Query::RenewOpenLeases { shard, holder: self.holder, inodes }).await?;
+        self.record_lock_renewal(client, shard, send_time);
         Ok(())
     }
 }
@@ -80,7 +87,7 @@ pub(super) async fn renew_open_leases(shard: ShardId, files: Vec<Arc<OpenFile>>)
         let client = files[0].client.with_timeout(term / 3);
         let send_time = client.get_engine().get_time();
         let inodes = files.iter().map(|file| file.inode).collect();
-        if files[0].send_renewal(&client, shard, inodes).await.is_err() {
+        if files[0].service.send_renewal(&client, shard, inodes).await.is_err() {
             return;
         }
         let reply_time = client.get_engine().get_time();

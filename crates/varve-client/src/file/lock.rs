@@ -1,5 +1,6 @@
 //! `flock` and `fcntl` locks.
 
+mod abandonment;
 mod change;
 mod close_hint;
 mod deadlock;
@@ -17,8 +18,10 @@ use varve_proto::{
     MonotonicTime,
 };
 
+pub(super) use self::abandonment::{AbandonedWrites, AbandonmentGuard};
 use self::change::LockChange;
 use self::deadlock::DeadlockDetector;
+pub(super) use self::loss::{HeldLocks, convert_loss_error};
 pub(super) use self::owners::LockOwners;
 use super::open_file::OpenFile;
 use crate::{Client, Error};

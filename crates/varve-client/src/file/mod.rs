@@ -57,6 +57,7 @@ pub(crate) use self::attributes::{
 pub use self::holes::ExtentKind;
 pub(crate) use self::holes::find_dense_extent;
 pub(crate) use self::lock::FileLocks;
+use self::lock::convert_loss_error;
 pub use self::open::OpenOptions;
 pub(crate) use self::open::{Linkage, create_file, open_file, truncate_file};
 use self::open_file::OpenFile;
@@ -165,6 +166,7 @@ impl InProcessFile {
         }
         Box::pin(self.shared.write_data(&self.client, offset, data, commit_time, prefix_bytes))
             .await
+            .map_err(convert_loss_error)
     }
 
     fn stop_writing(&mut self) {
@@ -303,7 +305,9 @@ impl FileBackend for InProcessFile {
         if !self.options.write {
             return Err(Errno::EINVAL.into());
         }
-        Box::pin(self.shared.truncate_file(&self.client, size)).await?;
+        Box::pin(self.shared.truncate_file(&self.client, size))
+            .await
+            .map_err(convert_loss_error)?;
         self.shared.finish_change(&self.client).await
     }
 
@@ -350,7 +354,10 @@ impl FileBackend for InProcessFile {
         let result = Box::pin(self.shared.convert_range(&self.client, range, new_kind)).await;
         // A part may have changed before an error.
         let publication_result = self.shared.finish_change(&self.client).await;
-        result.map_err(Error::into_outcome_unknown).and(publication_result)
+        result
+            .map_err(convert_loss_error)
+            .map_err(Error::into_outcome_unknown)
+            .and(publication_result)
     }
 
     async fn is_zeroed(&self, range: Range<u64>) -> Result<bool, Error> {

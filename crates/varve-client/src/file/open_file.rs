@@ -14,9 +14,10 @@ use varve_proto::{
 use super::lock::LockOwners;
 use super::protocol::cloning::clone_contents;
 use super::protocol::owner_shard::OwnerShard;
-use super::protocol::sharing::use_file;
+use super::protocol::sharing::{complete_barrier, use_file};
 use super::service::DataService;
 use super::state::{AccessMode, QueryStart, State};
+use crate::engine::is_content_change;
 use crate::{Client, Error};
 
 /// The delay before a layout is chosen again after the owner shard has refused one.
@@ -393,12 +394,22 @@ impl OpenFile {
             }
             _ => None,
         };
+        if is_content_change(&change) && self.state.lock().open_lease.is_stale() {
+            return Err(Errno::ESTALE.into());
+        }
         let send_time = self.get_time();
         let result = self.get_owner_shard(client).change_data(change).await;
         let output = result.map_err(|error| self.convert_error(error))?;
         self.state.lock().open_lease.record_contact(send_time);
         subscription_sequence.inspect(|it| self.service.finish_subscription(self.inode, *it));
         Ok(output)
+    }
+
+    /// Fences the running shared writes, and commits those that have arrived.
+    pub(super) async fn run_barrier(&self, client: &Client) -> Result<(), Error> {
+        self.change_data(client, DataChange::RaiseBarrier).await?;
+        self.expire_state();
+        complete_barrier(self.get_owner_shard(client)).await
     }
 
     /// At the inode's owner shard, `ENOENT` means that the open file was reclaimed.

@@ -73,11 +73,7 @@ impl OpenFile {
             state.release_lease();
             state.get_buffered_bytes() > 0
         };
-        if !has_writes
-            || client.get_active_version() < 6
-            || !self.service.verify_all_locks().await?
-            || self.state.lock().has_lost_lock_since_write()
-        {
+        if !has_writes || client.get_active_version() < 6 {
             return Err(Errno::ESTALE.into());
         }
         let holder = self.service.holder;

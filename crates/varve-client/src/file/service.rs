@@ -17,6 +17,7 @@ use varve_proto::{
 
 use super::crash_record::CrashRecord;
 use super::hold::renew_open_leases;
+use super::lock::{AbandonedWrites, HeldLocks};
 use super::open_file::OpenFile;
 use super::recall::PendingCreates;
 use super::state::block_cache::{BlockCache, FileBlocks};
@@ -44,8 +45,8 @@ pub struct DataService {
     pub(super) pending_creates: PendingCreates,
     /// The calls of `end_exemption` for files that were not open, which a running create may return.
     pub(super) unmatched_notice_count: AtomicU64,
-    /// See [`State::lock_loss_count`].
-    lock_loss_count: Arc<AtomicU64>,
+    pub(super) held_locks: HeldLocks,
+    pub(super) abandoned_writes: AbandonedWrites,
     pub(crate) subscriptions: Subscriptions,
     /// The shards that a task reconnects to, and whether it has to start another attempt.
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
@@ -80,7 +81,8 @@ impl DataService {
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
             pending_creates: PendingCreates::default(),
             unmatched_notice_count: AtomicU64::new(0),
-            lock_loss_count: Arc::default(),
+            held_locks: HeldLocks::default(),
+            abandoned_writes: AbandonedWrites::default(),
             subscriptions: Subscriptions::new(),
             reconnections: Mutex::default(),
             unreported_loss: Arc::default(),
@@ -214,7 +216,6 @@ impl DataService {
         inode: InodeId,
         mut state: State,
     ) -> Arc<OpenFile> {
-        state.lock_loss_count = self.lock_loss_count.clone();
         state.losses.client_loss = self.unreported_loss.clone();
         Arc::new(OpenFile {
             inode,
@@ -310,6 +311,7 @@ async fn run_maintenance(
 ) {
     // One task per shard, so that a dead one delays no other's renewals.
     let mut renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
+    let mut lock_renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
     let mut reports = BTreeMap::<ShardId, RemoteHandle<()>>::new();
     let (mut report_time, mut open_file_report_time) = (engine.get_time(), engine.get_time());
     loop {
@@ -323,6 +325,20 @@ async fn run_maintenance(
                 engine.spawn_task(task);
                 handle
             });
+        }
+        lock_renewals.retain(|_, renewal| renewal.now_or_never().is_none());
+        if let Some(client) = client.upgrade().map(|it| Client::from_shared(it).with_timeout(None))
+        {
+            let shards = service.list_overdue_lock_shards(&client);
+            lock_renewals.retain(|shard, _| shards.contains(shard));
+            for shard in shards {
+                lock_renewals.entry(shard).or_insert_with(|| {
+                    let renewal = service.clone().renew_locks(client.clone(), shard);
+                    let (task, handle) = renewal.remote_handle();
+                    engine.spawn_task(task);
+                    handle
+                });
+            }
         }
         let now = engine.get_time();
         if now - open_file_report_time >= OPEN_FILE_REPORT_PERIOD

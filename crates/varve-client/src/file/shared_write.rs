@@ -13,6 +13,7 @@ use varve_proto::{
     Sharing, WriteId, WriteSummary, WriterFence,
 };
 
+use super::lock::AbandonmentGuard;
 use super::open_file::{LeasePurpose, OpenFile};
 use super::protocol::cloning::seal_contents;
 use super::protocol::sharing::complete_barrier;
@@ -93,13 +94,14 @@ impl<'a> SharedWrite<'a> {
         bytes: &[u8],
         prefix_bytes: &mut usize,
     ) -> Result<(), Error> {
+        let abandonment_guard = AbandonmentGuard(file);
         // This guard outlives `write`, so that the next append sees its abandonment.
         let mut order = None;
         let mut write = Self::new(file, client, Bytes::copy_from_slice(bytes));
         let result = write.write_range(data, offset, &mut order).await;
         let result = write.resolve_refusal(result, offset).await;
         *prefix_bytes = write.written_bytes;
-        result
+        result.map(|()| abandonment_guard.dismiss_guard())
     }
 
     async fn write_range(
@@ -303,6 +305,7 @@ impl<'a> SharedWrite<'a> {
         prefix_bytes: &mut usize,
     ) -> Result<Option<u64>, Error> {
         let (engine, (mut sender, receiver)) = (&file.service.engine, oneshot::channel());
+        let abandonment_guard = AbandonmentGuard(file);
         let (own_file, own_client) = (file.clone(), client.with_timeout(None));
         let bytes = Bytes::copy_from_slice(bytes);
         engine.spawn_task(async move {
@@ -342,7 +345,7 @@ impl<'a> SharedWrite<'a> {
             Some(Err(_)) => return Err(file.create_error(Cause::Closed)),
             None => return Err(file.describe_timeout(&file.state.lock())),
         };
-        result
+        result.inspect(|_| abandonment_guard.dismiss_guard())
     }
 
     async fn reserve_and_append(
@@ -452,10 +455,11 @@ impl<'a> SharedWrite<'a> {
         let mut commit = SharedCommit { epoch: data.fencing.epoch, ..SharedCommit::default() };
         self.abandonment.raises_epoch = true;
         loop {
-            let (file, is_repeated) = (self.file, self.is_repeated);
+            let (file, client, is_repeated) = (self.file, self.client, self.is_repeated);
+            let write = self.write_units(data, start, &mut commit.writes);
             let result = tokio::select! {
                 biased;
-                result = self.write_units(data, start, &mut commit.writes) => result,
+                result = file.run_under_locks(client, write) => result,
                 never = report_write(file), if is_repeated => match never {},
             };
             match result {
@@ -475,7 +479,7 @@ impl<'a> SharedWrite<'a> {
                         || self.file.has_unused_allowance()
                         || !self.commit_writes(commit).await?
                     {
-                        self.run_barrier().await?;
+                        self.file.run_barrier(self.client).await?;
                     }
                     self.abandonment.raises_epoch = false;
                     self.cancel_reservation(data).await?;
@@ -490,12 +494,6 @@ impl<'a> SharedWrite<'a> {
             self.abandonment = Abandonment::default();
         }
         Ok(is_committed)
-    }
-
-    async fn run_barrier(&self) -> Result<(), Error> {
-        self.file.change_data(self.client, DataChange::RaiseBarrier).await?;
-        self.file.expire_state();
-        complete_barrier(self.file.get_owner_shard(self.client)).await
     }
 
     /// Gives up the range from `start` behind a barrier, which commits the units that are written.
@@ -520,7 +518,11 @@ impl<'a> SharedWrite<'a> {
     /// Gives up the unwritten part of the reserved range, which the next append would otherwise leave
     /// as a hole. A barrier without pending appends frees all ranges beyond the size.
     async fn cancel_reservation(&mut self, data: &DataState) -> Result<(), Error> {
-        if self.release_reservation(data).await? { self.run_barrier().await } else { Ok(()) }
+        if self.release_reservation(data).await? {
+            self.file.run_barrier(self.client).await
+        } else {
+            Ok(())
+        }
     }
 
     /// Ends the pending reservation, for which readers and snapshots wait. Returns false without one.

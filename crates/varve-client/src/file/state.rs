@@ -15,7 +15,6 @@ mod running_reads;
 mod saved;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -96,10 +95,6 @@ pub(super) struct State {
     pub(super) append_streak: AppendStreak,
     /// The pending append that reads have last waited for, and since when.
     pub(super) awaited_append: Option<(varve_proto::PendingAppend, MonotonicTime)>,
-    /// The value of `LockOwners::has_any_lock`, whose mutex cannot be locked after this one.
-    pub(super) has_locks: bool,
-    /// How many of the client's files have become stale while they had locks.
-    pub(super) lock_loss_count: Arc<AtomicU64>,
     /// This client.
     holder: ClientId,
     lease: Option<ExclusiveLease>,
@@ -153,8 +148,6 @@ impl State {
             read_ahead: ReadAheadUnits::default(),
             append_streak: AppendStreak::default(),
             awaited_append: None,
-            has_locks: false,
-            lock_loss_count: Arc::default(),
             holder,
             lease: None,
             running_reads: RunningReads::default(),
@@ -482,7 +475,6 @@ impl State {
         let (lease, data) = (self.lease.as_mut()?, self.cache.get_data());
         let error = (lease.get_end().is_none() && data.lease.generation == generation).then(|| {
             self.flush_queue.add_write(caller, now);
-            lease.lock_loss_count = self.lock_loss_count.load(SeqCst);
             lease.start_move(data.contents.bytes.clone(), usage)
         });
         lease.start_release();
@@ -501,12 +493,7 @@ impl State {
         self.discard_read_bytes(range);
         let is_append = offset >= self.get_size();
         self.append_streak.record_write(is_append, now);
-        let is_first_write = self.get_buffered_bytes() == 0;
         let lease = self.lease.as_mut().expect("buffering requires the lease");
-        if is_first_write {
-            lease.lock_loss_count = self.lock_loss_count.load(SeqCst);
-            lease.requires_lock_check = false;
-        }
         lease.has_overwritten |= !is_append;
         lease.idle_time = None;
         lease.buffer_write(offset, data, self.cache.assign_write_time(wall_time), usage);
@@ -546,15 +533,7 @@ impl State {
         }
     }
 
-    /// Returns whether the client has found a lost lock, on any file, since the oldest buffered write.
-    pub(super) fn has_lost_lock_since_write(&self) -> bool {
-        self.lease.as_ref().is_some_and(|it| it.lock_loss_count < self.lock_loss_count.load(SeqCst))
-    }
-
     pub(super) fn mark_stale(&mut self) {
-        if self.has_locks && !self.open_lease.is_stale() {
-            self.lock_loss_count.fetch_add(1, SeqCst);
-        }
         self.open_lease.mark_stale();
         self.discard_read_bytes(0..u64::MAX);
         self.discard_writes(Errno::ESTALE.into());

@@ -10,6 +10,7 @@ use varve_proto::{
 
 use super::attributes::stat_file;
 use super::check_range;
+use super::lock::AbandonmentGuard;
 use super::open_file::OpenFile;
 use super::protocol::holder_probe::HolderWait;
 use super::protocol::owner_shard::OwnerShard;
@@ -80,7 +81,15 @@ impl OpenFile {
         client: &Client,
         size: u64,
     ) -> Result<(), Error> {
-        self.set_size(client, size, None).await
+        let abandonment_guard = AbandonmentGuard(self);
+        let truncation = Box::pin(self.set_size(client, size, None));
+        // The loss of a lock makes only the files stale that are open for writing.
+        let is_open_for_writing = self.state.lock().has_writable_file();
+        let result = match is_open_for_writing {
+            true => truncation.await,
+            false => self.run_under_locks(client, truncation).await,
+        };
+        result.map(|()| abandonment_guard.dismiss_guard())
     }
 
     /// Applies `rollback`, unless the file has changed since its extension.

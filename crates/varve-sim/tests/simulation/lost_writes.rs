@@ -1,5 +1,7 @@
 //! A sync on any client reports the loss of another client's returned writes.
 
+mod lock_fence;
+
 use std::rc::Rc;
 
 use varve_client::{Error, File, OpenOptions};

@@ -187,7 +187,7 @@ impl OpenFile {
         }
     }
 
-    pub(super) async fn send_lock(&self, request: LockRequest) -> Result<(), Error> {
+    pub(super) async fn send_lock(self: &Arc<Self>, request: LockRequest) -> Result<(), Error> {
         let holder = self.service.holder;
         self.lock_owners.lock().replace_remote_flag(request.get_owner(holder), true);
         loop {
@@ -204,7 +204,7 @@ impl OpenFile {
 
     /// Records `request`, which the owner shard granted when the file had `eviction_count` evictions.
     async fn record_grant(
-        &self,
+        self: &Arc<Self>,
         request: LockRequest,
         mut eviction_count: u64,
     ) -> Result<(), Error> {
@@ -240,7 +240,15 @@ impl OpenFile {
             self.delay_unlock(error).await;
         }
         // Once the lock is forgotten, no call could report that it had been taken.
-        while let Err(error) = self.ensure_open_lease(&self.client).await
+        let confirm_locks = || async {
+            match self.ensure_open_lease(&self.client).await {
+                Err(error) if error == Errno::ESTALE => {
+                    self.check_for_lock_loss(&self.client).await
+                }
+                result => result,
+            }
+        };
+        while let Err(error) = confirm_locks().await
             && is_transient(&error)
         {
             self.delay_unlock(error).await;

@@ -79,6 +79,11 @@ impl LockOwners {
         self.find_grant().is_some()
     }
 
+    pub(super) fn iterate_exclusive_locks(&self) -> impl Iterator<Item = &FileLock> {
+        let locks = self.owners.values().flat_map(|state| &state.granted_locks);
+        locks.filter(|lock| lock.mode == LockMode::Exclusive)
+    }
+
     pub(super) fn has_granted_locks(&self, owner: LockOwner) -> bool {
         self.owners.get(&owner).is_some_and(|state| !state.granted_locks.is_empty())
     }

@@ -45,12 +45,6 @@ pub(crate) struct ExclusiveLease {
     /// The abort has discarded writes that had returned.
     #[serde(skip)]
     has_lost_writes: bool,
-    /// The open lease has lapsed during the buffered writes, and the client's locks are not verified since.
-    #[serde(skip)]
-    pub(crate) requires_lock_check: bool,
-    /// `State::lock_loss_count` at the oldest buffered write.
-    #[serde(skip)]
-    pub(super) lock_loss_count: u64,
     /// The next write gets no reservation.
     requires_write_through: bool,
     /// Neither the grant nor a commit has cleared the setuid and setgid bits that the file may have.
@@ -80,8 +74,6 @@ impl ExclusiveLease {
             earlier_write_time: None,
             is_committing: false,
             has_lost_writes: false,
-            requires_lock_check: false,
-            lock_loss_count: 0,
             requires_write_through: false,
             may_have_set_id_bits: false,
             // Only a create grants the first generation.
