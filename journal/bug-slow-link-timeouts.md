@@ -45,10 +45,10 @@ Meanwhile the coordinator sends the participants a vote on sequence number 0, wh
 
 ## `chmod` of a directory
 
-The search for other instances found it. A change that needs a stripe exclusively kept new writers out only until 20 ms after the oldest holder's start, so that a stuck holder blocks nobody. Slow holders that overlap never drained.
-A holder that began after the change did shows that the holders are not stuck. The reservation then lasts four times the time between their starts, and at most 2 s.
+**Still open (links-5).** The search for other instances found it: beside overlapping transactions of 1.2 s, `chmod` times out. With 0.5 s it finishes. By reading, its reservation ends before the oldest holder does,
+a participant waits only 500 ms for a lock, and the request ends after 2 s and starts again with age zero.
 
-**Still open (links-5).** It works for transactions of 0.5 s, but not of 1.2 s: a participant waits only 500 ms for a lock, the request ends after 2 s, and its repetition starts again with age zero.
+**Tried and reverted.** A reservation that grows once a later holder has overtaken the change. It did not fix that case, and two workloads with shorter or fewer transactions passed without it too.
 
 ## Other timeouts that were checked
 

@@ -132,20 +132,6 @@ impl Context {
         self.settings.freeze_timeout.max(self.database.get_median_lock_time() * 4)
     }
 
-    /// Returns until when to exclude new holders for `task`. If the first holder began after its change
-    /// did, earlier reservations were too short, and the holders are slow but not stuck.
-    fn compute_slow_drain_deadline(&self, task: &Task, conflict: &Conflict) -> MonotonicTime {
-        let age_nanos = match task {
-            Task::Change(task) => self.now.wall.0.saturating_sub(task.first_time.0),
-            Task::Prepare(task) => task.record.age,
-            _ => 0,
-        };
-        let since = conflict.first_holder.since;
-        let overtaken_time = Duration::from_nanos(age_nanos.max(0) as u64)
-            .saturating_sub(self.now.monotonic - since);
-        since + (overtaken_time * 4).min(self.settings.request_timeout)
-    }
-
     /// Suspends `task` until the key of `conflict` may be unlocked, or until `deadline`.
     pub(crate) fn wait_for_lock(
         &mut self,
@@ -166,7 +152,6 @@ impl Context {
             // ends at the first holder's drain timeout, so that a stuck holder blocks no others.
             reserved_until = deadline.min(conflict.first_holder.since + self.get_drain_timeout());
             wake_time = wake_time.min(self.now.monotonic + self.get_drain_timeout() / 2);
-            reserved_until = reserved_until.max(self.compute_slow_drain_deadline(&task, conflict));
         }
         // A read does not keep the key, and a prepare applies wait-die to each holder.
         let (priority, is_queued) = match &task {
