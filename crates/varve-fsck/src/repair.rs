@@ -41,7 +41,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use varve_client::Client;
+use varve_client::{Client, Error};
 use varve_namespace::{Action, DirectoryChanges, ParentLink, Repair, Stripe};
 use varve_proto::{
     Credentials, DirectoryHandle, Errno, InodeId, LayoutRequest, Name, Node, Permissions, ShardId,
@@ -172,10 +172,14 @@ pub async fn repair_cluster(
         }
         let mut result = repairer.fence_other_scans().await;
         if result.is_ok() {
-            report_findings(&report.findings)?;
+            let (orphans, others): (Vec<_>, Vec<_>) =
+                report.findings.iter().cloned().partition(|it| is_orphan(&it.fault));
+            if !others.is_empty() {
+                report_findings(&others)?;
+            }
             result = match is_discarding {
                 true => repairer.discard_names(&faults).await,
-                false => repairer.repair_faults(&faults).await,
+                false => repairer.repair_faults(&faults, || report_findings(&orphans)).await,
             };
         }
         match result {
@@ -191,6 +195,10 @@ pub async fn repair_cluster(
 }
 
 type Plan = Vec<(ShardId, Action)>;
+
+fn is_orphan(fault: &Fault) -> bool {
+    matches!(fault, Fault::OrphanFile { .. } | Fault::OrphanDirectory { .. })
+}
 
 fn create_orphan_name(inode: InodeId) -> Name {
     Name::new(format!("#{inode}")).expect("the name is short and has no separator")
@@ -390,7 +398,12 @@ impl Repairer<'_> {
         Ok(flags)
     }
 
-    async fn repair_faults(&mut self, faults: &[&Fault]) -> Result<()> {
+    /// Calls `report_orphans` once `/lost+found` exists, which may need the other repairs.
+    async fn repair_faults(
+        &mut self,
+        faults: &[&Fault],
+        report_orphans: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         // An entry that is removed from one copy of the root must not be added to the other.
         let removed_entries = BTreeSet::from_iter(faults.iter().filter_map(|fault| match fault {
             Fault::DuplicateEntry { entry } | Fault::Cycle { entry, .. } => {
@@ -417,7 +430,11 @@ impl Repairer<'_> {
             faults.iter().flat_map(|it| plan_corrections(it, &root_conflicts)).collect(),
         )
         .await?;
-        self.adopt_orphans(faults).await?;
+        if faults.iter().any(|fault| is_orphan(fault)) {
+            let parent = self.open_lost_and_found().await?;
+            report_orphans()?;
+            self.adopt_orphans(faults, parent).await?;
+        }
         for fault in faults {
             if let Fault::RankOrder { directory, position, ancestors } = fault {
                 self.repair_rank_order(*directory, *position, ancestors).await?;
@@ -464,14 +481,7 @@ impl Repairer<'_> {
         Ok(self.apply_plan(vec![(directory.get_owner_shard(), action)]).await? == [true])
     }
 
-    async fn adopt_orphans(&mut self, faults: &[&Fault]) -> Result<()> {
-        if !faults
-            .iter()
-            .any(|it| matches!(it, Fault::OrphanFile { .. } | Fault::OrphanDirectory { .. }))
-        {
-            return Ok(());
-        }
-        let parent = self.open_lost_and_found().await?;
+    async fn adopt_orphans(&mut self, faults: &[&Fault], parent: DirectoryHandle) -> Result<()> {
         let (mut nodes, mut plan, mut lowest_rank) = (Vec::new(), Vec::new(), i64::MAX);
         for fault in faults {
             match **fault {
@@ -523,7 +533,13 @@ impl Repairer<'_> {
                 };
             }
             Err(error) => {
-                return Err(error).with_context(|| format!("cannot create /{LOST_AND_FOUND}"));
+                let advice = match error {
+                    Error::Errno(Errno::EDQUOT) => " until root's quota is raised",
+                    Error::Errno(Errno::EPERM) => " while / is immutable",
+                    _ => "",
+                };
+                return Err(error)
+                    .with_context(|| format!("cannot create /{LOST_AND_FOUND}{advice}"));
             }
         };
         // With root squash, the client has created it as nobody.

@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use varve_core::{Replacement, RootCopy, WriteBatch};
 use varve_host::StoreId;
 use varve_log::server_directory::{
-    create_empty_directory, create_file, lock_directory, sync_directory,
+    create_empty_directory, create_file, lock_directory, lock_empty_directory, sync_directory,
 };
 use varve_log::{
     DirectoryStorage, LogHeader, LogStart, format_log, read_log_header, restore_log_header,
@@ -121,13 +121,13 @@ fn format_directories(
     create_writes: impl FnOnce() -> Result<Vec<(ShardId, WriteBatch)>>,
 ) -> Result<()> {
     get_server_address(config, server)?;
-    create_empty_directory(directory)?;
-    let _lock = lock_directory(directory)?;
+    let mut locks = vec![lock_empty_directory(directory)?];
     let log_path = get_log_directory(directory);
     if let Some(log_directory) = log_directory {
         create_empty_directory(log_directory)?;
         let target = log_directory.canonicalize()?;
         ensure!(target != directory.canonicalize()?, "the log directory must be another directory");
+        locks.push(lock_empty_directory(log_directory)?);
     }
     let writes = create_writes()?;
     match log_directory {

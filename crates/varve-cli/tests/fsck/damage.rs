@@ -376,6 +376,22 @@ async fn repair_refuses_a_lost_and_found_of_another_user() {
 }
 
 #[tokio::test]
+async fn repair_reports_no_recovery_without_a_lost_and_found() {
+    let fixture = Fixture::start().await;
+    fixture.change_stores(|stores| stores.set_entry(2, "/two", "file", None));
+    let client = create_client(&fixture.cluster);
+    let root = Node::Directory(client.get_root());
+    client.set_immutable(root, true).await.unwrap();
+    let output = fixture.cluster.run_command(["fsck", "--repair"]);
+    output.expect_failure(1, &["cannot create /lost+found while / is immutable"]);
+    assert!(!output.stdout.contains("recovered"), "{}", output.stdout);
+    client.set_immutable(root, false).await.unwrap();
+    let text = fixture.cluster.run_successfully(["fsck", "--repair"]);
+    let line = format!("recovered: /lost+found/#{}\n", fixture.get_inode("/two/file"));
+    assert!(text.contains(&line), "{text}");
+}
+
+#[tokio::test]
 async fn faults_beyond_the_limit_are_counted_and_repaired_in_later_rounds() {
     let fixture = Fixture::start().await;
     fixture.change_stores(|stores| {
