@@ -28,10 +28,18 @@ A step during a purge is covered twice. The command reads the cutoff again after
 | `varve usage` | Uses the same cutoffs |
 | `find --older-than` | Compares timestamps by design, as find(1) does |
 
-**Limits.** Times from before the history, so from before `varve upgrade finalize`, are trusted. A 0.3.0 command reads only the present clocks. A replaced shard loses its history.
+**Limits.** Times from before the history, so from before `varve upgrade finalize`, are trusted. A 0.3.0 command reads only the present clocks.
 The refusal of a running purge's cutoff is volatile: a failover of a directory's shard, after a rename with a fallen clock and within the same walk, loses it.
 
 **Tests.** The simulator's `purge::clocks::*`, and `purge::random_faults`, which checks each removal against the true time of the last use, under steps, power losses and crashes of the reader.
 
 **Cost.** A few additions per iteration of a shard, and one comparison per applied action. An idle shard logs up to 600 bytes about 100 times in its first 16 h, and then hourly.
 After a clock was behind by some time, files stay that much longer, for one age. Each outage, and up to one log interval for each failover, extends the age too. The command reports an extension of over a minute.
+
+## A replaced shard
+
+It loses its history, while other shards keep the ctimes and move times that it issued as a coordinator. So a shard now counts the time of each transaction that it applies as a reading, if that is over 2 s before its own clock, and logs that.
+A transaction that was in doubt during an outage thus extends the age by its delay. Refusing every purge for the age after a replacement was rejected: that is a month without purges.
+The test is `clock_of_a_replaced_shard_is_remembered_by_the_owner_of_the_file`.
+
+The failover during a walk stays open. The new leader has the history, but a removal carries only its cutoff, so it cannot tell a running purge from a later one with a shorter age. The removal would have to carry the age.

@@ -5,6 +5,8 @@
 //! a crash loses of the last incarnation, so it never runs faster than real time. Each time that the
 //! shard has issued within an age is at least the elapsed time, minus that age, plus the lowest offset
 //! within that age.
+//!
+//! The time of another shard's transaction counts as a reading too, because that shard may lose its history.
 
 use std::time::Duration;
 
@@ -88,6 +90,8 @@ pub(crate) struct ClockRecorder {
     last_reading: Option<Now>,
     uptime: Duration,
     next_log_uptime: Duration,
+    /// By how much a transaction's time preceded the wall clock just before the last record.
+    logged_lag: Duration,
 }
 
 impl ClockRecorder {
@@ -102,7 +106,16 @@ impl ClockRecorder {
 #[inline]
 pub(crate) fn record_reading(context: &mut Context) {
     let Context { clock_recorder: recorder, database, outbox, now, active_version, .. } = context;
-    let previous = recorder.last_reading.replace(*now).unwrap_or(*now);
+    let lowest_time = database.namespace.purge_marks.lowest_time.take();
+    let previous = recorder.last_reading.replace(*now);
+    // The times before the first reading are those of the log's replay.
+    let lag = previous.zip(lowest_time).map_or(Duration::ZERO, |(previous, time)| {
+        Duration::from_nanos(previous.wall.0.abs_diff(time.min(previous.wall).0))
+    });
+    if let Some(time) = lowest_time.filter(|_| lag > MIN_STEP) {
+        recorder.history.add_reading(Duration::ZERO, time);
+    }
+    let previous = previous.unwrap_or(*now);
     let interval = now.monotonic - previous.monotonic;
     recorder.history.add_reading(interval, now.wall);
     recorder.uptime += interval;
@@ -110,9 +123,12 @@ pub(crate) fn record_reading(context: &mut Context) {
     let expected_time = previous.wall.add_nanoseconds(interval.as_nanos() as i64);
     let is_step =
         Duration::from_nanos(now.wall.0.abs_diff(expected_time.0)) > MIN_STEP + interval / 10;
-    if (is_step || recorder.uptime >= recorder.next_log_uptime)
+    if (is_step
+        || lag > recorder.logged_lag + MIN_STEP
+        || recorder.uptime >= recorder.next_log_uptime)
         && let Some(record) = recorder.export_record(*active_version)
     {
+        recorder.logged_lag = lag;
         recorder.next_log_uptime = recorder.uptime
             + (recorder.uptime / LOG_INTERVAL_DIVISOR).clamp(MIN_LOG_INTERVAL, MAX_LOG_INTERVAL);
         outbox.append_record(&record);

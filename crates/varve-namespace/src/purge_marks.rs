@@ -30,6 +30,8 @@ pub struct PurgeMarks {
     completed_count: u64,
     highest_cutoff: Option<Timestamp>,
     invalid_cutoffs: Option<InvalidCutoffs>,
+    /// The lowest that [`Self::record_time`] has got since its reader took it.
+    pub lowest_time: Option<Timestamp>,
 }
 
 impl PurgeMarks {
@@ -69,6 +71,7 @@ impl PurgeMarks {
     /// Records that a present use or change gets `time`.
     #[inline]
     pub fn record_time(&mut self, time: Timestamp) {
+        self.lowest_time = Some(self.lowest_time.map_or(time, |it| it.min(time)));
         let is_passed = |it: &mut Timestamp| time.add_nanoseconds(MAX_DELAY_NANOSECONDS) < *it;
         if let Some(cutoff) = self.highest_cutoff.take_if(is_passed) {
             let (start, end) = (self.invalid_cutoffs)

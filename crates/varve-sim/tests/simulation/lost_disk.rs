@@ -78,7 +78,7 @@ fn retire_disk(cluster: &mut Cluster, lost: ShardId) -> (Replacement, bool) {
 }
 
 /// Returns whether recovery was blocked on the lost server.
-fn replace_disk(cluster: &mut Cluster, lost: MetadataServerId) -> bool {
+pub(crate) fn replace_disk(cluster: &mut Cluster, lost: MetadataServerId) -> bool {
     let (replacement, was_blocked) = retire_disk(cluster, lost.to_unreplicated_shard());
     let mut store = MemoryStore::default();
     store.apply_writes(&create_replacement_writes(lost.to_unreplicated_shard(), replacement, None));

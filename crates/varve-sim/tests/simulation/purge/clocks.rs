@@ -116,3 +116,28 @@ fn change_whose_clock_falls_during_a_purge_spares_the_file() {
         assert_eq!(result, Err(Errno::ESTALE.into()), "{path}");
     }
 }
+
+#[test]
+fn clock_of_a_replaced_shard_is_remembered_by_the_owner_of_the_file() {
+    for is_restarted in [false, true] {
+        let (mut cluster, file) =
+            start_with_config(ClusterConfig { data_server_count: 1, ..ClusterConfig::new(3, 1) });
+        let coordinator = MetadataServerId(2);
+        cluster.create_directory("/archive", &[coordinator.0]);
+        shift_clocks(&mut cluster, &[coordinator], -SIXTY_DAYS);
+        cluster.run_task(READER, async |client| {
+            client.link(PATH, "/archive/link").await.unwrap();
+            client.unlink("/archive/link").await.unwrap();
+        });
+        cluster.run_for(2 * SECOND);
+        cluster.apply_fault(Fault::CutPower(coordinator));
+        shift_clocks(&mut cluster, &[coordinator], SIXTY_DAYS);
+        crate::lost_disk::replace_disk(&mut cluster, coordinator);
+        if is_restarted {
+            cluster.apply_fault(Fault::CutPower(OWNER_SERVER));
+            cluster.apply_fault(Fault::StartServer(OWNER_SERVER));
+        }
+        cluster.run_for(2 * SECOND);
+        check_retention(&mut cluster, file);
+    }
+}
