@@ -49,3 +49,6 @@ a wrong MTU, so an open lease term below that can still expire first. `varve cli
 
 **On mounts.** In the tester's script for C1, the read returned all bytes after 11 s, and was blocked before. The same held with all of the writer's packets above 1,400 bytes dropped on arrival.
 If the node's own packet filter drops them on output, the flush still waits, probably because TCP then counts no retransmission.
+
+**The choice of the relay.** A model tester removed four of eight servers and switched them off. A client then took 43 to over 100 s for a broken link, because each test drew one relay from all servers.
+Two of three tests now prefer a server that leads a shard. The test is `leaders_are_tested_first_and_other_relays_later`.

@@ -90,7 +90,11 @@ impl PathMonitor {
 
     /// Returns `None` and ends the task of `server` unless a test is due. Otherwise returns the relay to
     /// test, if a tunnel is permitted.
-    fn plan_test(&self, server: ServerAddress) -> Option<Option<MetadataServerId>> {
+    fn plan_test(
+        &self,
+        server: ServerAddress,
+        test_index: u64,
+    ) -> Option<Option<MetadataServerId>> {
         let is_metadata_server = server.kind == ServerKind::Metadata;
         let is_needed = self.engine.upgrade().is_some_and(|engine| {
             engine.get_active_version() >= 6
@@ -115,11 +119,25 @@ impl PathMonitor {
         })?;
         Some(match path_in_use {
             Some(NetworkPath::Tunnel(relay)) => Some(relay),
-            _ => (self.servers.list_metadata_servers())
-                .find(|&relay| may_tunnel && relay != server)
-                .map(|relay| MetadataServerId(relay.index as u8)),
+            _ => {
+                let engine = self.engine.upgrade()?;
+                let relays = (self.servers.list_metadata_servers())
+                    .filter(|&relay| may_tunnel && relay != server)
+                    .map(|relay| MetadataServerId(relay.index as u8));
+                choose_relay(relays, test_index, |relay| engine.is_leader(relay))
+            }
         })
     }
+}
+
+/// Prefers a leader, because removed and dead servers lead no shard. Each third test takes the first
+/// of `relays` instead, since the client may reach no leader, or know only former ones.
+fn choose_relay(
+    relays: impl Iterator<Item = MetadataServerId>,
+    test_index: u64,
+    is_leader: impl Fn(MetadataServerId) -> bool,
+) -> Option<MetadataServerId> {
+    relays.min_by_key(|&relay| test_index % 3 != 2 && !is_leader(relay))
 }
 
 impl ServerState {
@@ -166,11 +184,11 @@ impl Drop for PathUse {
 
 async fn monitor_server(monitor: Weak<PathMonitor>, server: ServerAddress) -> Option<()> {
     let mut delay = MIN_CHECK_DELAY;
-    loop {
+    for test_index in 0.. {
         // The random part spreads the handshakes of thousands of clients.
         sleep(delay.mul_f64(1.0 + fastrand::f64() / 2.0)).await;
         delay = (2 * delay).min(MAX_CHECK_DELAY);
-        let relay = monitor.upgrade()?.plan_test(server)?;
+        let relay = monitor.upgrade()?.plan_test(server, test_index)?;
         let servers = monitor.upgrade()?.servers.clone();
         let path = Box::pin(servers.find_path(server, relay, TEST_TIMEOUT)).await;
         monitor.upgrade()?.update_state(server, |state| {
@@ -179,5 +197,21 @@ async fn monitor_server(monitor: Weak<PathMonitor>, server: ServerAddress) -> Op
                 state.set_path(server, path.unwrap_or_default());
             }
         });
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leaders_are_tested_first_and_other_relays_later() {
+        let choose_index = |test_index, leader_index| {
+            let is_leader = |relay: MetadataServerId| relay.0 == leader_index;
+            choose_relay((0..4).map(MetadataServerId), test_index, is_leader).unwrap().0
+        };
+        assert_eq!([0, 1, 2, 3].map(|test_index| choose_index(test_index, 3)), [3, 3, 0, 3]);
+        assert_eq!(choose_index(0, 9), 0);
     }
 }
