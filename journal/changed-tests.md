@@ -263,6 +263,10 @@ It grew a cluster that had never started, which [`grow` now refuses](bug-small-c
 Wider. It chose enum variants 0 to 15, and now chooses all, so the seeds of the tests in `fuzzing.rs` send other input. Their counts of seeds and their assertions are unchanged.
 `peer_frames_cause_no_panic` now adds a forged transaction to half of its steps, instead of replacing three of 16 variants by one: with 27 variants, too few were prepared for its minimum.
 
+### `copy_outlasted_log` in the storage seeds
+The test required one of its 300 seeds to reach that mark. Only 7 of 1,500 did before the day's fixes and 5 after them, so any change of timing could fail it. `tables_continue_a_copy_that_outlasts_the_log_in_memory` now forces that path in each of four seeds, and compares the stores.
+The 300 seeds and their other marks are unchanged. The wider run also found that seed 1500000001054 panics, with and without the later fixes: the simulator's audit asks a leader for log that it has already trimmed. That is open, and its cause is not traced.
+
 ## Review from ee34afac on
 
 A model that wrote none of these changes read each changed or removed line of the tests, the simulator and the mount's model. It built and ran no test.

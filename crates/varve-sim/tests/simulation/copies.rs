@@ -199,3 +199,25 @@ fn log_continues_a_copy_that_ends_just_after_a_checkpoint() {
         assert_eq!(find_copy(&cluster, receiver), first_copy, "{lead_milliseconds} ms");
     }
 }
+
+#[test]
+fn tables_continue_a_copy_that_outlasts_the_log_in_memory() {
+    for seed in 0..4 {
+        let mut config = ClusterConfig::new(4, seed);
+        config.host_settings.backlog_bytes = 8000;
+        let mut cluster = start_filled_cluster(config, &[0]);
+        let ([_, _, receiver], read_time) = (get_targets(&cluster), compute_read_time(&cluster));
+        erase_disks(&mut cluster, &[receiver]);
+        take_marks();
+        for index in FILE_COUNT..FILE_COUNT + 300 {
+            cluster.create_file(&format!("/0/{index}"));
+            cluster.run_for(read_time / 1200);
+        }
+        cluster.run_for(read_time + 60 * SECOND);
+        cluster.wait_until_replicated();
+        let marks = take_marks();
+        assert!(marks.contains_key("copy_outlasted_log"), "seed {seed}: {marks:?}");
+        assert!(find_copy(&cluster, receiver).is_some(), "seed {seed}");
+        cluster.check_stores();
+    }
+}

@@ -16,7 +16,6 @@ fn storage_seeds_pass_and_reach_every_kind_of_repair() {
     for name in [
         "copy_chunk_fragmented",
         "copy_merged_sources",
-        "copy_outlasted_log",
         "hot_bad_blocks",
         "log_gap_skipped",
         "member_disk_full",
