@@ -288,4 +288,5 @@ An asterisk marks a change that this file had omitted. No seeded bug has changed
 | A simulated client's connection to a data server that does not exist* | It fails instead of panicking. Only the fuzzer stores such a layout, and a call of any other seed that needed one would fail or never end |
 | The fuzzer | Wider. It no longer has pairs of a directory and a name as one value, and combines known ones instead. The minimum counts are the same |
 | files-26, names-7, -20 and -26, `ETXTBSY`, `failover_during_concurrent_creates_keeps_the_limit`, `placement.rs`, the exclusive `flock` in a snapshot* | As strict, or stricter |
+| `log_on_a_full_disk_takes_more_batches_than_its_segments_have_blocks`*, the replicator tests' `is_inbox_blocked`* | As strict. Existing tests take the same steps, and only new ones use the variants |
 | The wait for a checkpoint in `rollback.rs` (25860b40)* | As strict. The test was wrong: it read a log and a store once, where `inspect_replica` repeats that. A log that never replays still fails. The wait takes no time unless the old test would have panicked, so all other seeds run as before. It allows `PROGRESS_TIMEOUT` and any error, where a server allows 20 attempts |
