@@ -54,4 +54,14 @@ So an interruption leaves all shards restarted or none. A source that is unreach
 | The repeated command takes the same old copy | It drops acknowledged changes that a surviving log has |
 
 **Still open:** a server that fails during those requests, intact copies that take over between the plan and them, and the separate step for empty shards when no shard serves.
-**Cost:** the first source must reach the others. **Test:** `recovery_of_several_shards_finishes_without_its_command` cuts the command off directly after its first such request.
+**Test:** `recovery_of_several_shards_finishes_without_its_command` cuts the command off directly after its first such request.
+
+## A broken link between two sources
+
+A model tester found a regression of that change: if the first source had no link to another, every run of `recover` failed, although the command reached both.
+
+The first source now replies `RestartsNotStarted` if it cannot give each source its rollback. No shard has changed then, so the command prints the cause and restarts the shards itself, as before format 6.
+It does not fall back after any other error or a timeout, because the first shard may have restarted. No other request makes a server open administration connections.
+
+**Cost:** up to 10 s for the failed connection, and an interruption can then separate the restarts (operator-5). Trying the other servers would keep them together, at 10 s for each that fails; that was not built.
+**Test:** `recovery_succeeds_if_one_source_cannot_reach_another`.

@@ -76,7 +76,7 @@ pub enum AdminRequest {
     /// From format 6: an encoded `varve_scan::InspectionRequest` for this server's replica of the shard.
     /// Answered by `Maintenance`.
     InspectReplica(ShardId, ByteBuf),
-    /// From format 6: the server runs [`restart_shards`] to its end, even if the connection ends.
+    /// From format 6: the server runs [`prepare_restarts`] and its result, even if the connection ends.
     RestartShards(Vec<ShardRestart>),
 }
 
@@ -102,6 +102,8 @@ pub enum AdminResponse {
     },
     Maintenance(ByteBuf),
     Replication(ByteBuf),
+    /// Answers `RestartShards` with the cause, if the server has requested no forced recovery.
+    RestartsNotStarted(String),
 }
 
 /// An administration connection to one metadata server.
@@ -191,13 +193,14 @@ impl ShardRestart {
     }
 }
 
-/// Restarts no shard unless all servers have their rollbacks, and the first accepts its request. That shard
-/// refuses the present copies of the others, so all other requests are then sent, whichever of them fails.
-pub async fn restart_shards(
+/// Gives all servers their rollbacks, which changes no shard, and returns the future that restarts the shards.
+/// It restarts none unless the first server accepts its request. That shard refuses the present copies of the
+/// others, so all other requests are then sent, whichever of them fails.
+pub async fn prepare_restarts(
     config: &ClusterConfig,
     credentials: &TlsCredentials,
     restarts: &[ShardRestart],
-) -> io::Result<()> {
+) -> io::Result<impl Future<Output = io::Result<()>>> {
     let mut requests = Vec::new();
     for restart in restarts {
         let prepare_rollback = async {
@@ -214,15 +217,17 @@ pub async fn restart_shards(
             Ok(connection.send_request(&request).await.map(drop)?)
         }));
     }
-    let mut requests = requests.into_iter();
-    if let Some(request) = requests.next() {
-        request.await?;
-    }
-    let mut result = Ok(());
-    for request in requests {
-        result = result.and(request.await);
-    }
-    result
+    Ok(async move {
+        let mut requests = requests.into_iter();
+        if let Some(request) = requests.next() {
+            request.await?;
+        }
+        let mut result = Ok(());
+        for request in requests {
+            result = result.and(request.await);
+        }
+        result
+    })
 }
 
 pub(crate) async fn connect_listed_server(

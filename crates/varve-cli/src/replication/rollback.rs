@@ -2,8 +2,9 @@
 //!
 //! Nothing changes before the first shard's entry in the cluster map does. That shard refuses all present
 //! copies of the others, so one server restarts them all, even if the command ends. If a server fails during
-//! that, the command must be repeated, and then takes the longest log. Before format 6, the command restarts
-//! the shards itself, and the serving shards first refuse those copies and decide their transactions without them.
+//! that, the command must be repeated, and then takes the longest log. If that server does not reach all sources,
+//! or before format 6, the command restarts the shards itself. Before format 6, the serving shards also first
+//! refuse those copies and decide their transactions without them.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -11,7 +12,9 @@ use std::fmt::Write;
 use anyhow::Context;
 use varve_core::{Action, Replacement, Rollback, RollbackOutcomes, TransactionRecord};
 use varve_fsck::{decide_in_doubt, retire_disk, settle_without_shards};
-use varve_net::{AdminConnection, AdminRequest, ClusterId, ShardRestart, restart_shards};
+use varve_net::{
+    AdminConnection, AdminRequest, AdminResponse, ClusterId, ShardRestart, prepare_restarts,
+};
 use varve_proto::ShardSet;
 use varve_proto::codec::encode_value;
 use varve_replica::ClusterMap;
@@ -69,25 +72,34 @@ pub(super) async fn roll_back_shards(
         let request = encode_value(&recovery.create_request()).into();
         ShardRestart { server, shard, rollback: rollback.encode().into(), request }
     }));
-    let result = match map.active_version {
-        6.. => delegate_restarts(operator, restarts).await,
-        _ => restart_shards(&config, &operator.credentials, &restarts).await.map_err(Into::into),
+    let restart_shards = async {
+        if map.active_version < 6 || !delegate_restarts(operator, &restarts).await? {
+            prepare_restarts(&config, &operator.credentials, &restarts).await?.await?;
+        }
+        anyhow::Ok(())
     };
-    result.context("the recovery has not finished: run the command again")?;
+    restart_shards.await.context("the recovery has not finished: run the command again")?;
     wait_for_leaders(operator, recoveries).await
 }
 
 /// Has the first source carry out all `restarts`, so that the end of this process cannot separate them.
-async fn delegate_restarts(operator: &Operator, restarts: Vec<ShardRestart>) -> anyhow::Result<()> {
+/// Returns false if that server has started none, for example because it has no link to another source.
+async fn delegate_restarts(operator: &Operator, restarts: &[ShardRestart]) -> anyhow::Result<bool> {
     let server = restarts[0].server;
     let send_request = async {
         let mut connection =
             AdminConnection::connect_server(&operator.config, &operator.credentials, server)
                 .await?;
-        anyhow::Ok(connection.send_request(&AdminRequest::RestartShards(restarts)).await?)
+        anyhow::Ok(connection.send_request(&AdminRequest::RestartShards(restarts.to_vec())).await?)
     };
     let result = tokio::time::timeout(MAP_CHANGE_TIMEOUT, send_request).await;
-    result.with_context(|| format!("metadata server {server} has not replied"))?.map(drop)
+    let response =
+        result.with_context(|| format!("metadata server {server} has not replied"))??;
+    let AdminResponse::RestartsNotStarted(cause) = response else { return Ok(true) };
+    write_stdout(format!(
+        "Metadata server {server} cannot restart the shards ({cause}). This command restarts them: do not interrupt it.\n"
+    ))?;
+    Ok(false)
 }
 
 /// Returns `None` for a transaction that changes nothing that users see.

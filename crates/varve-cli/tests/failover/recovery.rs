@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use varve_cluster::testing::{TestCluster, expect_failure, wait_until};
 use varve_cluster::{ClusterSpecification, LocalCluster, Redundancy, Signal};
 use varve_net::{AdminRequest, FRAME_HEADER_BYTES, Faults, ServerKind};
-use varve_proto::codec::decode_value;
+use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{MetadataServerId, MetadataServerSet, ShardId};
 use varve_replica::{GroupEntry, ReplicationRequest};
 
@@ -455,9 +455,8 @@ fn recovery_that_ends_before_its_change_of_the_map_refuses_no_intact_copy() {
     assert_eq!(cluster.run_successfully(["ls", "--timeout", "120", "/directory"]), "later\n");
 }
 
-/// The command loses all its connections directly after its first request that restarts a shard.
-#[test]
-fn recovery_of_several_shards_finishes_without_its_command() {
+/// Also returns the stopped servers.
+fn lose_quorum_of_several_shards() -> (TestCluster, MetadataServerSet) {
     let cluster = start_specified_cluster(ClusterSpecification {
         metadata_server_count: 6,
         replica_count: 3,
@@ -466,7 +465,21 @@ fn recovery_of_several_shards_finishes_without_its_command() {
     });
     wait_for_redundancy(&cluster, "all copies exist", Redundancy::is_settled);
     cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
-    lose_quorum_of_first_shard(&cluster, |_| MetadataServerSet::EMPTY);
+    let stopped_servers = lose_quorum_of_first_shard(&cluster, |_| MetadataServerSet::EMPTY);
+    (cluster, stopped_servers)
+}
+
+fn assert_several_shards_recovered(cluster: &TestCluster) {
+    wait_for_redundancy(cluster, "all shards serve", Redundancy::is_serving);
+    let groups = fetch_redundancy(cluster).map.groups;
+    assert!(groups.iter().filter(|entry| entry.recovery_epoch.0 > 0).count() >= 2);
+    assert_eq!(cluster.run_successfully(["ls", "--timeout", "120", "/directory"]), "");
+}
+
+/// The command loses all its connections directly after its first request that restarts a shard.
+#[test]
+fn recovery_of_several_shards_finishes_without_its_command() {
+    let (cluster, _) = lose_quorum_of_several_shards();
 
     let is_restarted = Arc::new(AtomicBool::new(false));
     let is_cut = is_restarted.clone();
@@ -487,10 +500,31 @@ fn recovery_of_several_shards_finishes_without_its_command() {
         assert_ne!(output.exit_code, Some(0));
         is_restarted.load(Relaxed)
     });
-    wait_for_redundancy(&cluster, "all shards serve", Redundancy::is_serving);
-    let groups = fetch_redundancy(&cluster).map.groups;
-    assert!(groups.iter().filter(|entry| entry.recovery_epoch.0 > 0).count() >= 2);
-    assert_eq!(cluster.run_successfully(["ls", "--timeout", "120", "/directory"]), "");
+    assert_several_shards_recovered(&cluster);
+}
+
+/// The server that gets the restarts cannot connect to the last source, because the proxy substitutes a stopped
+/// server for it. The command reaches all sources.
+#[test]
+fn recovery_succeeds_if_one_source_cannot_reach_another() {
+    let (cluster, stopped_servers) = lose_quorum_of_several_shards();
+    let proxy = TlsProxy::start(&cluster, ServerKind::Metadata, move |chunk| {
+        if !chunk.is_reply
+            && let Some(body) = chunk.bytes.get_mut(FRAME_HEADER_BYTES..)
+            && let Ok(AdminRequest::RestartShards(mut restarts)) = decode_value(body)
+        {
+            restarts.last_mut().unwrap().server = stopped_servers.iter().next().unwrap();
+            body.copy_from_slice(&encode_value(&AdminRequest::RestartShards(restarts)));
+        }
+        true
+    });
+    let options = ["recover", "--accept-data-loss", "--config", proxy.get_config_path()];
+    wait_until("the command has restarted the shards", || {
+        let output = cluster.run_command(options);
+        println!("{output:?}");
+        output.stdout.contains("This command restarts them")
+    });
+    assert_several_shards_recovered(&cluster);
 }
 
 #[test]

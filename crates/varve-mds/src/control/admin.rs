@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use varve_core::{Rollback, ShardStateMachine};
 use varve_host::Host;
-use varve_net::{AdminRequest, AdminResponse, Connection, restart_shards};
+use varve_net::{AdminRequest, AdminResponse, Connection, prepare_restarts};
 use varve_proto::ShardId;
 use varve_proto::codec::{decode_value, encode_value};
 
@@ -154,8 +154,10 @@ impl Control {
             AdminRequest::RestartShards(restarts) => {
                 let (config, credentials) =
                     (self.servers.get_config(), self.servers.get_credentials());
-                restart_shards(&config, credentials, &restarts).await?;
-                Ok(AdminResponse::Done)
+                match prepare_restarts(&config, credentials, &restarts).await {
+                    Ok(restart) => Ok(restart.await.map(|()| AdminResponse::Done)?),
+                    Err(error) => Ok(AdminResponse::RestartsNotStarted(error.to_string())),
+                }
             }
             AdminRequest::InspectReplica(shard, request) => {
                 let response = self.inspect_replica(shard, decode_value(&request)?).await?;
