@@ -274,7 +274,7 @@ An asterisk marks a change that this file had omitted. No seeded bug has changed
 
 | Test | Verdict |
 |---|---|
-| The quota's partition test | **Weaker.** Giving up its bound is forced by [the proof](bug-quota-partition.md), and 0.3.0 had none. But its last step went too*: no test now checks the limit after a partition has healed. `dead_server_stops_no_other_shard_and_learns_the_limits_that_it_missed` checks it only after a kill or a pause |
+| The quota's partition test | **Weaker.** Giving up its bound is forced by [the proof](bug-quota-partition.md), and 0.3.0 had none. But its last step went too*: no test now checks the limit after a partition has healed. `dead_server_stops_no_other_shard_and_learns_the_limits_that_it_missed` checks it only after a kill or a pause. Restored since, as `limit_is_exact_again_after_a_partition` |
 | `snapshot_of_format_5_has_the_permissions_that_it_has_after_a_rollback`* | **It asserts a defect**, the earlier mode beside later bytes. That is forced: 0.3.0 must read the same snapshot. The test of format 6 is unchanged |
 | The replacement of data-37's test | Exact results on real servers, so stricter in its assertions. Its fault differs: all paths lose large packets. One such path beside intact ones, with replicas, has no test |
 | `broken_links.rs` | Stricter. The sweep has slow copies, and counts the copies. It omits only cases without a connected majority. The long run has only format 6, like the one that it replaces |
@@ -290,3 +290,8 @@ An asterisk marks a change that this file had omitted. No seeded bug has changed
 | files-26, names-7, -20 and -26, `ETXTBSY`, `failover_during_concurrent_creates_keeps_the_limit`, `placement.rs`, the exclusive `flock` in a snapshot* | As strict, or stricter |
 | `log_on_a_full_disk_takes_more_batches_than_its_segments_have_blocks`*, the replicator tests' `is_inbox_blocked`* | As strict. Existing tests take the same steps, and only new ones use the variants |
 | The wait for a checkpoint in `rollback.rs` (25860b40)* | As strict. The test was wrong: it read a log and a store once, where `inspect_replica` repeats that. A log that never replays still fails. The wait takes no time unless the old test would have panicked, so all other seeds run as before. It allows `PROGRESS_TIMEOUT` and any error, where a server allows 20 attempts |
+
+### `rotation_at_the_limit_of_snapshots_deletes_first` and `rotation_on_a_full_server_deletes_first_and_waits_for_the_space`
+
+They were not in 0.3.0, and required the early deletion that [broke N9](bug-full-cluster-with-snapshots.md). Their successors require the same final lists.
+The rotation that must fail at the limit now has `--keep 2`, because one that replaces its only snapshot succeeds.

@@ -36,7 +36,7 @@ The IDs are those of that list. Each open part has a row in the [known issues](.
 
 | Promise | Verdict |
 |---|---|
-| N9: `rotate` keeps the newest `--keep` | **Weaker.** It [deletes first](bug-full-cluster-with-snapshots.md) on a full server, and one snapshot is missing if the server stays full. To keep both, a rotation's snapshot must be allowed to use the reserve |
+| N9: `rotate` keeps the newest `--keep` | Kept. For a while it [deleted one of them first](bug-full-cluster-with-snapshots.md) on a full server. It now deletes only older ones before the new snapshot is complete |
 | A1, P5: a call needs only its own shards | **Weaker.** An unlock [waits for the servers of other files](bug-open-unlock-and-eviction.md), which L1 requires |
 | B5, P5: calls on healthy servers succeed | **Weaker.** A node whose lock [may have expired](bug-changes-after-the-end-of-a-lock.md) makes no change until the lock's shard answers, which L4 requires |
 | F6, F9: a node loses only the writes to files that others have taken | **Weaker.** With a lock, it loses its buffered writes to all files, and each writable descriptor gives `ESTALE`, which L4 requires |

@@ -165,8 +165,8 @@ that snapshot gives EIO, and fsck reports damaged_snapshot until the snapshot is
 pub(crate) const SNAPSHOT_ROTATE: &str = "\
 It fails, and deletes nothing, while a snapshot of the series is pending.
 
-On a full metadata server, or at 1,024 snapshots, it first deletes those that the new one would displace,
-except the newest. It then waits up to 30 s for the space.";
+The newest --keep stay until the new one is complete, which may briefly be the cluster's 1,025th. On a full
+metadata server, it deletes any older ones, and then waits up to 30 s for their space.";
 
 pub(crate) const SNAPSHOT_DIFF: &str = "\
 It needs root, and prints one line per change, with tabs. M covers contents, modification time, owner,

@@ -17,7 +17,7 @@ use crate::text::{
 /// The memory of each of the two sorts of a comparison.
 const SORT_BYTES: usize = 48 << 20;
 const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
-/// How long a rotation waits for the space of the snapshots that it has deleted.
+/// How long a rotation waits for the space of deleted snapshots.
 const SPACE_TIMEOUT: Duration = Duration::from_secs(30);
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -137,23 +137,32 @@ async fn list_series(client: &Client, series: &SnapshotName) -> Result<Vec<Snaps
 }
 
 async fn rotate_series(client: &Client, series: &SnapshotName, kept_count: usize) -> Result<()> {
+    let snapshots = list_series(client, series).await?;
     // Pending snapshots would all show the end of an outage, and displace the earlier ones.
-    if let Some(pending) = list_series(client, series).await?.iter().find(|it| it.cut.is_none()) {
+    if let Some(pending) = snapshots.iter().find(|it| it.cut.is_none()) {
         bail!("snapshot \"{}\" of this series is still pending", pending.name);
     }
     let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let name = format!("{series}-{}", time.replace(['-', ':'], ""));
     let name = name.parse().with_context(|| format!("\"{name}\""))?;
-    let mut result = client.create_snapshot(&name).await;
-    // The new snapshot would displace these, and may need their space. The newest one always stays.
-    if matches!(result, Err(Error::Errno(Errno::ENOSPC | Errno::EMLINK)))
-        && trim_series(client, series, (kept_count - 1).max(1)).await?
+    let is_replacement = snapshots.len() >= kept_count;
+    let create_snapshot = async || match is_replacement {
+        true => client.create_replacement_snapshot(&name).await,
+        false => client.create_snapshot(&name).await,
+    };
+    let lacks_space = |result: &Result<Snapshot, Error>| {
+        matches!(result, Err(Error::Errno(Errno::ENOSPC | Errno::EMLINK)))
+    };
+    let mut result = create_snapshot().await;
+    // The newest `kept_count` stay until the new one is complete. Another rotation may be exceeding the limit.
+    if lacks_space(&result)
+        && (trim_series(client, series, kept_count).await?
+            || is_replacement && matches!(result, Err(Error::Errno(Errno::EMLINK))))
     {
         let deadline = Instant::now() + SPACE_TIMEOUT;
-        result = client.create_snapshot(&name).await;
-        while matches!(result, Err(Error::Errno(Errno::ENOSPC))) && Instant::now() < deadline {
+        while lacks_space(&result) && Instant::now() < deadline {
             tokio::time::sleep(SPACE_POLL_INTERVAL).await;
-            result = client.create_snapshot(&name).await;
+            result = create_snapshot().await;
         }
     }
     explain_creation(result, &name)?;

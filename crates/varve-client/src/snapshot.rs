@@ -37,6 +37,26 @@ impl Client {
     /// server is full, and `ENOENT` if the snapshot is deleted before it is complete. After
     /// [`Error::OutcomeUnknown`] it may be pending, and then completes by itself.
     pub async fn create_snapshot(&self, name: &SnapshotName) -> Result<Snapshot, Error> {
+        self.request_snapshot(name, |id, name| CatalogRequest::Create { id, name }).await
+    }
+
+    /// Like [`Self::create_snapshot`], for a caller that then deletes another snapshot. From format 6
+    /// on, it may exceed the limit of snapshots by one.
+    pub async fn create_replacement_snapshot(
+        &self,
+        name: &SnapshotName,
+    ) -> Result<Snapshot, Error> {
+        if self.get_active_version() < 6 {
+            return self.create_snapshot(name).await;
+        }
+        self.request_snapshot(name, |id, name| CatalogRequest::CreateReplacement { id, name }).await
+    }
+
+    async fn request_snapshot(
+        &self,
+        name: &SnapshotName,
+        build_request: fn(u64, SnapshotName) -> CatalogRequest,
+    ) -> Result<Snapshot, Error> {
         let (now, deadline) = (self.get_engine().get_time(), self.compute_deadline());
         let id = xxhash_rust::xxh3::xxh3_64(&encode_value(&(self.get_client_id(), now.0, name)));
         let send_request = |request| self.query_until(Query::Catalog(request), deadline);
@@ -44,7 +64,7 @@ impl Client {
             Error::Errno(Errno::ENOENT) => error,
             error => self.convert_late_error(CATALOG_SHARD, error),
         };
-        send_request(CatalogRequest::Create { id, name: name.clone() }).await?;
+        send_request(build_request(id, name.clone())).await?;
         let mut snapshots = tokio::select! {
             biased;
             output = send_request(CatalogRequest::Await { id }) => extract_snapshots(output.map_err(convert_error)?)?,

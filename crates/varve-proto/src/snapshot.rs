@@ -111,6 +111,9 @@ pub enum CatalogRequest {
     Await { id: u64 },
     /// Returns `Done`, also if the snapshot does not exist.
     Delete { id: u64 },
+    /// Like `Create`, but permits one snapshot beyond [`MAX_SNAPSHOT_COUNT`], because the caller deletes
+    /// another once this one is complete. Requires version 6.
+    CreateReplacement { id: u64, name: SnapshotName },
 }
 
 /// One shard's part of a directory in a snapshot.

@@ -1,9 +1,9 @@
 //! `varve snapshot`.
 
 use serde_json::Value;
-use varve_cluster::testing::{TestCluster, wait_until};
+use varve_cluster::testing::{TestCluster, expect_failure, wait_until};
 use varve_net::Faults;
-use varve_proto::{MAX_SNAPSHOT_COUNT, MetadataServerId};
+use varve_proto::{Errno, MAX_SNAPSHOT_COUNT, MetadataServerId};
 
 use crate::support::*;
 
@@ -66,7 +66,7 @@ fn rotation_deletes_only_the_oldest_of_its_series_and_nothing_in_an_outage() {
 }
 
 #[test]
-fn rotation_at_the_limit_of_snapshots_deletes_first() {
+fn rotation_at_the_limit_of_snapshots_replaces_one_and_adds_none() {
     let cluster = TestCluster::start(PROGRAM, 1, 1);
     let old_names =
         ["hourly-20200101T000000Z", "hourly-20200102T000000Z", "daily-20200101T000000Z"];
@@ -77,34 +77,68 @@ fn rotation_at_the_limit_of_snapshots_deletes_first() {
             client.create_snapshot(&name.parse().unwrap()).await.unwrap();
         }
     });
-    run_line(&cluster, "snapshot rotate daily --keep 1").expect_failure(1, &["the limit"]);
+    run_line(&cluster, "snapshot rotate daily --keep 2").expect_failure(1, &["the limit"]);
     run_lines(&cluster, &["snapshot rotate hourly --keep 2"]);
     let states = list_states(&cluster);
     assert_eq!(states[..2], old_names.map(|name| format!("{name} complete"))[1..]);
     assert!(states[MAX_SNAPSHOT_COUNT - 1].starts_with("hourly-2"), "{:?}", states.last());
+
+    // An interrupted rotation has left its snapshot beyond the limit.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = varve_client::Client::from_cluster_file(cluster.get_config_path()).unwrap();
+        client.list_snapshots().await.unwrap();
+        let [first, second] = ["daily-20200102T000000Z", "other"].map(|it| it.parse().unwrap());
+        client.create_replacement_snapshot(&first).await.unwrap();
+        let error = client.create_replacement_snapshot(&second).await.unwrap_err();
+        assert_eq!(error, Errno::EMLINK);
+    });
+    run_lines(&cluster, &["snapshot rotate daily --keep 1"]);
+    let mut states = list_states(&cluster);
+    assert_eq!(states.len(), MAX_SNAPSHOT_COUNT);
+    states.retain(|state| state.starts_with("daily-"));
+    assert!(matches!(&states[..], [new] if !new.starts_with("daily-2020")), "{states:?}");
 }
 
-#[test]
-fn rotation_on_a_full_server_deletes_first_and_waits_for_the_space() {
+fn set_free_bytes(cluster: &TestCluster, free_bytes: Option<u64>) {
+    cluster.set_faults(MetadataServerId(0), Faults { free_bytes, ..Faults::default() }).unwrap();
+}
+
+/// Starts a full server with three snapshots in the series `hourly`.
+fn start_full_server() -> TestCluster {
     let cluster = start_faulty_cluster(1, 1);
     for day in 1..=3 {
         run_lines(&cluster, &[&format!("snapshot create hourly-2020010{day}T000000Z")]);
     }
-    let set_free_bytes = |free_bytes| {
-        cluster.set_faults(MetadataServerId(0), Faults { free_bytes, ..Faults::default() }).unwrap()
-    };
-    set_free_bytes(Some(1 << 20));
+    set_free_bytes(&cluster, Some(1 << 20));
     let mut indexes = 0..;
     wait_until("the server is full", || {
         run_line(&cluster, &format!("touch /{}", indexes.next().unwrap())).stderr.contains("ENOSPC")
     });
+    cluster
+}
+
+#[test]
+fn rotation_on_a_full_server_deletes_those_beyond_the_count_and_waits_for_the_space() {
+    let cluster = start_full_server();
     std::thread::scope(|scope| {
         scope.spawn(|| run_lines(&cluster, &["snapshot rotate hourly --keep 2"]));
-        wait_until("two snapshots are deleted", || list_states(&cluster).len() == 1);
-        set_free_bytes(None);
+        wait_until("one snapshot is deleted", || list_states(&cluster).len() == 2);
+        set_free_bytes(&cluster, None);
     });
     let states = list_states(&cluster);
     assert!(states.len() == 2 && states[0] == "hourly-20200103T000000Z complete", "{states:?}");
+}
+
+#[test]
+fn rotation_on_a_server_that_stays_full_keeps_the_count_and_replaces_the_oldest() {
+    let cluster = start_full_server();
+    let output = run_line(&cluster, "snapshot rotate hourly --keep 3");
+    let states = list_states(&cluster);
+    assert_eq!(states.len(), 3, "{states:?}");
+    expect_failure("rotation-on-full-server", || {
+        anyhow::ensure!(states[0] == "hourly-20200102T000000Z complete", "{}", output.stderr);
+        Ok(())
+    });
 }
 
 #[test]

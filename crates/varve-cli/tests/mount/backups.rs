@@ -440,6 +440,47 @@ assert describe_tree("smaller") == describe_tree("source")
 }
 
 #[test]
+fn restore_keeps_immutable_flags_that_the_backup_has_not_recorded() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+import json
+paths, state_path = ("source/run/result", "source/run"), f"{BACKUP}/varve-backup.json"
+os.mkdir("source/run"), write_file("source/run/result", b"1")
+for path in paths:
+    os.setxattr(path, "system.varve.immutable", b"1")
+expected_fields = read_fields("source")
+run_varve("backup", "source", BACKUP)
+# A process without CAP_SYS_ADMIN sees none of these attributes.
+for path in (BACKUP, f"{BACKUP}/current", f"{BACKUP}/current/run", f"{BACKUP}/current/run/result"):
+    if "trusted.varve.fields" in os.listxattr(path):
+        os.removexattr(path, "trusted.varve.fields")
+run_varve("cp", "-aT", f"{BACKUP}/current", "varve:source")
+assert read_fields("source") == expected_fields
+# The state of version 0.3.0.
+state = json.load(open(state_path))
+write_file(state_path, json.dumps({key: state[key] for key in state if key not in ("base_id", "uses_attributes")}).encode())
+run_varve("cp", "-aT", f"{BACKUP}/current", "varve:source")
+assert read_fields("source") == expected_fields
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
+fn imported_backup_directory_restores_the_fields() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = r#"
+write_file("source/result", b"1")
+run_varve("project", "set", "7", "source")
+os.setxattr("source/result", "system.varve.immutable", b"1")
+run_varve("backup", "source", BACKUP)
+run_varve("cp", "-aT", BACKUP, "varve:copy")
+run_varve("cp", "-aT", "copy/current", "varve:restored")
+assert read_fields("restored") == read_fields("source"), read_fields("restored")
+"#;
+    run_backup_script(&mounts, script);
+}
+
+#[test]
 fn full_target_keeps_the_earlier_copy_of_a_file_that_a_rename_has_replaced() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = r#"

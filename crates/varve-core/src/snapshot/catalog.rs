@@ -87,13 +87,18 @@ pub(super) fn merge_catalog(context: &mut Context, peer: ShardId, other: &Catalo
     }
 }
 
-fn add_pending(context: &mut Context, id: u64, name: &SnapshotName) -> Result<(), Errno> {
+fn add_pending(
+    context: &mut Context,
+    id: u64,
+    name: &SnapshotName,
+    max_count: usize,
+) -> Result<(), Errno> {
     let snapshots = &context.snapshots.catalog.snapshots;
     if context.snapshots.deleted_ids.contains(&id) {
         return Ok(());
     } else if let Some(snapshot) = snapshots.iter().find(|it| it.id == id || it.name == *name) {
         return (snapshot.id == id && snapshot.name == *name).then_some(()).ok_or(Errno::EEXIST);
-    } else if snapshots.len() >= MAX_SNAPSHOT_COUNT {
+    } else if snapshots.len() >= max_count {
         return Err(Errno::EMLINK);
     } else if context.membership.get_reachable().iter().any(|it| context.membership.is_full(it)) {
         return Err(Errno::ENOSPC);
@@ -110,6 +115,7 @@ pub(crate) fn answer_catalog_request(
     request: CatalogRequest,
 ) {
     let snapshots = &context.snapshots.catalog.snapshots;
+    let is_replacement = matches!(request, CatalogRequest::CreateReplacement { .. });
     let result = match request {
         CatalogRequest::List => Ok(QueryOutput::Snapshots(snapshots.clone())),
         CatalogRequest::Await { id } => match snapshots.iter().find(|it| it.id == id) {
@@ -120,8 +126,9 @@ pub(crate) fn answer_catalog_request(
         _ if !task.caller.has_global_capability(varve_proto::CapabilitySet::SYS_ADMIN) => {
             Err(Errno::EPERM)
         }
-        CatalogRequest::Create { id, name } => {
-            let result = add_pending(context, id, &name);
+        CatalogRequest::Create { id, name } | CatalogRequest::CreateReplacement { id, name } => {
+            let max_count = MAX_SNAPSHOT_COUNT + usize::from(is_replacement);
+            let result = add_pending(context, id, &name, max_count);
             // A shard's last report may precede the request, and the space that was freed for it.
             let (now, settings) = (context.now.monotonic, &context.settings);
             let age = settings.request_timeout.saturating_sub(task.deadline - now);

@@ -594,13 +594,33 @@ fn shard_gets_the_whole_remainder_however_many_servers_are_down() {
     }
 }
 
+/// Separates servers 0 and 1 from servers 2 and 3, or reconnects them.
+fn set_partition(cluster: &mut Cluster, is_blocked: bool) {
+    for (first, second) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
+        cluster.set_blocked(get_machine(first), get_machine(second), is_blocked);
+    }
+    cluster.run_for(5 * SECOND);
+}
+
+#[test]
+fn limit_is_exact_again_after_a_partition() {
+    let (mut cluster, directories) = start_with_known_remainder();
+    set_partition(&mut cluster, true);
+    let counts = [0, 2].map(|index| fill_resolved_directory(&mut cluster, directories[index]));
+    set_partition(&mut cluster, false);
+    for index in [0, 2] {
+        assert_eq!(fill_directory(&mut cluster, &format!("/project/{index}/refused")), 0);
+    }
+    // A removal on the other side frees the only inode that then remains.
+    set_limits(&mut cluster, PROJECT, None, Some(5 + counts[0] + counts[1]));
+    cluster.run_task(0, async |client| client.unlink("/project/2/file-0").await.unwrap());
+    assert_eq!(fill_directory(&mut cluster, "/project/0/healed"), 1);
+}
+
 #[test]
 fn both_sides_of_a_partition_together_stay_within_the_limit() {
     let (mut cluster, directories) = start_with_known_remainder();
-    for (first, second) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
-        cluster.set_blocked(get_machine(first), get_machine(second), true);
-    }
-    cluster.run_for(5 * SECOND);
+    set_partition(&mut cluster, true);
     let counts = [0, 2].map(|index| fill_resolved_directory(&mut cluster, directories[index]));
     expect_failure("quota-partition", || {
         anyhow::ensure!(counts[0] + counts[1] <= 100, "the sides create {counts:?} of 100 files");

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use varve_client::{DiffPaths, Error, ExtentKind, File, OpenOptions};
+use varve_cluster::testing::expect_failure;
 use varve_maintenance::{ShardAccess, run_reclaim_worker, run_seal_worker};
 use varve_proto::{
     AttributeChanges, ClientId, CloneMethod, CopyChange, DISK_VERSION, DataChange, DataServerId,
@@ -190,6 +191,43 @@ fn truncation_to_0_frees_the_bytes_that_were_appended_after_the_snapshot() {
     fixture.truncate_file(0).unwrap();
     fixture.wait_until(|cluster| read_used_bytes(cluster) < UNIT_BYTES);
     assert!(fixture.read_file(Some("first")) == OLD_BYTES);
+}
+
+/// Expects that the issue `issue_id` keeps more than `OLD_BYTES`, which the snapshot `first` has.
+fn expect_retained_space(mut fixture: Fixture, issue_id: &str) {
+    let deadline = fixture.cluster.get_time() + 9 * OPEN_LEASE_TERM;
+    fixture.wait_until(|cluster| cluster.get_time() >= deadline);
+    assert!(fixture.read_file(Some("first")) == OLD_BYTES);
+    let used_bytes = read_used_bytes(&fixture.cluster);
+    expect_failure(issue_id, || {
+        anyhow::ensure!(used_bytes < UNIT_BYTES, "the data server has {used_bytes} bytes");
+        Ok(())
+    });
+}
+
+#[test]
+fn deleted_snapshot_frees_the_bytes_that_were_appended_since_an_earlier_one() {
+    let mut fixture = Fixture::new();
+    fixture.create_snapshot("first");
+    fixture.write_file(OLD_BYTES.len(), &vec![2; 4 * UNIT_BYTES]).unwrap();
+    fixture.create_snapshot("second");
+    fixture.write_file(OLD_BYTES.len() + 4 * UNIT_BYTES, b"late").unwrap();
+    fixture.truncate_file(0).unwrap();
+    fixture.delete_snapshot("second");
+    expect_retained_space(fixture, "retained-append");
+}
+
+#[test]
+fn truncation_to_0_beside_a_dead_data_server_frees_the_appended_bytes() {
+    let mut fixture = Fixture::with_copy_count(2);
+    fixture.create_snapshot("first");
+    fixture.write_file(OLD_BYTES.len(), &vec![2; 4 * UNIT_BYTES]).unwrap();
+    let file = fixture.file.clone();
+    fixture.cluster.run_task(0, async move |_| file.sync().await.unwrap());
+    let crash = DataFault::Crash { loses_power: false, downtime: 3 * OPEN_LEASE_TERM };
+    fixture.cluster.apply_fault(Fault::DataServer(DataServerId(1), crash));
+    fixture.truncate_file(0).unwrap();
+    expect_retained_space(fixture, "uncut-clone");
 }
 
 #[test]

@@ -35,6 +35,7 @@ use self::transfer::{CopiedCounts, Transfer};
 use self::walk::WalkMode;
 use super::raise_descriptor_limit;
 use crate::client::ClientArgs;
+use crate::copy::import::fields::{read_local_value, write_probe_attribute};
 use crate::operand::{Access, Operand, OperandResolver};
 use crate::repair_marker::Recoveries;
 use crate::snapshot::{create_snapshot, delete_snapshot, extend_timeout};
@@ -78,6 +79,20 @@ struct State {
     copied_directory: Option<InodeId>,
     /// From this time on, `removed` may have the only names of renamed files, which must not expire.
     protected_time: Option<SystemTime>,
+    /// The fields of the copies are in `trusted.` attributes, and the directory has a probe attribute.
+    #[serde(default)]
+    uses_attributes: bool,
+}
+
+/// Returns whether a copy without readable fields in `current` of the backup at `path` is known to have
+/// the defaults. It blocks.
+pub(super) fn has_readable_fields(path: &Path) -> bool {
+    let text = fs::read(path.join(STATE_NAME)).unwrap_or_default();
+    serde_json::from_slice(&text).is_ok_and(|state: State| {
+        state.base_id.is_some()
+            && state.copied_directory.is_some()
+            && (!state.uses_attributes || read_local_value(path).is_some())
+    })
 }
 
 impl State {
@@ -344,7 +359,14 @@ pub(crate) fn run_backup(args: BackupArgs) -> Result<ExitCode> {
                 || !directory.field_table.list_foreign_tables()?.is_empty()
             {
                 (state.base_id, state.copied_directory) = (None, None);
+                state.uses_attributes = false;
             }
+            let probe_result = write_probe_attribute(path);
+            ensure!(
+                !state.uses_attributes || probe_result != Err(rustix::io::Errno::PERM),
+                "earlier runs have stored `trusted.` attributes in it, and updating them requires CAP_SYS_ADMIN"
+            );
+            state.uses_attributes = probe_result.is_ok();
             if is_new {
                 directory.write_state(&state)?;
             }

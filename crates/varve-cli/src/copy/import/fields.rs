@@ -65,6 +65,22 @@ async fn read_data_policy(client: &Client, node: Node) -> Result<DataPolicy, Err
     Ok(DataPolicy { copy_count, stripe_count })
 }
 
+/// Returns the value of `FIELDS_XATTR` of the local inode `path`, if it is readable. It blocks.
+pub(super) fn read_local_value(path: &Path) -> Option<Vec<u8>> {
+    let mut value = Vec::with_capacity(MAX_XATTR_BYTES);
+    lgetxattr(path, FIELDS_XATTR, spare_capacity(&mut value)).ok().map(|_| value)
+}
+
+/// Gives the directory of a backup `FIELDS_XATTR`. A process that cannot read it there cannot read the
+/// fields of the copies either. It blocks.
+pub(super) fn write_probe_attribute(backup_path: &Path) -> rustix::io::Result<()> {
+    let path = backup_path.join(".");
+    match read_local_value(&path) {
+        Some(_) => Ok(()),
+        None => lsetxattr(path, FIELDS_XATTR, b"{}", XattrFlags::empty()),
+    }
+}
+
 impl InodeFields {
     pub(super) async fn read_node(client: &Client, attributes: &Attributes) -> Result<Self, Error> {
         let node = attributes.node;
@@ -142,6 +158,18 @@ impl InodeFields {
         Ok((fields.transpose()?, parts.next().map(Vec::from)))
     }
 
+    /// The inverse of [`Self::parse_value`]. Returns `None` if both parts are absent.
+    pub(super) fn encode_value(
+        fields: Option<Self>,
+        nested_value: Option<&[u8]>,
+    ) -> serde_json::Result<Option<Vec<u8>>> {
+        let mut value = fields.as_ref().map(serde_json::to_vec).transpose()?;
+        if let Some(nested_value) = nested_value {
+            value.get_or_insert_default().extend([b"\n", nested_value].concat());
+        }
+        Ok(value)
+    }
+
     /// Stores the fields and `nested_value` with the local inode `path`, and reads them back. If its file system has no
     /// `trusted.` attributes, `table` gets them. It blocks.
     pub(super) fn write_local(
@@ -150,16 +178,9 @@ impl InodeFields {
         path: &Path,
         table: &FieldTable,
     ) -> anyhow::Result<()> {
-        let mut expected_value =
-            (!is_default(self)).then(|| serde_json::to_vec(self)).transpose()?;
-        if let Some(value) = nested_value {
-            expected_value.get_or_insert_default().extend([b"\n", value].concat());
-        }
-        let read_value = || {
-            let mut value = Vec::with_capacity(MAX_XATTR_BYTES);
-            lgetxattr(path, FIELDS_XATTR, spare_capacity(&mut value)).ok().map(|_| value)
-        };
-        if read_value() == expected_value {
+        let expected_value =
+            Self::encode_value((!is_default(self)).then_some(*self), nested_value)?;
+        if read_local_value(path) == expected_value {
             return Ok(table.write_record(path, None)?);
         }
         let write_value = || {
@@ -171,7 +192,7 @@ impl InodeFields {
                 return Ok(table.write_record(path, expected_value.as_deref())?);
             }
             result?;
-            ensure!(read_value() == expected_value, "it returns another value");
+            ensure!(read_local_value(path) == expected_value, "it returns another value");
             Ok(())
         };
         write_value().with_context(|| {

@@ -17,7 +17,7 @@ use varve_proto::{
 use super::acl;
 use super::field_table::FieldTable;
 use super::fields::{FIELDS_XATTR, InodeFields};
-use super::source_backup::SourceBackup;
+use super::source_backup::{SourceBackup, is_backup_directory};
 use crate::copy::local_file::{
     InodeIdentity, Xattrs, is_placement_xattr, open_entry, read_special_file, read_xattrs,
 };
@@ -45,6 +45,8 @@ pub(super) struct Source {
     pub nested_fields: Option<Vec<u8>>,
     /// The backup that contains it.
     backup: Option<Arc<SourceBackup>>,
+    /// It is the directory of a backup that is copied whole, or is below one.
+    is_in_copied_backup: bool,
     /// Its parent is copied too, and has a project.
     is_parent_in_project: bool,
     /// Describes what no copy can have.
@@ -105,9 +107,13 @@ impl Source {
         let mut entry = match self.origin {
             Origin::Local(identity) => {
                 let (path, parent) = (path.to_owned(), Some((self.path.clone(), identity)));
-                let backup = self.backup.clone();
-                spawn_blocking(|| {
-                    Self::add_backup(Self::read_local_blocking(path, parent)?, backup)
+                let (backup, is_in_copied_backup) = (self.backup.clone(), self.is_in_copied_backup);
+                spawn_blocking(move || {
+                    Self::add_backup(
+                        Self::read_local_blocking(path, parent)?,
+                        backup,
+                        is_in_copied_backup,
+                    )
                 })
                 .await??
             }
@@ -135,7 +141,7 @@ impl Source {
                 let omission = "the projects, immutable flags and layouts, which a copy of a backup without `trusted.` attributes has lost";
                 Self::get_unshared(&mut source).omissions.push(omission.into());
             }
-            Self::add_backup(source, backup.map(Arc::new))
+            Self::add_backup(source, backup.map(Arc::new), false)
         };
         spawn_blocking(read_source).await?
     }
@@ -148,9 +154,15 @@ impl Source {
     fn add_backup(
         mut source: Arc<Self>,
         backup: Option<Arc<SourceBackup>>,
+        is_parent_in_copied_backup: bool,
     ) -> anyhow::Result<Arc<Self>> {
-        let Some(backup) = backup else { return Ok(source) };
         let inode = Self::get_unshared(&mut source);
+        let Some(backup) = backup else {
+            if is_parent_in_copied_backup || inode.is_backup_directory() {
+                inode.keep_fields_as_attribute()?;
+            }
+            return Ok(source);
+        };
         inode.read_field_record(&backup.field_table)?;
         for _ in 1..backup.nesting_depth {
             let value = inode.nested_fields.take().unwrap_or_default();
@@ -160,6 +172,23 @@ impl Source {
         inode.link_count -= u64::from(backup.has_index_links && inode.link_count > 1);
         inode.backup = Some(backup);
         Ok(source)
+    }
+
+    /// One with nested fields is itself the copy in another backup. It blocks.
+    fn is_backup_directory(&self) -> bool {
+        self.is_directory
+            && self.permissions.uid == 0
+            && self.nested_fields.is_none()
+            && self.path.metadata().is_ok_and(|it| is_backup_directory(&self.path, it.dev()))
+    }
+
+    /// The copy of a whole backup is a backup, whose fields only a restore from it applies.
+    fn keep_fields_as_attribute(&mut self) -> serde_json::Result<()> {
+        self.is_in_copied_backup = true;
+        let value =
+            InodeFields::encode_value(self.fields.take(), self.nested_fields.take().as_deref())?;
+        self.xattrs.extend(value.map(|value| (FIELDS_XATTR.into(), value)));
+        Ok(())
     }
 
     /// Gives a local inode the fields that `table` has for it. It blocks.
@@ -172,9 +201,14 @@ impl Source {
         Ok(())
     }
 
-    /// Returns `None` if the source cannot have that flag.
+    /// Returns `None` if the source cannot have that flag, or may not have recorded it.
     pub(super) fn get_immutable_flag(&self) -> Option<bool> {
-        self.fields.map(|fields| fields.is_immutable).or(self.backup.as_ref().map(|_| false))
+        let flag = self.fields.map(|fields| fields.is_immutable);
+        match &self.backup {
+            Some(backup) if backup.has_all_fields => flag.or(Some(false)),
+            Some(_) => flag.filter(|is_immutable| *is_immutable),
+            None => flag,
+        }
     }
 
     /// `parent` is `None` for an operand.
@@ -233,6 +267,7 @@ impl Source {
             fields,
             nested_fields,
             backup: None,
+            is_in_copied_backup: false,
             is_parent_in_project: false,
             omissions,
         }
@@ -283,6 +318,7 @@ impl Source {
             fields: Some(fields),
             nested_fields: None,
             backup: None,
+            is_in_copied_backup: false,
             is_parent_in_project: false,
             omissions: Vec::new(),
         }))

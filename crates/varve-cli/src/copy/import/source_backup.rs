@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use super::backup::STATE_NAME;
+use super::backup::{STATE_NAME, has_readable_fields};
 use super::field_table::FieldTable;
 
 /// The entries of the index that are checked for a second link.
@@ -17,6 +17,15 @@ pub(super) struct SourceBackup {
     pub has_index_links: bool,
     /// 1, or more if the backed-up tree has a backup that contains the source.
     pub nesting_depth: usize,
+    /// An inode without fields had the defaults. Otherwise they may be unrecorded or unreadable.
+    pub has_all_fields: bool,
+}
+
+/// Returns whether `path` is the directory of a backup on `device`. No ordinary user can forge one.
+/// It blocks.
+pub(super) fn is_backup_directory(path: &Path, device: u64) -> bool {
+    let is_private = |it: fs::Metadata| (it.uid(), it.mode() & 0o022, it.dev()) == (0, 0, device);
+    path.join(STATE_NAME).is_file() && path.symlink_metadata().is_ok_and(is_private)
 }
 
 /// The index may have been deleted, or copied without its hard links.
@@ -27,8 +36,7 @@ fn is_index_linked(index_path: &Path) -> bool {
 }
 
 impl SourceBackup {
-    /// Returns the backup that contains the inode at `path`, on `device`. No ordinary user can forge one.
-    /// It blocks.
+    /// Returns the backup that contains the inode at `path`, on `device`. It blocks.
     pub(super) fn find_backup(path: &Path, device: u64) -> io::Result<Option<Self>> {
         let real_path = match (path.is_symlink(), path.parent()) {
             (true, Some(parent)) => {
@@ -38,17 +46,19 @@ impl SourceBackup {
         };
         let Ok(real_path) = real_path else { return Ok(None) };
         let is_backup = |directory: &&Path| {
-            let is_private =
-                |it: fs::Metadata| (it.uid(), it.mode() & 0o022, it.dev()) == (0, 0, device);
             ["current", "removed"].iter().any(|name| real_path.starts_with(directory.join(name)))
-                && directory.symlink_metadata().is_ok_and(is_private)
-                && directory.join(STATE_NAME).is_file()
+                && is_backup_directory(directory, device)
         };
         let backup_paths = Vec::from_iter(real_path.ancestors().skip(1).filter(is_backup));
         let Some(backup_path) = backup_paths.last() else { return Ok(None) };
+        let field_table = FieldTable::open(backup_path)?;
+        let is_recorded =
+            |path: &&Path| real_path.starts_with(path.join("current")) && has_readable_fields(path);
         Ok(Some(Self {
+            has_all_fields: backup_paths.iter().all(is_recorded)
+                && field_table.list_foreign_tables()?.is_empty(),
             nesting_depth: backup_paths.len(),
-            field_table: FieldTable::open(backup_path)?,
+            field_table,
             has_index_links: real_path.starts_with(backup_path.join("current"))
                 && is_index_linked(&backup_path.join("index")),
         }))
