@@ -26,7 +26,11 @@ A repair used to accept any loss once some member had a lost range. One lost key
 If a scan fails and no other replica takes over, fsck repeats it with that shard's gaps as absent keys. A gap hides more than is lost, so each key that a fault misses is read by itself, and the check
 is repeated with the readable ones. An object whose inode is unreadable is never deleted.
 
-`--discard-unreadable` first asks every metadata server for the keys. It removes only names and readable stripes, so a key that returns is an orphan.
+`--discard-unreadable` first asks every metadata server for the keys. It removes only the names of files, so a key that returns is an orphan.
+
+**Its discard of directories is undone.** 6aaefe5d moved a directory's readable entries to `/lost+found`, and removed it. A model tester showed that a gap also hides the intact entries of later tables:
+164 to 308 files lost their names, and in two runs 44 and 4 whose inodes lay in a gap too were gone unlisted. A fix must iterate the intact tables by themselves. That loss was worse than a directory that stays,
+so the option now refuses, and the directory's test checks that no readable file is lost and expects its removal to fail.
 
 | Option | Why not |
 |---|---|

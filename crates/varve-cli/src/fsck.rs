@@ -45,8 +45,7 @@ pub(crate) struct FsckArgs {
     /// snapshots give EIO for them
     #[arg(long, requires = "repair", conflicts_with = "dry_run")]
     accept_discarded_writes: bool,
-    /// Remove the names that are listed as `unreadable_file` or `unreadable_directory`, unless a replica
-    /// can read them. A directory's readable entries move to /lost+found
+    /// Remove the names that are listed as `unreadable_file`, unless a replica can read their inodes
     #[arg(long, requires = "repair")]
     discard_unreadable: bool,
     /// First read all file contents on the data servers, and check their checksums

@@ -83,11 +83,6 @@ impl RepairSummary {
                     lost_root_copies.insert(*shard);
                 }
                 Fault::MissingStripe { .. } => drop(self.incomplete_directories.insert(path)),
-                Fault::UnreadableDirectory { directory, .. } => {
-                    self.recovered
-                        .insert(get_new_path(directory.inode), Some(get_parent_path(&path)));
-                    self.incomplete_directories.insert(path);
-                }
                 Fault::DanglingEntry { .. }
                 | Fault::UnreadableFile { .. }
                 | Fault::StrayEntry { .. }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use varve_core::{Evidence, LostPeerStatus, Replacement, RootCopy, TransactionRecord};
 use varve_namespace::Action;
 use varve_proto::{
-    DirectoryHandle, FilePage, InodeId, Name, Node, ShardId, ShardSet, Snapshot, SnapshotEpoch,
+    DirectoryHandle, FilePage, InodeId, Name, ShardId, ShardSet, Snapshot, SnapshotEpoch,
     TransactionId,
 };
 
@@ -48,11 +48,6 @@ pub enum ScanRequest {
     ListGaps,
     /// After `SkipGaps`: reads each key by itself. Later scans see the readable ones. Answered by `Probed`.
     ProbeKeys(Vec<Vec<u8>>),
-    /// From format 6: reads a page of a stripe's entries, which is empty at the end. Answered by `EntryPage`.
-    ReadEntries {
-        directory: InodeId,
-        after: Option<Name>,
-    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,11 +73,6 @@ pub enum ScanResponse {
     Probed {
         unreadable_keys: Vec<Vec<u8>>,
         has_new_keys: bool,
-    },
-    /// `version` is `None` if the stripe is absent. Its entries may still have keys.
-    EntryPage {
-        version: Option<u64>,
-        entries: Vec<(Name, Node)>,
     },
 }
 

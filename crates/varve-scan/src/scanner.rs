@@ -65,16 +65,6 @@ impl Scanner {
             ScanRequest::ProbeKeys(keys) => {
                 self.gaps.get_or_insert_with(Gaps::new).probe_keys(raw_snapshot, keys)
             }
-            ScanRequest::ReadEntries { directory, after } => {
-                let stripe = read_stripe(store, directory)?;
-                let version = stripe.as_ref().map(|stripe| stripe.version);
-                let entries = match stripe.and_then(|stripe| stripe.inline_entries) {
-                    Some(_) if after.is_some() => Vec::new(),
-                    Some(entries) => entries.into_iter().map(|it| (it.name, it.node)).collect(),
-                    None => read_entry_page(store, directory, after)?,
-                };
-                ScanResponse::EntryPage { version, entries }
-            }
             ScanRequest::ReadCheckpoint => {
                 let summary =
                     CheckpointSummary::read_from_store(snapshot).map_err(io::Error::other)?;
