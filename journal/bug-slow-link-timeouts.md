@@ -17,6 +17,23 @@ If that fails, one attempt freezes all stripes for the long time. A freeze reser
 
 **Cost.** While such a directory is read, the slow stripes' writers wait for one round trip per read, and then get twelve times that, but at most 1 s. The read takes about four round trips, and eight if they exceed 1 s.
 
+## Regression: a mount's background `stat` froze the directory
+
+**Symptom.** A model tester found that, after the fix above, single-shard changes in a striped directory stalled for about 1 s beside a 300 ms link, although no program read it.
+
+**Cause.** At each 512th permission check, a mount sent a `stat` of the directory, only to get the leases of its stripes. The owner shard cannot tell it from a user's, and so froze the slow stripes, and then all.
+
+**Fix.** The mount asks each stripe for its lease with `RestoreLeases`, which format 5 has, and renews the lapsed timers. Leases need no common instant, so nothing is frozen. The cache's policy still declines while its leases bring no hits.
+The tests are `lease_prefetch_*`. They cover the client's call; only the tester's script shows that the mount uses it.
+
+With the tester's script, the longest change fell from 1.18 s to 0.06 s. At 700 ms, two writers still stall for 1 s in total, as they do without the long freezes; that cause was not examined.
+
+**Rejected.** A new query variant would wait for `upgrade finalize`. Starting a long freeze only for a repeated request would add 2 s to each real `stat`.
+
+**Cost.** One message to each stripe without a lease, instead of one query and at least two rounds between shards. A shard without a channel is asked only 512 checks later.
+
+**Still open.** Mounts of 0.3.0 send the `stat`. The prefetch of a tree walk also lists directories, which can start a freeze; it is unchanged, because that walk is expected to list them itself.
+
 ## Snapshots under load
 
 **Symptom.** A round trip above 80 ms between shard 0 and one other server kept every snapshot pending.

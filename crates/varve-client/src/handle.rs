@@ -3,9 +3,10 @@
 use std::borrow::Cow;
 
 use varve_proto::{
-    ACCESS_EXECUTE, AccessControl, AttributeChanges, Attributes, Change, Credentials,
-    DirectoryHandle, Errno, FileHandle, InodeId, LayoutRequest, LinkSource, MonotonicTime, Name,
-    NewFile, Node, Permissions, Query, QueryOutput, RenameMode, XattrChange,
+    ACCESS_EXECUTE, AccessControl, AttributeChanges, Attributes, Change, ClientMessage,
+    Credentials, DirectoryHandle, Errno, FileHandle, InodeId, LayoutRequest, LeaseTarget,
+    LinkSource, MonotonicTime, Name, NewFile, Node, Permissions, Query, QueryOutput, RenameMode,
+    XattrChange,
 };
 
 use crate::file::{change_attributes, try_complete_attributes};
@@ -105,6 +106,17 @@ impl Client {
         let engine = self.get_engine();
         for shard in directory.shards.iter().filter(|&shard| !engine.is_attached(shard)) {
             engine.watch_shard(shard, engine.get_config().lease_term);
+        }
+    }
+
+    /// Requests the missing stripe leases of `directory` from the attached shards, and renews the
+    /// timers of the others. Unlike a read of its attributes, this freezes no stripe.
+    pub fn prefetch_stripe_leases(&self, directory: DirectoryHandle) {
+        let engine = self.get_engine();
+        let targets = vec![LeaseTarget::Stripe(directory.inode)];
+        let message = ClientMessage::RestoreLeases { targets };
+        for shard in engine.read_cache(|cache| cache.plan_stripe_prefetch(&directory)).iter() {
+            engine.send_message(shard, &message);
         }
     }
 

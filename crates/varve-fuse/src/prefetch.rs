@@ -85,7 +85,11 @@ impl Prefetcher {
             let client = self.create_client(caller);
             tokio::spawn(async move {
                 client.attach_stripes(directory);
-                client.get_attributes_of(Node::Directory(directory)).await
+                if is_striped {
+                    client.prefetch_stripe_leases(directory);
+                } else {
+                    let _ = client.get_attributes_of(Node::Directory(directory)).await;
+                }
             });
         }
     }

@@ -3,9 +3,9 @@
 use smallvec::SmallVec;
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, AccessControl, Acls, Attributes, Credentials, DirectoryEntry,
-    DirectoryHandle, Errno, FileKind, InodeId, LeaseGeneration, LeaseKey, LeasedFile, Listing,
-    MonotonicTime, Name, Node, Permissions, Query, QueryOutput, ShardId, ShardSet, StripeHeader,
-    Xattrs, hash_name, merge_stripes,
+    DirectoryHandle, Errno, FileKind, InodeId, LeaseGeneration, LeaseKey, LeaseScope, LeasedFile,
+    Listing, MonotonicTime, Name, Node, Permissions, Query, QueryOutput, ShardId, ShardSet,
+    StripeHeader, Xattrs, hash_name, merge_stripes,
 };
 
 use super::value::{CachedStripe, Value};
@@ -293,6 +293,22 @@ impl<'a> CacheReader<'a> {
         let expiry = directory.shards.iter().map(get_expiry).min()??;
         self.cache.shortcuts.insert_attributes(attributes, expiry);
         Some(attributes)
+    }
+
+    /// Returns the attached shards from which to request a stripe lease of `directory`, and adds the
+    /// shards of its leases with lapsed timers to `renewal_shards`.
+    pub(crate) fn plan_stripe_prefetch(&mut self, directory: &DirectoryHandle) -> ShardSet {
+        let mut reader =
+            CacheReader { ignores_timers: true, ..CacheReader::new(self.cache, self.now) };
+        let is_missing = |&shard: &ShardId| {
+            reader.cache.is_attached(shard) && reader.find_stripe(shard, directory.inode).is_none()
+        };
+        let missing_shards: ShardSet = directory.shards.iter().filter(is_missing).collect();
+        self.renewal_shards = reader.renewal_shards | reader.lapsed_shards;
+        let key = LeaseKey::Inode(directory.inode);
+        let is_useful = !missing_shards.is_empty()
+            && self.cache.policy.choose_query_scope(key, self.now) == LeaseScope::All;
+        if is_useful { missing_shards } else { ShardSet::EMPTY }
     }
 
     fn read_attributes(&mut self, node: Node) -> Result<QueryOutput, ReadError> {

@@ -84,6 +84,50 @@ fn slow_stripe_does_not_lengthen_the_freeze_of_the_others() {
     task.take_output().expect("the listing has finished").unwrap();
 }
 
+/// Does what a mount does after many permission checks of `directory`.
+fn prefetch_stripe_leases(cluster: &mut Cluster, directory: DirectoryHandle) {
+    cluster.run_task(0, async move |client| {
+        client.attach_stripes(directory);
+        client.prefetch_stripe_leases(directory);
+    });
+}
+
+#[test]
+fn lease_prefetch_beside_a_slow_link_stalls_no_writer() {
+    let mut cluster = start_cluster(6);
+    let directory = cluster.create_directory("/directory", &ALL_SERVERS);
+    let owner = directory.inode.get_owner_shard().0;
+    delay_link(&mut cluster, owner, (owner + 3) % 6, MILLISECOND * 150);
+    let writers = [1, 3].map(|it| start_file_writer(&mut cluster, directory, (owner + it) % 6));
+    for writer in writers.iter().cycle().take(60) {
+        prefetch_stripe_leases(&mut cluster, directory);
+        assert_ne!(writer.count_operations(&mut cluster, MILLISECOND * 50), [0]);
+    }
+}
+
+#[test]
+fn lease_prefetch_caches_and_renews_all_stripes_without_a_round_trip_of_the_slow_link() {
+    let mut cluster = start_cluster(6);
+    let directory = cluster.create_directory("/directory", &ALL_SERVERS);
+    let owner = directory.inode.get_owner_shard().0;
+    delay_link(&mut cluster, owner, (owner + 3) % 6, MILLISECOND * 150);
+    let find_attributes = |cluster: &mut Cluster| {
+        cluster.run_task(0, async move |client| client.peek_cached_attributes(directory))
+    };
+    for (index, name) in (1..).zip(["first", "second"]) {
+        let change = build_create(directory, create_name(name));
+        cluster.run_task(1, async move |client| client.change(change).await).unwrap();
+        cluster.run_for(SECOND * 3);
+        assert_eq!(find_attributes(&mut cluster), None);
+        // The calls attach the shards, request the leases and renew the timers.
+        for _ in 0..3 {
+            prefetch_stripe_leases(&mut cluster, directory);
+            cluster.run_for(MILLISECOND * 20);
+        }
+        assert_eq!(find_attributes(&mut cluster).map(|it| it.size), Some(index));
+    }
+}
+
 #[test]
 fn directory_with_overlapping_slow_transactions_is_read() {
     for delay in [15, 70, 300].map(|it| MILLISECOND * it) {
