@@ -289,6 +289,11 @@ An asterisk marks a change that this file had omitted. No seeded bug has changed
 | The fuzzer | Wider. It no longer has pairs of a directory and a name as one value, and combines known ones instead. The minimum counts are the same |
 | files-26, names-7, -20 and -26, `ETXTBSY`, `failover_during_concurrent_creates_keeps_the_limit`, `placement.rs`, the exclusive `flock` in a snapshot* | As strict, or stricter |
 | `log_on_a_full_disk_takes_more_batches_than_its_segments_have_blocks`*, the replicator tests' `is_inbox_blocked`* | As strict. Existing tests take the same steps, and only new ones use the variants |
+| `limit_is_exact_again_after_a_partition` | It restores the lost step, and is stricter: it also checks both sides' refusals |
+| `copy_outlasted_log` in the storage seeds | As strict for the mark, which four seeds now force. They have no random faults, so that path meets those only in the rare seeds that still reach it |
+| The tests of `rotate` (1a997baf) | As strict. The final lists are the same. Their changed steps had required the deletion that weakened N9 |
+| `directory_with_entries_that_no_replica_can_read_is_named_and_removed`* (548f9527) | **Weaker, but forced.** The discard lost intact files, and is gone. The removal is now an expected failure, and the test requires that no further file becomes unreadable. It no longer checks the discard's exit status |
+| `recovery_of_several_shards_finishes_without_its_command`* | As strict. Its steps moved into functions |
 | The wait for a checkpoint in `rollback.rs` (25860b40)* | As strict. The test was wrong: it read a log and a store once, where `inspect_replica` repeats that. A log that never replays still fails. The wait takes no time unless the old test would have panicked, so all other seeds run as before. It allows `PROGRESS_TIMEOUT` and any error, where a server allows 20 attempts |
 
 ### `rotation_at_the_limit_of_snapshots_deletes_first` and `rotation_on_a_full_server_deletes_first_and_waits_for_the_space`

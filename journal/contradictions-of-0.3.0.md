@@ -36,11 +36,11 @@ The IDs are those of that list. Each open part has a row in the [known issues](.
 
 | Promise | Verdict |
 |---|---|
-| N9: `rotate` keeps the newest `--keep` | Kept. For a while it [deleted one of them first](bug-full-cluster-with-snapshots.md) on a full server. It now deletes only older ones before the new snapshot is complete |
+| N9: `rotate` keeps the newest `--keep` | It was weaker while `rotate` [deleted first](bug-full-cluster-with-snapshots.md) on a full server. 1a997baf restored it |
 | A1, P5: a call needs only its own shards | **Weaker.** An unlock [waits for the servers of other files](bug-open-unlock-and-eviction.md), which L1 requires |
 | B5, P5: calls on healthy servers succeed | **Weaker.** A node whose lock [may have expired](bug-changes-after-the-end-of-a-lock.md) makes no change until the lock's shard answers, which L4 requires |
 | F6, F9: a node loses only the writes to files that others have taken | **Weaker.** With a lock, it loses its buffered writes to all files, and each writable descriptor gives `ESTALE`, which L4 requires |
-| B7: a slow server stalls no unrelated operation | **Weaker** beside one slow link. A model tester measured 0.9 s instead of 0.04 s for changes on other stripes, through [the longer freezes](bug-slow-link-timeouts.md) |
+| B7: a slow server stalls no unrelated operation | **Weaker** beside one slow link, through [the longer freezes](bug-slow-link-timeouts.md). Since 8832bb12, that needs a program's `stat` or listing, or a mount of 0.3.0 |
 | F1: `fsync` | **Weaker in availability.** It can give `EIO` after a node's death although nothing was lost. 0.3.0 confirmed lost writes |
 | U20: a crashed mount is mounted again | **Weaker** in a mount namespace with a restricted copy, where 0.3.0 removed the restriction. To keep both, the supervisor must mount there with those restrictions |
 | Q8: `purge` removes unused files and emptied directories | **Weaker.** Outages and a clock that was behind extend the age, and a changed directory stays. It removes only less, which Q9 requires |
