@@ -133,6 +133,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [comparison-with-format-2](comparison-with-format-2.md) | What do the defaults of format 3 cost on one machine? |
 | | [release-0.3.0-figures](release-0.3.0-figures.md), [figures-before-0.3.0](figures-before-0.3.0.md) | Which targets does 0.3.0 meet, and what did earlier versions reach? |
 | | [cost-of-0.3.1-fixes](cost-of-0.3.1-fixes.md) | What became slower with the fixes of 0.3.1? |
+| | [cost-of-later-0.3.1-fixes](cost-of-later-0.3.1-fixes.md) | What do the later fixes of 0.3.1 cost on mounts, in the library and in a failover? |
 | | [performance](figures-0.1/performance.md), [scale](figures-0.1/scale.md), [fault-tolerance](figures-0.1/fault-tolerance.md) | What were the figures of 0.1? |
 | Format 5 | [format-5](format-5.md) | What does the format hold for rolling upgrades, and how do old disks open? |
 | | [snapshots](snapshots.md), [snapshot-contents](snapshot-contents.md) | How does a snapshot keep names and contents? |
