@@ -190,7 +190,7 @@ impl<'a> FileLocks<'a> {
             class: LockClass::Range,
             number: owner,
         };
-        let unlock = self.start_unlock(LockRequest::create_release(owner));
+        let unlock = self.shared.start_descriptor_release(owner);
         async move {
             self.announce_close(close_end).await?;
             unlock.wait_for_result(self.client).await

@@ -3,7 +3,7 @@
 //! None is sent while a lock of this client may have expired. Those that have ended without an answer
 //! are recorded for the next unlock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -115,6 +115,17 @@ impl Engine {
                 state.calls.set_result(index, Err(error.clone()), &mut state.router.driver);
             }
         });
+    }
+
+    /// Returns the changes that a lock may protect, that may have been sent, and whose callers still wait.
+    pub(crate) fn list_running_changes(&self) -> BTreeSet<(ShardId, RequestId)> {
+        let calls = &self.dispatcher.lock().calls;
+        let indexes = calls.find_waiting_calls(|it| it.is_outcome_unknown() && is_protected(it));
+        let get_key = |index: usize| match &calls[index].request {
+            CallRequest::Change { change, id: Some(id) } => Some((change.get_coordinator(), *id)),
+            _ => None,
+        };
+        indexes.into_iter().filter_map(get_key).collect()
     }
 
     pub(crate) fn list_abandoned_changes(&self) -> Vec<AbandonedChange> {

@@ -2,15 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use super::MIN_POLL_DELAY;
 use crate::engine::{AbandonedChange, CallRequest};
 use crate::file::open_file::OpenFile;
 use crate::file::protocol::retry::is_transient;
 use crate::file::service::DataService;
 use crate::{Client, Error};
+
+/// The time that a mount gets to abandon the call of a killed process. It is also the delay of a close's
+/// unlock while another process's change waits for a dead server.
+const RUNNING_CHANGE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// By sequence, the files of the writes and truncations that have not succeeded while the client had locks.
 #[derive(Default)]
@@ -41,6 +47,20 @@ fn keep_transient_error<T>(result: Result<T, Error>) -> Result<(), Error> {
 }
 
 impl DataService {
+    /// Returns once the currently running changes are answered or abandoned, or after `RUNNING_CHANGE_TIMEOUT`.
+    ///
+    /// If a job is killed, the exit of the lock's holder can precede the interrupt of its child's call.
+    pub(super) async fn wait_for_running_changes(&self, client: &Client) {
+        let mut changes = client.get_engine().list_running_changes();
+        let deadline = self.engine.get_time() + RUNNING_CHANGE_TIMEOUT;
+        let mut poll_delay = MIN_POLL_DELAY;
+        while !changes.is_empty() && self.engine.get_time() < deadline {
+            self.engine.sleep_until(deadline.min(self.engine.get_time() + poll_delay)).await;
+            changes = &changes & &client.get_engine().list_running_changes();
+            poll_delay *= 2;
+        }
+    }
+
     /// Returns once each change that was abandoned under a lock has been applied, or never will be.
     pub(in crate::file) async fn resolve_abandoned_changes(
         &self,

@@ -71,7 +71,12 @@ impl OpenFile {
         request: LockRequest,
         syncs_node: bool,
     ) -> LockChange<'_> {
-        self.start_conditional_unlock(request, syncs_node, None)
+        self.start_conditional_unlock(request, syncs_node, false, None)
+    }
+
+    /// Releases the locks of `owner` for the close of one of its descriptors.
+    pub(super) fn start_descriptor_release(self: &Arc<Self>, owner: LockOwner) -> LockChange<'_> {
+        self.start_conditional_unlock(LockRequest::create_release(owner), true, true, None)
     }
 
     /// Releases the locks of `owner` for the close of the `File` with `file_number`. If it has locked
@@ -81,13 +86,15 @@ impl OpenFile {
         owner: LockOwner,
         file_number: u64,
     ) -> LockChange<'_> {
-        self.start_conditional_unlock(LockRequest::create_release(owner), true, Some(file_number))
+        let request = LockRequest::create_release(owner);
+        self.start_conditional_unlock(request, true, true, Some(file_number))
     }
 
     fn start_conditional_unlock(
         self: &Arc<Self>,
         request: LockRequest,
         syncs_node: bool,
+        is_close: bool,
         expected_file_number: Option<u64>,
     ) -> LockChange<'_> {
         let owner = request.get_owner(self.service.holder);
@@ -97,6 +104,9 @@ impl OpenFile {
         let (sender, receiver) = oneshot::channel();
         let file = self.clone();
         self.spawn_request(owner, async move {
+            if is_close {
+                file.service.wait_for_running_changes(&file.client).await;
+            }
             // A lock file protects other files, whose next user must find them written.
             while syncs_node && let Err(error) = file.flush_node_writes(&file.client).await {
                 file.delay_unlock(error).await;

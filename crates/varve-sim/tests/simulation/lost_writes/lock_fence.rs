@@ -288,3 +288,57 @@ fn abandoned_change_does_not_follow_the_unlock() {
         assert_eq!(read_file(&mut cluster), old_state, "{operation:?}, is_shared {is_shared}");
     }
 }
+
+/// Client 0 starts to rename `/file`, and then closes its lock file. Returns the sender whose drop
+/// abandons the rename.
+fn close_lock_during_rename(
+    cluster: &mut Cluster,
+    file: &Rc<File>,
+    lock: Rc<File>,
+) -> futures::channel::oneshot::Sender<()> {
+    let node = Node::File(file.get_handle());
+    cluster.run_task(0, async move |client| {
+        // This opens a session, and takes the lease on the name.
+        client.set_attributes_of(node, Default::default()).await.unwrap();
+        client.stat("/file").await.unwrap();
+    });
+    let destination = Machine::Server(get_shard(file).to_unreplicated_server());
+    let (source, latency) = (Machine::Client(0), SECOND / 2);
+    cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency });
+    let (kill, killed) = futures::channel::oneshot::channel();
+    cluster.spawn_task(0, async move |client| {
+        let client = client.with_timeout(None);
+        futures::future::select(Box::pin(client.rename("/file", "/moved")), killed).await;
+    });
+    cluster.run_for(SECOND / 20);
+    cluster.spawn_task(0, async move |_| drop(lock));
+    cluster.run_for(SECOND / 20);
+    kill
+}
+
+#[test]
+fn change_that_is_abandoned_just_after_a_close_does_not_follow_its_unlock() {
+    let Scenario { mut cluster, files, lock, lock_path } = start_scenario();
+    drop(close_lock_during_rename(&mut cluster, &files[0], lock));
+    let _next_lock = cluster.run_task(1, async move |client| {
+        let lock = client.open(lock_path, OpenOptions::WRITE).await.unwrap();
+        lock.wait_for_lock(create_request(Some(LockMode::Exclusive)), pending()).await.unwrap();
+        Rc::new(lock)
+    });
+    let old_state = read_file(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(read_file(&mut cluster), old_state);
+}
+
+#[test]
+fn close_releases_its_lock_while_a_running_change_waits_for_a_dead_server() {
+    let Scenario { mut cluster, files, lock, lock_path } = start_scenario();
+    let next_lock = cluster.run_task(1, async move |client| {
+        Rc::new(client.open(lock_path, OpenOptions::WRITE).await.unwrap())
+    });
+    let _kill = close_lock_during_rename(&mut cluster, &files[0], lock);
+    cluster.apply_fault(Fault::CutPower(get_shard(&files[0]).to_unreplicated_server()));
+    cluster.run_for(SECOND / 2);
+    let request = create_request(Some(LockMode::Exclusive));
+    assert_eq!(cluster.run_task(1, async move |_| next_lock.set_lock(request).await), Ok(()));
+}
