@@ -54,4 +54,19 @@ On real mounts: `process_that_has_lost_its_lock_changes_nothing_until_it_release
 - A client without locks pays one comparison for each request, and one uncontended mutex for each poll of a write to data servers.
 
 **What remains** (from reading) is in docs/known-issues.md. The check is the client's, so it cannot recall a request that a paused server or a frozen machine still holds.
-Without replicas, a partition between the servers looks like an outage of the lock's shard, although clients on its side can take the lock.
+A partition between the servers looks like an outage of the lock's shard, although clients on its side can take the lock.
+
+## Later finds of a model tester
+
+**A killed job's child (partly fixed).** `killed_job_rename_follows_unlock.py`: the child's delayed `rename` replaced the next holder's file in 9 of 10 cases.
+The holder's exit started the unlock before the mount had abandoned the child's call, so the list of abandoned changes was empty.
+The unlock of a close now waits until the changes that were in flight at its start are answered or abandoned, for at most 250 ms (`wait_for_running_changes`).
+Without that bound it would wait for other jobs' calls to a dead server (P5). An explicit unlock does not wait, because its caller is alive and can wait for its children.
+
+- Tests: `change_that_is_abandoned_just_after_a_close_does_not_follow_its_unlock`, and for P5 `close_releases_its_lock_while_a_running_change_waits_for_a_dead_server`.
+- Cost: a close that releases a lock waits for the node's changes in flight, usually one poll of 1 ms, and for 250 ms while one of them waits for a dead server.
+- Open, from reading: a child that is killed over 250 ms later, a change that is first sent after the close, and a child's running write or truncation of an open file.
+
+**A partition with three replicas (open).** `partition_extends_lost_lock.py`: with 3 of 7 servers on its side, the old holder made over 50 creates and appends under the next holder, in 3 of 3 runs.
+A shard whose replicas are all on that side keeps serving, and reports the lock's shard as unreachable, so `extend_locks_during_outage` extends the lock without a bound.
+No fix was attempted. Requiring answers from a majority of the servers would only narrow it, because the lock's shard can likewise serve on the minority's side. A bound on the extension would break P5.
