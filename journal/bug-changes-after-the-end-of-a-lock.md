@@ -70,3 +70,6 @@ Without that bound it would wait for other jobs' calls to a dead server (P5). An
 **A partition with three replicas (open).** `partition_extends_lost_lock.py`: with 3 of 7 servers on its side, the old holder made over 50 creates and appends under the next holder, in 3 of 3 runs.
 A shard whose replicas are all on that side keeps serving, and reports the lock's shard as unreachable, so `extend_locks_during_outage` extends the lock without a bound.
 No fix was attempted. Requiring answers from a majority of the servers would only narrow it, because the lock's shard can likewise serve on the minority's side. A bound on the extension would break P5.
+
+**A pause during an outage (open, new in 8f90b1d4).** `short_pause_stops_changes_on_healthy_shards.py`: the lock's unreplicated server is dead, and the mount is paused for half the term.
+Afterwards a create on a healthy server gives `EAGAIN`, or `fsync` waits for the dead server (P5). From reading, `extend_locks_during_outage` extends by only half a term, and never after an expiry. No fix was attempted.
